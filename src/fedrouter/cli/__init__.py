@@ -1,0 +1,1 @@
+"""The `fedrouter` command, one module per command group."""

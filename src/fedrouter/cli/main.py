@@ -1,0 +1,49 @@
+"""Entry point. Only the module of the requested command group is imported, which keeps start-up short."""
+
+import importlib
+import sys
+
+import typer
+
+from fedrouter.cli.output import print_progress, print_result
+from fedrouter.errors import FedRouterError
+
+# Command group -> help. The module `fedrouter.cli.<group>` defines the Typer application `app`.
+_COMMAND_GROUPS = {
+    "demo": "Run a simulated cooperative on a real local cluster and write a report.",
+    "cluster": "Start and stop a cluster of local processes, or one node of a replicated store.",
+    "admin": "Operate a federation: firms, models, rounds, tables and nodes.",
+    "client": "Check, preview, upload and evaluate a firm's log.",
+    "router": "Run a routing node.",
+    "gateway": "Run the OpenAI-compatible gateway.",
+    "audit": "Explain and replay recorded decisions.",
+    "coordinator": "Initialize, run and back up a coordinator.",
+    "simulate": "Write the logs of a simulated cooperative as files.",
+}
+
+
+def _create_overview_application() -> typer.Typer:
+    application = typer.Typer(help="Federated, cost-aware routing of queries to language models.", no_args_is_help=True)
+    for name, description in _COMMAND_GROUPS.items():
+        application.add_typer(typer.Typer(), name=name, help=description)
+    return application
+
+
+def main() -> None:
+    arguments = sys.argv[1:]
+    if arguments and arguments[0] in _COMMAND_GROUPS:
+        group = arguments.pop(0)
+        application, program_name = importlib.import_module(f"fedrouter.cli.{group}").app, f"fedrouter {group}"
+    else:
+        application, program_name = _create_overview_application(), "fedrouter"
+    # Rich tracebacks can print local variables, which may hold queries or tokens.
+    application.pretty_exceptions_enable = False
+    application._add_completion = False
+    try:
+        application(arguments, prog_name=program_name)
+    except (FedRouterError, OSError) as cause:
+        error = cause if isinstance(cause, FedRouterError) else FedRouterError(str(cause), "os_error")
+        if "--json" in arguments:
+            print_result({"error": {"code": error.code, "message": str(error)}}, as_json=True)
+        print_progress(f"error: {error}")
+        sys.exit(error.exit_status)

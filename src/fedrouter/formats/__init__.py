@@ -1,0 +1,1 @@
+"""Stored and transmitted data: types, bytes and signatures."""

@@ -1,0 +1,37 @@
+"""Credential files: what one party needs to reach the coordinators and to verify what they sign."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.files import PathLike, write_file_atomically
+
+# `admin` operates the federation, `firm` uploads and reads tables, and `node` only reads tables.
+Role = Literal["admin", "firm", "node"]
+
+
+class Credentials(msgspec.Struct, frozen=True, kw_only=True):
+    """`ca_certificate` is PEM text of a private CA that is trusted in addition to the system's."""
+
+    format_version: Literal[1] = 1
+    role: Role
+    name: str
+    token: str
+    coordinator_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    public_key: str
+    ca_certificate: str | None = None
+
+    def __repr__(self) -> str:
+        return f"Credentials(role={self.role!r}, name={self.name!r})"
+
+    def save(self, path: PathLike) -> None:
+        write_file_atomically(path, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+
+
+def load_credentials(path: PathLike) -> Credentials:
+    try:
+        return msgspec.json.decode(Path(path).read_text(encoding="utf-8-sig"), type=Credentials)
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"cannot read credentials file {str(path)!r}: {error}") from error

@@ -1,0 +1,92 @@
+"""Settings, limits and identifiers that every member of a federation shares."""
+
+import time
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+
+from fedrouter.errors import EmbeddingSpaceError, InvalidInputError
+
+MIN_CENTROID_SIZE = 20
+MIN_CELL_SIZE = 5
+MIN_COVERAGE_PERCENT = 60
+MAX_CENTROID_COUNT = 256
+MAX_MODEL_COUNT = 64
+MAX_DIMENSION = 4096
+DEFAULT_DIMENSION = 256
+DEFAULT_EMBEDDING_SPACE_NAME = "default"
+
+# Model names travel in HTTP headers and comma-separated lists, so they are printable ASCII without a comma.
+ModelName = Annotated[str, msgspec.Meta(pattern=r"^[\x21-\x2b\x2d-\x7e]{1,128}\Z")]
+Name = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f]{1,128}\Z")]
+Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+# Exact in JSON readers that use float64, and within a SQL BIGINT.
+NonNegativeInteger = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+
+
+class EmbeddingSpace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The identity of an embedder. Vectors are comparable only within one space."""
+
+    name: Name = DEFAULT_EMBEDDING_SPACE_NAME
+    dimension: Annotated[int, msgspec.Meta(ge=2, le=MAX_DIMENSION)] = DEFAULT_DIMENSION
+
+    def check_match(self, other: "EmbeddingSpace", subject: str) -> None:
+        """Raise EmbeddingSpaceError if `other`, the space of `subject`, is not this space."""
+        if other != self:
+            raise EmbeddingSpaceError(
+                f"{subject} has embedding_space={other.name!r} with dimension={other.dimension}, "
+                f"expected {self.name!r} with dimension={self.dimension}"
+            )
+
+
+class PriceChange(msgspec.Struct, frozen=True):
+    """From `effective_time_ms` on, a model costs `factor` times its price at registration."""
+
+    effective_time_ms: NonNegativeInteger
+    factor: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]
+
+
+class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One model of the pool.
+
+    Summaries state costs at the price at registration: clients divide each cost by the factor in force at the
+    row's time, and tables multiply by the latest factor. `price_changes` is in ascending time order.
+    """
+
+    name: ModelName
+    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)] | None = None
+    price_changes: tuple[PriceChange, ...] = ()
+
+    @property
+    def price_factor(self) -> float:
+        return self.price_changes[-1].factor if self.price_changes else 1.0
+
+
+def parse_model_pool(models: Iterable[str | ModelSpec]) -> tuple[ModelSpec, ...]:
+    """Validate a pool given as names or specs."""
+    if isinstance(models, str) or not isinstance(models, Iterable):
+        raise InvalidInputError(f"models has type={type(models).__name__}, expected a sequence of names")
+    entries = [msgspec.to_builtins(model) if isinstance(model, ModelSpec) else {"name": str(model)} for model in models]
+    try:
+        pool = msgspec.convert(entries, tuple[ModelSpec, ...])
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(
+            f"invalid model (a name is 1 to 128 printable ASCII characters without space or comma): {error}"
+        ) from error
+    if not 1 <= len(pool) <= MAX_MODEL_COUNT:
+        raise InvalidInputError(f"model_count={len(pool)}, expected 1 to {MAX_MODEL_COUNT}")
+    names = [model.name for model in pool]
+    if len(set(names)) != len(names):
+        raise InvalidInputError(f"models={names} contains a duplicate name")
+    return pool
+
+
+def get_time_ms() -> int:
+    """Return Unix time in milliseconds."""
+    return time.time_ns() // 1_000_000
+
+
+def compute_next_identifier(previous: int, now_ms: int) -> int:
+    """Return the next table version or round ID. The clock term keeps a restored store from reusing one."""
+    return max(previous + 1, now_ms)

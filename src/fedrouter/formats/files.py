@@ -1,0 +1,43 @@
+"""Crash-safe file writes."""
+
+import os
+import tempfile
+from pathlib import Path
+
+PathLike = str | os.PathLike[str]
+
+
+def sync_directory(directory: PathLike) -> None:
+    """Make the creations, renames and deletions in `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_private_directory(directory: PathLike) -> Path:
+    """Create `directory` and its parents durably. A new `directory` is accessible to its owner only."""
+    path = Path(directory).absolute()
+    missing_paths = [candidate for candidate in (path, *path.parents) if not candidate.exists()]
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for created_path in missing_paths:
+        sync_directory(created_path.parent)
+    return path
+
+
+def write_file_atomically(path: PathLike, content: bytes, mode: int = 0o600) -> None:
+    """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable."""
+    target = Path(path)
+    descriptor, temporary_path = tempfile.mkstemp(dir=target.parent, prefix=f".{target.name}.", suffix=".tmp")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fchmod(descriptor, mode)
+            os.fsync(descriptor)
+        os.replace(temporary_path, target)
+    except BaseException:
+        Path(temporary_path).unlink(missing_ok=True)
+        raise
+    sync_directory(target.parent)

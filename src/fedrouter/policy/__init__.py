@@ -1,0 +1,1 @@
+"""Clustering, estimation, table building and the decision function."""

@@ -1,0 +1,89 @@
+"""The decision function in plain NumPy: the specification that the compiled kernel must match bit for bit.
+
+It uses exact integer products, and floating-point operations that IEEE 754 rounds uniquely (+, -, *, /, sqrt) in
+a fixed order, so the result is the same on every CPU and at every batch size.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+
+
+class Estimates(NamedTuple):
+    """Per query: its region, whether it is far from every region, and [n, model_count] estimates."""
+
+    regions: NDArray[np.int64]
+    is_unfamiliar: NDArray[np.bool_]
+    quality: NDArray[np.float32]
+    cost: NDArray[np.float32]
+    margins: NDArray[np.float32]
+
+
+def quantize_embeddings(embeddings: NDArray[np.float32]) -> NDArray[np.int8]:
+    """Scale each row so that its largest magnitude is 127, and round half to even."""
+    values = np.asarray(embeddings, np.float32).astype(np.float64)
+    return np.asarray(np.rint(values * (127 / np.abs(values).max(axis=1, keepdims=True))), np.int8)
+
+
+def apply_quality_link(scores: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Map scores to qualities in 0 to 1 with an algebraic sigmoid."""
+    return np.asarray(0.5 + 0.5 * (scores / np.sqrt(1 + scores * scores)))
+
+
+def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
+    centered = np.clip(2 * quality - 1, -0.998, 0.998)
+    return np.asarray(centered / np.sqrt(1 - centered * centered))
+
+
+def apply_cost_link(scores: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Map scores to positive cost factors: exp(asinh(score)), which is near exp(score) for small scores."""
+    magnitude = np.abs(scores) + np.sqrt(1 + scores * scores)
+    return np.where(scores < 0, 1 / magnitude, magnitude)
+
+
+def compute_estimates(table: TableData, embeddings: NDArray[np.float32]) -> Estimates:
+    arrays = table.arrays
+    # Products and sums of int8 values are exact in float64.
+    queries = quantize_embeddings(embeddings).astype(np.float64)
+    inverse_norms = 1 / np.sqrt((queries * queries).sum(axis=1))
+    region_scores = queries @ arrays.region_vectors.T.astype(np.float64)
+    regions = region_scores.argmax(axis=1)
+    is_unfamiliar = region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions]
+    rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
+    features = (queries @ arrays.feature_vectors.T.astype(np.float64)) * inverse_norms[:, None]
+    offsets = features.astype(np.float32) - arrays.feature_means[rows]
+    groups = arrays.slope_groups[rows]
+    quality_scores = arrays.quality_scores[rows]
+    cost_scores = np.zeros_like(quality_scores)
+    for feature_index in range(offsets.shape[1]):
+        quality_scores += offsets[:, feature_index, None] * arrays.quality_slopes[groups, feature_index]
+        cost_scores += offsets[:, feature_index, None] * arrays.cost_slopes[groups, feature_index]
+    price_factors = np.array([model.price_factor for model in table.header.models], np.float32)
+    cost = arrays.costs[rows] * price_factors * apply_cost_link(cost_scores)
+    return Estimates(regions, is_unfamiliar, apply_quality_link(quality_scores), cost, arrays.quality_margins[rows])
+
+
+def choose_models(
+    table: TableData,
+    estimates: Estimates,
+    cost_weight: float | NDArray[np.float64],
+    allowed_models: Collection[str] | None = None,
+    min_quality: float = 0.0,
+    max_cost: float = np.inf,
+) -> NDArray[np.int64]:
+    """Return the index of the eligible model with the highest lower bound on utility, or -1 if there is none.
+
+    `cost_weight` is a number or one number per query. Ties go to the lowest index.
+    """
+    quality, cost = estimates.quality.astype(np.float64), estimates.cost.astype(np.float64)
+    is_allowed = [allowed_models is None or model.name in allowed_models for model in table.header.models]
+    meets_quality = (quality >= min_quality) & ((estimates.margins < NO_EVIDENCE_MARGIN) | (min_quality <= 0))
+    is_eligible = is_allowed & meets_quality & (cost <= max_cost)
+    has_evidence = is_eligible & (estimates.margins < NO_EVIDENCE_MARGIN)
+    is_candidate = np.where(has_evidence.any(axis=1, keepdims=True), has_evidence, is_eligible)
+    utility = quality - np.reshape(cost_weight, (-1, 1)) * cost - estimates.margins
+    return np.where(is_candidate.any(axis=1), np.where(is_candidate, utility, -np.inf).argmax(axis=1), -1)

@@ -1,0 +1,236 @@
+"""`RoutingTable`: a table with its decision function."""
+
+import math
+from collections.abc import Collection, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NoEligibleModelError
+from fedrouter.formats.files import PathLike, write_file_atomically
+from fedrouter.formats.table import TableData, decode_table
+from fedrouter.policy import kernels
+
+if TYPE_CHECKING:
+    from fedrouter.policy.matrix_product import MatrixProduct
+
+DEFAULT_COST_WEIGHT = 10.0
+MAX_COST_WEIGHT = 1e12
+ALL_MODELS_MASK = 2**64 - 1
+# Below this row count, the call into ONNX Runtime costs more than it saves.
+_MIN_ONNX_ROW_COUNT = 2
+# The products of one chunk stay in the L2 cache between the two kernels.
+_CHUNK_ROW_COUNT = 64
+
+
+class Decision(msgspec.Struct, frozen=True):
+    """One decision. `decision_id` is set by a routing node, and `blend_digest` by a table blended inside a firm."""
+
+    model: str
+    fallback_models: list[str]
+    table_version: int
+    region: int
+    expected_quality: float
+    expected_cost: float
+    decision_id: str | None = None
+    is_unfamiliar: bool = False
+    is_exploration: bool = False
+    blend_digest: str | None = None
+
+
+class BatchDecision(msgspec.Struct, frozen=True):
+    """The chosen model of each query of a batch, all from one table."""
+
+    models: Sequence[str]
+    table_version: int
+    blend_digest: str | None = None
+
+
+def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:
+    """Raise InvalidInputError for a value out of range, NaN included."""
+    if not 0 <= cost_weight <= MAX_COST_WEIGHT:
+        raise InvalidInputError(f"cost_weight={cost_weight}, expected 0 to {MAX_COST_WEIGHT:g}")
+    if not 0 <= min_quality <= 1:
+        raise InvalidInputError(f"min_quality={min_quality}, expected 0 to 1")
+    if not max_cost >= 0:
+        raise InvalidInputError(f"max_cost={max_cost}, expected >= 0")
+
+
+def create_status_error(status: int, subject: str = "embedding") -> FedRouterError:
+    """Return the exception for a kernel status other than STATUS_OK."""
+    if status == kernels.STATUS_NO_ELIGIBLE_MODEL:
+        return NoEligibleModelError(f"no model satisfies allowed_models, min_quality and max_cost for {subject}")
+    cause = "is the zero vector" if status == kernels.STATUS_ZERO_VECTOR else "contains NaN or infinity"
+    return InvalidInputError(f"{subject} {cause}", "invalid_embedding")
+
+
+class RoutingTable:
+    """An immutable table. Its methods are thread-safe."""
+
+    def __init__(self, data: TableData, content: bytes | None = None) -> None:
+        """`content` is the encoding that `data` was read from; keeping it preserves the signature on `save`."""
+        self.data = data
+        self.version = data.header.version
+        self.models = tuple(model.name for model in data.header.models)
+        self.embedding_space = data.header.embedding_space
+        self.region_count = len(data.arrays.region_vectors)
+        self.blend_digest = data.header.blend_digest or None
+        self._content = content
+        self._packed = kernels.pack_table(data)
+        self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
+
+    def __repr__(self) -> str:
+        return f"RoutingTable(version={self.version}, region_count={self.region_count}, models={self.models})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return RoutingTable.from_bytes, (self.to_bytes(),)
+
+    @classmethod
+    def from_bytes(cls, content: bytes, public_key: str | None = None) -> "RoutingTable":
+        return cls(decode_table(content, public_key)[0], content)
+
+    def to_bytes(self) -> bytes:
+        return self._content or self.data.to_bytes()
+
+    def save(self, path: PathLike) -> None:
+        write_file_atomically(path, self.to_bytes(), mode=0o644)
+
+    def route(
+        self,
+        embedding: ArrayLike,
+        cost_weight: float = DEFAULT_COST_WEIGHT,
+        *,
+        allowed_models: Collection[str] | None = None,
+        min_quality: float | None = None,
+        max_cost: float | None = None,
+        explore: bool = False,
+    ) -> Decision:
+        """Choose the model with the highest lower bound on `quality - cost_weight * cost`.
+
+        With `explore`, choose the eligible model with the highest upper bound instead.
+        """
+        parameters = self._parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        status, flags, region, ranking, quality, cost = kernels.decide_query(
+            self.convert_embeddings(embedding, axis_count=1), *parameters, *self._packed
+        )
+        if status:
+            raise create_status_error(status)
+        model, *fallback_models = self.get_ranked_models(ranking)
+        is_unfamiliar, is_exploration = bool(flags & kernels.FLAG_UNFAMILIAR), bool(flags & kernels.FLAG_EXPLORED)
+        return Decision(
+            model, fallback_models, self.version, region, quality, cost, None, is_unfamiliar, is_exploration,
+            self.blend_digest,
+        )  # fmt: skip
+
+    def route_batch(
+        self,
+        embeddings: ArrayLike,
+        cost_weight: float = DEFAULT_COST_WEIGHT,
+        *,
+        allowed_models: Collection[str] | None = None,
+        min_quality: float | None = None,
+        max_cost: float | None = None,
+    ) -> BatchDecision:
+        """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch."""
+        parameters = self._parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        _, decisions = self.decide(
+            self.convert_embeddings(embeddings, axis_count=2), np.array([parameters], kernels.PARAMETER_DTYPE)
+        )
+        return BatchDecision(self.get_chosen_models(decisions), self.version, self.blend_digest)
+
+    def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Return quantized queries (uint8) and DECISION_DTYPE records, for callers that validate their own input.
+
+        `embeddings` is C-contiguous [n, dimension]. `parameters` has 1 or n PARAMETER_DTYPE records. Routing
+        `queries - QUERY_ZERO_POINT` gives the same decisions again, so the queries suffice for a replay.
+        """
+        row_count = len(embeddings)
+        queries, decisions = np.empty(embeddings.shape, np.uint8), np.empty(row_count, kernels.DECISION_DTYPE)
+        matrix, rows, slopes = self._packed
+        if row_count < _MIN_ONNX_ROW_COUNT:
+            kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, queries, decisions)
+            return queries, decisions
+        kernels.quantize_queries(embeddings, queries, decisions)
+        for start in range(0, row_count, _CHUNK_ROW_COUNT):
+            chunk = slice(start, start + _CHUNK_ROW_COUNT)
+            chunk_queries, chunk_parameters = queries[chunk], parameters if len(parameters) == 1 else parameters[chunk]
+            products = self._matrix_product(chunk_queries)
+            kernels.choose_models(chunk_queries, products, chunk_parameters, rows, slopes, decisions[chunk])
+        return queries, decisions
+
+    def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
+        """Return the bit mask of `allowed_models`. Names outside the pool, such as retired models, are ignored."""
+        if allowed_models is None:
+            return ALL_MODELS_MASK
+        if isinstance(allowed_models, str):
+            raise InvalidInputError("allowed_models is a string, expected a list of model names")
+        return sum({self._masks_by_model.get(name, 0) for name in allowed_models})
+
+    def get_ranked_models(self, ranking: int) -> list[str]:
+        """Return the names in a decision's `ranking`: the chosen model, then its fallbacks."""
+        indices = ranking.to_bytes(kernels.RANKING_LENGTH, "little")
+        return [self.models[index] for index in indices if index != kernels.NO_MODEL]
+
+    def get_chosen_models(self, decisions: NDArray[Any]) -> list[str]:
+        """Return the chosen model of each decision, or raise the error of the first failed one."""
+        if decisions["status"].any():
+            row_index = int(np.flatnonzero(decisions["status"])[0])
+            raise create_status_error(decisions["status"][row_index], f"embeddings[{row_index}]")
+        names: list[str] = np.array(self.models, object)[decisions["ranking"] & 255].tolist()
+        return names
+
+    def convert_embeddings(self, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
+        """Return `values` as a C-contiguous float32 array with `axis_count` axes, the last of the table's dimension."""
+        try:
+            array = np.ascontiguousarray(values, np.float32)
+        except (TypeError, ValueError, OverflowError):
+            # The original message would quote the offending value.
+            raise InvalidInputError("embedding is not a rectangular array of numbers", "invalid_embedding") from None
+        dimension = self.embedding_space.dimension
+        if axis_count == 2 and array.shape == (0,):
+            return array.reshape(0, dimension)
+        if array.ndim != axis_count or array.shape[-1] != dimension:
+            raise InvalidInputError(
+                f"embedding has shape={array.shape}, expected ndim={axis_count} and dimension={dimension}",
+                "invalid_embedding",
+            )
+        return array
+
+    @cached_property
+    def _matrix_product(self) -> "MatrixProduct":
+        # Importing ONNX Runtime is slow, and single queries do not need it.
+        from fedrouter.policy.matrix_product import create_matrix_product
+
+        return create_matrix_product(self._packed.matrix)
+
+    def _parse_parameters(
+        self,
+        cost_weight: float,
+        min_quality: float | None,
+        max_cost: float | None,
+        allowed_models: Collection[str] | None,
+        explore: bool,
+    ) -> tuple[float, float, float, int, bool]:
+        try:
+            limits = float(cost_weight), float(min_quality or 0), math.inf if max_cost is None else float(max_cost)
+            allowed_mask = self.get_allowed_mask(allowed_models)
+        except (TypeError, ValueError, OverflowError):
+            raise InvalidInputError(
+                "cost_weight, min_quality and max_cost must be numbers, and allowed_models a list of names"
+            ) from None
+        check_parameters(*limits)
+        # Only the pool's bits are passed, as int64 where they fit, so that Numba compiles one signature.
+        return *limits, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
+
+
+def load_table(path: PathLike, public_key: str | None = None) -> RoutingTable:
+    """Read a table file. With `public_key`, also verify its signature."""
+    try:
+        content = Path(path).read_bytes()
+    except OSError as error:
+        raise InvalidTableError(f"cannot read table file: {error}") from error
+    return RoutingTable.from_bytes(content, public_key)

@@ -1,0 +1,48 @@
+"""Small valid tables and summaries with random content."""
+
+import numpy as np
+
+from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
+from fedrouter.formats.summary import Summary
+from fedrouter.formats.table import TableArrays, TableData, TableHeader
+
+
+def create_table_data(version=1, models=("a", "b", "c"), region_count=32, dimension=256, feature_count=4, seed=0):
+    rng = np.random.default_rng(seed)
+    row_shape, slope_shape = (region_count + 1, len(models)), (2, feature_count, len(models))
+    arrays = TableArrays(
+        region_vectors=rng.integers(-127, 128, (region_count, dimension), np.int8),
+        min_region_scores=np.full(region_count, 110, np.float32),
+        feature_vectors=rng.integers(-127, 128, (feature_count, dimension), np.int8),
+        feature_means=rng.normal(0, 10, (region_count + 1, feature_count)).astype(np.float32),
+        slope_groups=rng.integers(0, 2, region_count + 1, np.int32),
+        quality_slopes=rng.normal(0, 0.002, slope_shape).astype(np.float32),
+        cost_slopes=rng.normal(0, 0.002, slope_shape).astype(np.float32),
+        quality_scores=rng.normal(0.3, 0.5, row_shape).astype(np.float32),
+        quality_margins=rng.uniform(0, 0.05, row_shape).astype(np.float32),
+        costs=rng.uniform(0.0005, 0.03, row_shape).astype(np.float32),
+        sample_counts=rng.integers(5, 1000, row_shape, np.uint32),
+        firm_counts=rng.integers(3, 30, row_shape, np.uint16),
+        region_weights=np.full(region_count, 1 / region_count, np.float32),
+        region_ages=np.zeros(region_count, np.uint8),
+    )
+    space = EmbeddingSpace(dimension=dimension)
+    return TableData(TableHeader(version=version, models=parse_model_pool(models), embedding_space=space), arrays)
+
+
+def create_summary(firm_id="firm-0", models=("a", "b", "c"), centroid_count=8, dimension=256, seed=0, **identifiers):
+    """Each centroid summarizes 100 queries, so the summarized weight is 100 * centroid_count."""
+    rng = np.random.default_rng(seed)
+    centroids = rng.normal(size=(centroid_count, dimension))
+    counts = np.full((centroid_count, len(models)), max(5, 100 // len(models)))
+    return Summary(
+        firm_id=firm_id,
+        models=tuple(models),
+        embedding_space=EmbeddingSpace(dimension=dimension),
+        centroids=(0.8 * centroids / np.linalg.norm(centroids, axis=1, keepdims=True)).astype(np.float32),
+        sizes=np.full(centroid_count, 100),
+        counts=counts,
+        quality_sums=counts * rng.uniform(0.2, 0.9, counts.shape),
+        cost_sums=counts * np.geomspace(0.0005, 0.03, len(models)) * rng.uniform(0.8, 1.2, counts.shape),
+        **identifiers,
+    )
