@@ -1,0 +1,40 @@
+PYTHON ?= python3
+BIN := .venv/bin
+UV_VERSION := 0.14.1
+INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints requirements.lock
+PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+
+.PHONY: demo install lint lock test test-replicated
+
+demo: .venv/core.stamp
+	$(BIN)/fedrouter demo
+
+install: .venv/development.stamp
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+test: lint
+	$(PYTEST) -m "not replicated"
+
+test-replicated: install
+	$(PYTEST) -m replicated
+
+lock: $(BIN)/uv
+	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
+		--all-extras --group test --group benchmark pyproject.toml --output-file requirements.lock
+
+$(BIN)/uv:
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet uv==$(UV_VERSION)
+
+.venv/core.stamp: pyproject.toml requirements.lock | $(BIN)/uv
+	$(INSTALL) --editable .
+	touch $@
+
+.venv/development.stamp: pyproject.toml requirements.lock | $(BIN)/uv
+	$(INSTALL) --editable ".[embedder,litellm,replicated]" --group test --group benchmark
+	touch $@
