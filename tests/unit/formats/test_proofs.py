@@ -24,7 +24,7 @@ def test_receipt_signature_covers_each_field(change):
 def test_table_signature_covers_the_content():
     content = bytearray(create_table_data(version=9).to_bytes(PRIVATE_KEY))
     assert decode_table(bytes(content), PUBLIC_KEY)[1].version == 9
-    content[-100] ^= 1
+    content[len(content) // 2] ^= 1
     with pytest.raises(SignatureError, match="version=9"):
         decode_table(bytes(content), PUBLIC_KEY)
 
