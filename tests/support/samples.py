@@ -10,8 +10,9 @@ from fedrouter.formats.table import TableArrays, TableData, TableHeader
 def create_table_data(version=1, models=("a", "b", "c"), region_count=32, dimension=256, feature_count=4, seed=0):
     rng = np.random.default_rng(seed)
     row_shape, slope_shape = (region_count + 1, len(models)), (2, feature_count, len(models))
+    region_vectors = rng.integers(-127, 128, (region_count, dimension), np.int8)
     arrays = TableArrays(
-        region_vectors=rng.integers(-127, 128, (region_count, dimension), np.int8),
+        region_vectors=region_vectors,
         min_region_scores=np.full(region_count, 110, np.float32),
         feature_vectors=rng.integers(-127, 128, (feature_count, dimension), np.int8),
         feature_means=rng.normal(0, 10, (region_count + 1, feature_count)).astype(np.float32),
@@ -23,6 +24,7 @@ def create_table_data(version=1, models=("a", "b", "c"), region_count=32, dimens
         costs=rng.uniform(0.0005, 0.03, row_shape).astype(np.float32),
         sample_counts=rng.integers(5, 1000, row_shape, np.uint32),
         firm_counts=rng.integers(3, 30, row_shape, np.uint16),
+        region_centers=(0.8 * region_vectors / np.linalg.norm(region_vectors, axis=1)[:, None]).astype(np.float16),
         region_weights=np.full(region_count, 1 / region_count, np.float32),
         region_ages=np.zeros(region_count, np.uint8),
     )

@@ -51,6 +51,7 @@ class TableArrays:
     costs: NDArray[np.float32]  # [K + 1, M]; USD per query at the price at registration.
     sample_counts: NDArray[np.uint32]  # [K + 1, M]
     firm_counts: NDArray[np.uint16]  # [K + 1, M]
+    region_centers: NDArray[np.float16]  # [K, D]; mean of the region's unit queries. Decisions do not use it.
     region_weights: NDArray[np.float32]  # [K]; share of the cooperative's queries.
     region_ages: NDArray[np.uint8]  # [K]; rounds for which the region has been carried over.
 
@@ -118,6 +119,7 @@ def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
             "costs": (np.float32, row_shape),
             "sample_counts": (np.uint32, row_shape),
             "firm_counts": (np.uint16, row_shape),
+            "region_centers": (np.float16, (region_count, dimension)),
             "region_weights": (np.float32, (region_count,)),
             "region_ages": (np.uint8, (region_count,)),
         },

@@ -10,6 +10,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.policy.reference import MAX_LINK_SCORE
 
 STATUS_OK = 0
 STATUS_NOT_FINITE = 1
@@ -112,6 +113,15 @@ def _find_region(products: Array, row: int, region_count: int) -> tuple[int, Any
 
 
 @njit(cache=True, error_model="numpy", inline="always")
+def _apply_cost_link(score: Any) -> Any:
+    reduced = min(np.abs(score), np.float32(MAX_LINK_SCORE)) * np.float32(0.0625)
+    magnitude = reduced + np.sqrt(np.float32(1) + reduced * reduced)
+    for _ in range(4):
+        magnitude = magnitude * magnitude
+    return np.float32(1) / magnitude if score < 0 else magnitude
+
+
+@njit(cache=True, error_model="numpy", inline="always")
 def _rank_models(estimates: Array, parameters: Any, utilities: Array, decision: Any) -> None:
     """Fill `decision` from `estimates` [3 M]: quality, cost and margin of each model."""
     model_count = len(utilities)
@@ -163,7 +173,7 @@ def choose_models(
     region_count, feature_count, model_count = len(rows) - 1, slopes.shape[1], slopes.shape[2] // 2
     score_start = 2 + feature_count
     estimates, utilities = np.empty(3 * model_count, np.float32), np.empty(model_count, np.float64)
-    one, half = np.float32(1), np.float32(0.5)
+    one = np.float32(1)
     for row in range(len(queries)):
         decision = decisions[row]
         decision.flags = decision.region = decision.ranking = 0
@@ -189,11 +199,8 @@ def choose_models(
             for index in range(2 * model_count):
                 estimates[index] += offset * slopes[group, feature, index]
         for model in range(model_count):
-            score = estimates[model]
-            estimates[model] = half + half * (score / np.sqrt(one + score * score))
-            score = estimates[model_count + model]
-            magnitude = np.abs(score) + np.sqrt(one + score * score)
-            factor = one / magnitude if score < 0 else magnitude
+            estimates[model] = one / (one + _apply_cost_link(-estimates[model]))
+            factor = _apply_cost_link(estimates[model_count + model])
             estimates[model_count + model] = rows[region, score_start + model_count + model] * factor
             estimates[2 * model_count + model] = rows[region, score_start + 2 * model_count + model]
         _rank_models(estimates, parameters[min(row, len(parameters) - 1)], utilities, decision)

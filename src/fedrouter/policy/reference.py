@@ -12,6 +12,9 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 
+# Larger scores are clipped, which keeps both link functions finite.
+MAX_LINK_SCORE = 32.0
+
 
 class Estimates(NamedTuple):
     """Per query: its region, whether it is far from every region, and [n, model_count] estimates."""
@@ -29,20 +32,26 @@ def quantize_embeddings(embeddings: NDArray[np.float32]) -> NDArray[np.int8]:
     return np.asarray(np.rint(values * (127 / np.abs(values).max(axis=1, keepdims=True))), np.int8)
 
 
+def apply_cost_link(scores: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Map scores to positive cost factors: exp(16 asinh(score / 16)), within 0.6% of exp(score) up to |score| = 2.
+
+    Unlike exp, it needs only operations that round the same way on every CPU.
+    """
+    reduced = np.minimum(np.abs(scores), MAX_LINK_SCORE) * 0.0625
+    magnitude = reduced + np.sqrt(1 + reduced * reduced)
+    for _ in range(4):
+        magnitude = magnitude * magnitude
+    return np.where(scores < 0, 1 / magnitude, magnitude)
+
+
 def apply_quality_link(scores: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Map scores to qualities in 0 to 1 with an algebraic sigmoid."""
-    return np.asarray(0.5 + 0.5 * (scores / np.sqrt(1 + scores * scores)))
+    """Map scores to qualities in 0 to 1: the logistic function to within 0.001."""
+    return np.asarray(1 / (1 + apply_cost_link(-scores)))
 
 
 def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
-    centered = np.clip(2 * quality - 1, -0.998, 0.998)
-    return np.asarray(centered / np.sqrt(1 - centered * centered))
-
-
-def apply_cost_link(scores: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Map scores to positive cost factors: exp(asinh(score)), which is near exp(score) for small scores."""
-    magnitude = np.abs(scores) + np.sqrt(1 + scores * scores)
-    return np.where(scores < 0, 1 / magnitude, magnitude)
+    clipped = np.clip(quality, 0.001, 0.999)
+    return np.asarray(16 * np.sinh(np.log(clipped / (1 - clipped)) / 16))
 
 
 def compute_estimates(table: TableData, embeddings: NDArray[np.float32]) -> Estimates:

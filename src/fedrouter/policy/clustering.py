@@ -1,0 +1,124 @@
+"""Weighted k-means, shared by the client, the table builder and the baseline routers.
+
+Work is split into chunks of a fixed size, so the result does not depend on the number of threads.
+"""
+
+from concurrent.futures import Executor
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import sparse
+
+# The scores of one chunk against 1,024 centers fit in a 2 MiB cache.
+_CHUNK_ROW_COUNT = 512
+_TASK_ROW_COUNT = 4 * _CHUNK_ROW_COUNT
+# Each seeding step adds this fraction of the centers chosen so far.
+_SEEDING_GROWTH = 0.2
+
+
+class Clustering(NamedTuple):
+    """`centers` [k, dimension] are the weighted means of the points with each of the `labels` [n]."""
+
+    centers: NDArray[np.float32]
+    labels: NDArray[np.intp]
+
+
+def compute_squared_norms(points: NDArray[Any]) -> NDArray[Any]:
+    return np.asarray(np.einsum("ij,ij->i", points, points))
+
+
+def find_nearest_centers(
+    points: NDArray[np.float32], centers: NDArray[np.float32], executor: Executor | None = None
+) -> tuple[NDArray[np.intp], NDArray[np.float32]]:
+    """Return each point's nearest center (Euclidean, ties to the lowest index) and the squared distance to it."""
+    labels, distances = np.empty(len(points), np.intp), np.empty(len(points), np.float32)
+    half_norms, transposed_centers = compute_squared_norms(centers) / 2, np.ascontiguousarray(centers.T)
+
+    def assign_rows(task_start: int) -> None:
+        for start in range(task_start, min(task_start + _TASK_ROW_COUNT, len(points)), _CHUNK_ROW_COUNT):
+            chunk = slice(start, start + _CHUNK_ROW_COUNT)
+            scores = points[chunk] @ transposed_centers
+            scores -= half_norms
+            labels[chunk] = scores.argmax(axis=1)
+            best_scores = scores[np.arange(len(scores)), labels[chunk]]
+            distances[chunk] = np.maximum(compute_squared_norms(points[chunk]) - 2 * best_scores, 0)
+
+    list((executor.map if executor else map)(assign_rows, range(0, len(points), _TASK_ROW_COUNT)))
+    return labels, distances
+
+
+def assign_clusters(
+    points: NDArray[np.float32], centers: NDArray[np.float32], executor: Executor | None = None
+) -> NDArray[np.intp]:
+    """Return the index of each point's nearest center."""
+    return find_nearest_centers(points, centers, executor)[0]
+
+
+def create_membership_matrix(labels: NDArray[Any], label_count: int, weights: NDArray[Any] | None = None) -> Any:
+    """Return the sparse [label_count, n] matrix whose product with [n, ...] values gives weighted sums per label."""
+    entries = np.ones(len(labels), np.float32) if weights is None else weights
+    return sparse.csc_array((entries, labels, np.arange(len(labels) + 1)), shape=(label_count, len(labels)))
+
+
+def compute_cluster_means(points: NDArray[np.float32], labels: NDArray[np.intp], weights: NDArray[Any]) -> Clustering:
+    """Return the weighted mean of each nonempty cluster, with `labels` renumbered in order. `weights` are positive."""
+    totals = np.bincount(labels, weights)
+    is_used = totals > 0
+    new_labels = (np.cumsum(is_used) - 1)[labels]
+    shares = (weights / totals[labels]).astype(np.float32)
+    return Clustering(create_membership_matrix(new_labels, int(is_used.sum()), shares) @ points, new_labels)
+
+
+def fit_clusters(
+    points: NDArray[np.float32],
+    cluster_count: int,
+    weights: NDArray[Any] | None = None,
+    *,
+    initial_centers: NDArray[np.float32] | None = None,
+    iteration_count: int = 10,
+    seed: int = 0,
+    executor: Executor | None = None,
+) -> Clustering:
+    """Cluster `points` [n, dimension] with positive `weights` [n] into at most `cluster_count` nonempty clusters.
+
+    `initial_centers` are a warm start; k-means++ adds centers up to `cluster_count`.
+    """
+    weights = np.ones(len(points)) if weights is None else np.asarray(weights, np.float64)
+    labels = _seed_labels(points, cluster_count, weights, initial_centers, np.random.default_rng(seed), executor)
+    clustering = compute_cluster_means(points, labels, weights)
+    for _ in range(iteration_count - 1):
+        labels = assign_clusters(points, clustering.centers, executor)
+        if np.array_equal(labels, clustering.labels):
+            break
+        clustering = compute_cluster_means(points, labels, weights)
+    return clustering
+
+
+def _seed_labels(
+    points: NDArray[np.float32],
+    cluster_count: int,
+    weights: NDArray[np.float64],
+    initial_centers: NDArray[np.float32] | None,
+    rng: np.random.Generator,
+    executor: Executor | None,
+) -> NDArray[np.intp]:
+    """Run k-means++ in growing batches, which costs about as much as one assignment, and return the labels."""
+    if initial_centers is None or len(initial_centers) == 0:
+        initial_centers = points[rng.choice(len(points), 1, p=weights / weights.sum())]
+    labels, distances = find_nearest_centers(points, initial_centers, executor)
+    center_count = len(initial_centers)
+    while center_count < cluster_count:
+        potentials = weights * distances
+        batch_size = min(
+            1 + int(_SEEDING_GROWTH * center_count), cluster_count - center_count, int(np.count_nonzero(potentials))
+        )
+        if batch_size == 0:
+            break
+        # The largest ratios to exponential variates are a weighted sample without replacement.
+        indices = np.argpartition(-potentials / rng.standard_exponential(len(points)), batch_size - 1)[:batch_size]
+        new_labels, new_distances = find_nearest_centers(points, points[np.sort(indices)], executor)
+        labels = np.where(new_distances < distances, center_count + new_labels, labels)
+        distances = np.minimum(distances, new_distances)
+        center_count += batch_size
+    return labels
