@@ -1,0 +1,91 @@
+"""Checks a recorded history against the promises in docs/guarantees.md.
+
+Usage: python -m tests.faults.checker HISTORY_DIRECTORY
+"""
+
+import json
+import sys
+from collections import Counter
+
+from tests.faults import decision_checks, privacy_checks, round_checks
+from tests.faults.history import (
+    STATUS_NO_REPLY,
+    Anomaly,
+    ClientRun,
+    Fault,
+    RoundRead,
+    TableRead,
+    Upload,
+    load_history,
+)
+
+# A history with less than this proves nothing, so it fails. The keys are those of `count_activity`.
+MIN_ACTIVITY = {
+    "faults": 1,
+    "decisions": 1000,
+    "served_versions": 2,
+    "acknowledged_uploads": 10,
+    "repeated_acknowledgements": 1,
+    "refused_uploads": 1,
+    "published_rounds": 2,
+    "refused_rounds": 1,
+    "client_uploads": 2,
+}
+
+
+def count_activity(history):
+    uploads, client_runs = history.get_events(Upload), history.get_events(ClientRun)
+    acknowledgements = Counter((upload.round_id, upload.firm_id) for upload in uploads if upload.receipt)
+    states = Counter(read.state for read in history.get_events(RoundRead) if read.is_final)
+    answered = [records[records["status"] == 200] for records in history.decisions.values()]
+    client_firm_ids = {run.firm_id for run in client_runs}
+    return {
+        "faults": len(history.get_events(Fault)),
+        "decisions": sum(map(len, answered)),
+        "unanswered_requests": sum(int((r["status"] == STATUS_NO_REPLY).sum()) for r in history.decisions.values()),
+        "served_versions": len({version for records in answered for version in set(records["table_version"].tolist())}),
+        "tables": len({read.version for read in history.get_events(TableRead)}),
+        "acknowledged_uploads": len(acknowledgements),
+        "repeated_acknowledgements": acknowledgements.total() - len(acknowledgements),
+        "refused_uploads": sum(upload.refusal_code is not None for upload in uploads),
+        "unknown_uploads": sum(upload.refusal_code is None and upload.receipt is None for upload in uploads),
+        "published_rounds": states["published"],
+        "refused_rounds": states["refused"],
+        "client_uploads": sum(firm_id in client_firm_ids for _, firm_id in acknowledgements),
+    }
+
+
+def check_activity(history):
+    activity = count_activity(history)
+    for name, minimum in MIN_ACTIVITY.items():
+        if activity[name] < minimum:
+            yield f"{name}={activity[name]}, expected >= {minimum}"
+
+
+def check_anomalies(history):
+    for anomaly in history.get_events(Anomaly):
+        yield f"{anomaly.description} (time={anomaly.end_time:.3f})"
+
+
+CHECKS = (*round_checks.CHECKS, *decision_checks.CHECKS, *privacy_checks.CHECKS, check_activity, check_anomalies)
+
+
+def check_history(history, checks=CHECKS):
+    """Return {check name: descriptions of its violations}, which is empty for a valid history."""
+    violations_by_check = {check.__name__: list(check(history)) for check in checks}
+    return {name: violations for name, violations in violations_by_check.items() if violations}
+
+
+def create_report(history):
+    faults = Counter(f"{fault.role}:{fault.kind}" for fault in history.get_events(Fault))
+    violations = {
+        name: {"count": len(descriptions), "first": descriptions[:5]}
+        for name, descriptions in check_history(history).items()
+    }
+    return {"activity": count_activity(history), "faults": dict(sorted(faults.items())), "violations": violations}
+
+
+if __name__ == "__main__":
+    report = create_report(load_history(sys.argv[1]))
+    print(json.dumps(report, indent=1))
+    sys.exit(bool(report["violations"]))

@@ -1,0 +1,71 @@
+"""Checks of P5 on the bytes that real clients sent, acknowledged or not.
+
+In the workload's logs each query has one evaluation and rows are only appended, so the totals of an upload count the
+rows that it covers.
+"""
+
+import bisect
+import itertools
+
+import numpy as np
+import safetensors.numpy
+
+from tests.faults.history import ClientRun, LedgerReset, Upload
+from tests.faults.timeline import group_by
+
+_CONTAINER_PREFIX_SIZE = 10
+
+
+def get_client_uploads(history):
+    """Return {firm ID: [(first Upload of each content, its arrays)]} for the firms that run the real client.
+
+    The arrays are read without `Summary.from_bytes`, so that its validation is not taken on trust.
+    """
+    firm_ids = {run.firm_id for run in history.get_events(ClientRun)}
+    uploads = sorted(history.get_events(Upload), key=lambda upload: upload.start_time)
+    uploads_by_firm = {}
+    for (firm_id, digest), repeats in group_by(uploads, "firm_id", "digest").items():
+        if firm_id in firm_ids:
+            arrays = safetensors.numpy.load(history.contents[digest][_CONTAINER_PREFIX_SIZE:])
+            uploads_by_firm.setdefault(firm_id, []).append((repeats[0], arrays))
+    return uploads_by_firm
+
+
+def check_uploads_meet_the_floors(history):
+    for upload, arrays in itertools.chain(*get_client_uploads(history).values()):
+        counts = arrays["counts"]
+        has_stray_sum = ((counts == 0) & ((arrays["quality_sums"] != 0) | (arrays["cost_sums"] != 0))).any()
+        if arrays["sizes"].min() < 20 or ((counts > 0) & (counts < 5)).any() or has_stray_sum:
+            yield f"{upload} has a centroid below 20 queries or a sum below 5 evaluations"
+
+
+def check_upload_differences_meet_the_floors(history):
+    """Subtracting two uploads of one ledger isolates no small set, and a reset ledger releases no row again."""
+    resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
+    runs_by_firm = group_by(history.get_events(ClientRun), "firm_id")
+    for firm_id, uploads in get_client_uploads(history).items():
+        reset_times = sorted(reset.end_time for reset in resets_by_firm.get(firm_id, ()))
+        sizes_by_ledger, counts_by_ledger = {}, {}
+        for upload, arrays in uploads:
+            ledger_index = bisect.bisect(reset_times, upload.start_time)
+            sizes_by_ledger.setdefault(ledger_index, set()).add(int(arrays["sizes"].sum()))
+            # The first model is in every pool.
+            counts_by_ledger.setdefault(ledger_index, set()).add(int(arrays["counts"][:, 0].sum()))
+        for name, totals_by_ledger, floor in (("queries", sizes_by_ledger, 20), ("evaluations", counts_by_ledger, 5)):
+            for totals in totals_by_ledger.values():
+                if len(totals) > 1 and (difference := np.diff(sorted(totals)).min()) < floor:
+                    yield f"two uploads of firm_id={firm_id} differ by {difference} {name}"
+        released_count = sum(map(max, sizes_by_ledger.values()))
+        query_count = max(run.query_count for run in runs_by_firm[firm_id])
+        if released_count > query_count:
+            yield f"the ledgers of firm_id={firm_id} released {released_count} queries of a log with {query_count}"
+
+
+def check_marker_stays_in_the_firm(history):
+    marker = history.setup.marker.encode()
+    for digest, content in history.contents.items():
+        if marker and marker in content:
+            yield f"the upload or table with digest={digest} contains query text"
+
+
+CHECKS = (check_uploads_meet_the_floors, check_upload_differences_meet_the_floors, check_marker_stays_in_the_firm)

@@ -1,0 +1,165 @@
+"""Checks of P1 and P3: receipts, manifests, coverage and the states of rounds."""
+
+import numpy as np
+
+from fedrouter.errors import FedRouterError
+from fedrouter.formats.summary import Summary
+from tests.faults.decision_checks import decode_tables
+from tests.faults.history import ManifestEntry, RoundRead, TableRead, Upload
+from tests.faults.timeline import find_decreases, get_surviving_events, group_by
+
+_STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
+COVERAGE_REFUSAL_CODE = "insufficient_coverage"
+
+
+def compute_credit(history, firm_id, digest):
+    summary = Summary.from_bytes(history.contents[digest])
+    return min(history.setup.sample_weights[firm_id], max(int(summary.sizes.sum()), int(summary.counts.sum())))
+
+
+def get_final_reads(history):
+    return {read.round_id: read for read in history.get_events(RoundRead) if read.is_final}
+
+
+def check_receipts_match_requests(history):
+    for upload in history.get_events(Upload):
+        if (receipt := upload.receipt) is None:
+            continue
+        try:
+            receipt.verify(history.setup.public_key)
+        except FedRouterError:
+            yield f"{upload} has an invalid signature"
+        expected = (
+            upload.round_id,
+            upload.firm_id,
+            upload.digest,
+            compute_credit(history, upload.firm_id, upload.digest),
+        )
+        if (receipt.round_id, receipt.firm_id, receipt.upload_digest, receipt.credited_weight) != expected:
+            yield f"{upload} has a receipt for other than {expected}"
+
+
+def check_one_receipt_per_round_and_firm(history):
+    for key, uploads in group_by(get_surviving_events(history, Upload), "round_id", "firm_id").items():
+        if len({upload.receipt for upload in uploads if upload.receipt}) > 1:
+            yield f"(round_id, firm_id)={key} has several different receipts"
+
+
+def check_acknowledged_uploads_are_durable(history):
+    """A receipt's upload is in every manifest that is read later, and in the manifest of the sealed round."""
+    reads_by_round = group_by(get_surviving_events(history, RoundRead), "round_id")
+    final_reads = get_final_reads(history)
+    for upload in get_surviving_events(history, Upload):
+        if upload.receipt is None:
+            continue
+        if upload.round_id not in final_reads:
+            yield f"{upload} belongs to a round that no longer exists"
+        entry = ManifestEntry(upload.firm_id, upload.digest, upload.receipt.credited_weight)
+        for read in reads_by_round.get(upload.round_id, ()):
+            if (read.state != "open" or read.start_time > upload.end_time) and entry not in read.manifest:
+                yield f"{upload} is missing from the round in state={read.state} at time={read.start_time:.3f}"
+                break
+
+
+def check_refused_uploads_are_not_counted(history):
+    """A counted upload was sent, and was not declared late or in conflict: its sender must get the receipt."""
+    sent_by_key = group_by(history.get_events(Upload), "round_id", "firm_id", "digest")
+    surviving_by_key = group_by(get_surviving_events(history, Upload), "round_id", "firm_id", "digest")
+    for round_id, read in get_final_reads(history).items():
+        for entry in read.manifest:
+            key = round_id, entry.firm_id, entry.upload_digest
+            if all(upload.refusal_code for upload in sent_by_key.get(key, ())):
+                yield f"round_id={round_id} counts {entry}, which was never sent or always refused"
+            uploads = surviving_by_key.get(key, ())
+            acknowledgement_time = min((upload.end_time for upload in uploads if upload.receipt), default=np.inf)
+            for upload in uploads:
+                is_permanent = upload.refusal_code in ("round_closed", "upload_conflict")
+                if is_permanent or (upload.refusal_code and upload.start_time > acknowledgement_time):
+                    yield f"{upload} was refused although round_id={round_id} counts it"
+
+
+def check_weight_is_counted_once(history):
+    registered_weight = sum(history.setup.sample_weights.values())
+    for read in history.get_events(RoundRead):
+        if len({entry.firm_id for entry in read.manifest}) != len(read.manifest):
+            yield f"round_id={read.round_id} lists a firm twice"
+        known_entries = [entry for entry in read.manifest if entry.upload_digest in history.contents]
+        weight = sum(compute_credit(history, entry.firm_id, entry.upload_digest) for entry in known_entries)
+        if (read.acknowledged_weight, read.registered_weight) != (weight, registered_weight):
+            yield f"{read} should have acknowledged_weight={weight} and registered_weight={registered_weight}"
+
+
+def check_coverage_decides_the_outcome(history):
+    for read in history.get_events(RoundRead):
+        has_coverage = 100 * read.acknowledged_weight >= 60 * read.registered_weight
+        if read.state == "published" and (not has_coverage or read.table_version is None):
+            yield f"{read} is published without coverage or without a table"
+        if read.state != "published" and read.table_version is not None:
+            yield f"{read} has a table although it is not published"
+        if has_coverage and read.refusal_code == COVERAGE_REFUSAL_CODE:
+            yield f"{read} is refused for its coverage, which suffices"
+
+
+def check_round_states_only_advance(history):
+    final_reads = get_final_reads(history)
+    for round_id, reads in group_by(get_surviving_events(history, RoundRead), "round_id").items():
+        columns = zip(*((read.start_time, read.end_time, _STATE_RANKS[read.state]) for read in reads), strict=True)
+        for index, _ in find_decreases(*map(np.array, columns)):
+            yield f"round_id={round_id} returned to state={reads[index].state} at time={reads[index].start_time:.3f}"
+        if len({frozenset(read.manifest) for read in reads if read.state != "open"}) > 1:
+            yield f"round_id={round_id} changed its manifest after the seal"
+        if len({(read.state, read.table_version) for read in reads if _STATE_RANKS[read.state] == 2}) > 1:
+            yield f"round_id={round_id} has several outcomes"
+        if round_id not in final_reads or _STATE_RANKS[final_reads[round_id].state] != 2:
+            yield f"round_id={round_id} has vanished or never ended"
+
+
+def check_one_round_is_unfinished(history):
+    """No round is unfinished after a later round has been seen."""
+    reads = get_surviving_events(history, RoundRead)
+    columns = ([getattr(read, name) for read in reads] for name in ("start_time", "end_time", "round_id"))
+    for index, later_round_id in find_decreases(*map(np.array, columns)):
+        if _STATE_RANKS[reads[index].state] != 2:
+            yield f"round_id={reads[index].round_id} is unfinished beside round_id={later_round_id}"
+
+
+def check_tables_come_from_published_rounds(history):
+    """Each built table belongs to exactly one published round, and counts the evaluations of its manifest once."""
+    tables = decode_tables(history)
+    published_reads = [read for read in get_final_reads(history).values() if read.state == "published"]
+    reads_by_version = group_by(published_reads, "table_version")
+    built_versions = {read.version for read in get_surviving_events(history, TableRead)}
+    built_versions -= {read.version for read in history.get_events(TableRead) if read.is_derived}
+    for version in built_versions | reads_by_version.keys():
+        reads = reads_by_version.get(version, ())
+        if len(reads) != 1 or version not in tables:
+            yield f"table version={version} is unreadable or belongs to {len(reads)} published rounds"
+            continue
+        table, expected_counts = tables[version][0], {}
+        for entry in reads[0].manifest:
+            if entry.upload_digest in history.contents:
+                summary = Summary.from_bytes(history.contents[entry.upload_digest])
+                for model, count in zip(summary.models, summary.counts.sum(axis=0).tolist(), strict=True):
+                    expected_counts[model] = expected_counts.get(model, 0) + count
+        counts = {model.name: int(table.arrays.sample_counts[-1, i]) for i, model in enumerate(table.header.models)}
+        is_count_equal = all(
+            count == expected_counts[name] for name, count in counts.items() if expected_counts.get(name)
+        )
+        if table.header.firm_count != len(reads[0].manifest) or not is_count_equal:
+            yield (
+                f"table version={version} has firm_count={table.header.firm_count} and sample_counts={counts}, "
+                f"expected {len(reads[0].manifest)} and {expected_counts}"
+            )
+
+
+CHECKS = (
+    check_receipts_match_requests,
+    check_one_receipt_per_round_and_firm,
+    check_acknowledged_uploads_are_durable,
+    check_refused_uploads_are_not_counted,
+    check_weight_is_counted_once,
+    check_coverage_decides_the_outcome,
+    check_round_states_only_advance,
+    check_one_round_is_unfinished,
+    check_tables_come_from_published_rounds,
+)

@@ -1,0 +1,37 @@
+"""Real-time order of recorded calls."""
+
+import numpy as np
+
+from tests.faults.history import StoreRestore
+
+
+def group_by(events, *field_names):
+    """Return {value of the field, or tuple of values: events}."""
+    groups = {}
+    for event in events:
+        values = tuple(getattr(event, name) for name in field_names)
+        groups.setdefault(values if len(values) > 1 else values[0], []).append(event)
+    return groups
+
+
+def get_surviving_events(history, event_type):
+    """Return the events whose effect no restore from a backup may have undone."""
+    restores = history.get_events(StoreRestore)
+    return [
+        event
+        for event in history.get_events(event_type)
+        if all(event.end_time < restore.start_time or event.start_time > restore.end_time for restore in restores)
+    ]
+
+
+def find_decreases(start_times, end_times, values):
+    """Return (index, highest earlier value) of each call that returned less than a call that ended before it began.
+
+    Calls that overlap in time may return their values in either order.
+    """
+    if not len(values):
+        return []
+    order = np.argsort(end_times)
+    running_maxima = np.concatenate([[values.min()], np.maximum.accumulate(values[order])])
+    floors = running_maxima[np.searchsorted(end_times[order], start_times, side="left")]
+    return [(index, floors[index]) for index in np.flatnonzero(values < floors)]
