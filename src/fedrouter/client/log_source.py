@@ -2,26 +2,41 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Literal, Protocol, runtime_checkable
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import EmbeddingSpace
 
 UNKNOWN_TIMESTAMP = -1
 
+IdentifierKind = Literal["query_id", "client", "matter"]
+_HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
+
+
+def hash_identifier(kind: IdentifierKind, value: str) -> int:
+    """Return the nonzero 64-bit hash under which the ledger stores an identifier.
+
+    Surrounding whitespace is ignored, and so is the letter case of a client or matter.
+    """
+    text = value.strip() if kind == "query_id" else value.strip().casefold()
+    return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1
+
 
 @dataclass(frozen=True, repr=False)
 class LogBatch:
-    """Consecutive usable rows of a log."""
+    """Consecutive usable rows of a log. Each hash is from `hash_identifier`, or 0 for a row without the value."""
 
     embeddings: NDArray[np.float32]  # [n, dimension]; C-contiguous, finite and nonzero, of any length.
     model_indices: NDArray[np.int32]  # [n]; into the `models` that the reader was given.
     quality: NDArray[np.float64]  # [n]; 0 to 1.
     cost: NDArray[np.float64]  # [n]; USD.
-    query_id_hashes: NDArray[np.uint64] | None = None  # [n]; 0 for a row without a `query_id`.
+    query_id_hashes: NDArray[np.uint64] | None = None  # [n]
     timestamps_ms: NDArray[np.int64] | None = None  # [n]; Unix time, or UNKNOWN_TIMESTAMP.
+    client_hashes: NDArray[np.uint64] | None = None  # [n]
+    matter_hashes: NDArray[np.uint64] | None = None  # [n]
 
 
 class LogSource(Protocol):
@@ -33,4 +48,32 @@ class LogSource(Protocol):
 
     def estimate_row_count(self) -> int | None:
         """Return the approximate number of rows if it is cheap to know."""
+        ...
+
+
+@runtime_checkable
+class SegmentedLogSource(LogSource, Protocol):
+    """A log made of segments, such as files or row groups, so that a later round reads only those that changed."""
+
+    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Sequence[bytes]:
+        """Return one fingerprint per segment, in log order. Equal fingerprints imply equal usable rows."""
+        ...
+
+    def read_segments(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int]
+    ) -> Iterator[tuple[int, LogBatch]]:
+        """Yield (segment index, batch) for the ascending `segment_indices` of the latest `list_segments` call."""
+        ...
+
+
+@runtime_checkable
+class DescribedLogSource(LogSource, Protocol):
+    """A log with import settings."""
+
+    def detect_embedding_space(self) -> EmbeddingSpace:
+        """Return the declared space, or else the default name with the dimension of the first usable row."""
+        ...
+
+    def get_excluded_hashes(self) -> Sequence[int]:
+        """Return the hashes of the excluded clients and matters. `read_batches` omits their rows."""
         ...
