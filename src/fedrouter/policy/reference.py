@@ -62,9 +62,23 @@ def compute_estimates(table: TableData, embeddings: NDArray[np.float32]) -> Esti
     region_scores = queries @ arrays.region_vectors.T.astype(np.float64)
     regions = region_scores.argmax(axis=1)
     is_unfamiliar = region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions]
-    rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
     features = (queries @ arrays.feature_vectors.T.astype(np.float64)) * inverse_norms[:, None]
-    offsets = features.astype(np.float32) - arrays.feature_means[rows]
+    return _evaluate_regions(table, regions, is_unfamiliar, features.astype(np.float32))
+
+
+def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
+    """Return the estimates at means of unit queries, such as centroids. Unlike queries, they are not rescaled."""
+    regions = (centers @ table.arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
+    features = centers @ table.arrays.feature_vectors.T.astype(np.float32)
+    return _evaluate_regions(table, regions, np.zeros(len(centers), bool), features)
+
+
+def _evaluate_regions(
+    table: TableData, regions: NDArray[np.int64], is_unfamiliar: NDArray[np.bool_], features: NDArray[np.float32]
+) -> Estimates:
+    arrays = table.arrays
+    rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
+    offsets = features - arrays.feature_means[rows]
     groups = arrays.slope_groups[rows]
     quality_scores = arrays.quality_scores[rows]
     cost_scores = np.zeros_like(quality_scores)

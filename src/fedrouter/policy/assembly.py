@@ -1,0 +1,121 @@
+"""From fitted regressions to the arrays of a table: quantization, confidence margins and evidence counts."""
+
+from concurrent.futures import Executor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import expit, logit
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
+from fedrouter.policy.effects import sum_cells
+from fedrouter.policy.evidence import Evidence
+from fedrouter.policy.regions import Regions
+from fedrouter.policy.regression import MIN_COST, Regression
+from fedrouter.policy.settings import MIN_TRUSTED_FIRM_COUNT, MIN_TRUSTED_SAMPLE_COUNT
+from fedrouter.policy.shrinkage import Floats
+
+# A query is unfamiliar if its score is below this share of the mean score of its region's queries.
+_FAMILIAR_SCORE_RATIO = 0.4
+# This share of the mean region vector is subtracted from all. That changes no ranking and saves int8 range.
+_CENTERING_SHARE = 0.9
+
+
+def quantize_regions(regions: Regions) -> tuple[NDArray[np.int8], NDArray[np.float32]]:
+    """Return the region vectors and the scores below which a query is unfamiliar."""
+    vectors = regions.metric.transform(regions.metric.compute_unit_points(regions.centers))
+    vectors -= _CENTERING_SHARE * vectors.mean(axis=0)
+    vectors = np.rint(vectors * (127 / max(np.abs(vectors).max(), 1e-20)))
+    mean_scores = np.einsum("ij,ij->i", vectors, regions.centers)
+    thresholds = mean_scores - (1 - _FAMILIAR_SCORE_RATIO) * np.abs(mean_scores)
+    return vectors.astype(np.int8), thresholds.astype(np.float32)
+
+
+def assemble_arrays(
+    evidence: Evidence, regions: Regions, quality: Regression, cost: Regression, executor: Executor
+) -> TableArrays:
+    design = quality.design
+    weights = np.bincount(regions.labels, evidence.sizes)
+    weights /= weights.sum()
+    sample_counts, firm_counts = _count_evidence(quality)
+    (scores, deviations), (log_costs, _) = executor.map(_average_trees, (quality, cost))
+    qualities, costs = expit(scores), np.exp(np.minimum(log_costs, 20))
+    costs[costs < 2 * MIN_COST] = 0
+    margins = _compute_margins(quality, scores, deviations, sample_counts, firm_counts)
+    margins = _append_mean_row(margins, weights)
+    margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
+
+    scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
+    feature_vectors = np.rint(design.feature_directions * scales)
+    region_vectors, min_region_scores = quantize_regions(regions)
+
+    def convert_slopes(regression: Regression) -> NDArray[np.float32]:
+        # The last group, without slopes, serves unfamiliar queries.
+        slopes = regression.slopes.slopes.transpose(0, 2, 1) * (design.feature_gains[:, None] / scales)
+        return np.concatenate([slopes, np.zeros_like(slopes[:1])]).astype(np.float32)
+
+    return TableArrays(
+        region_vectors=region_vectors,
+        min_region_scores=min_region_scores,
+        feature_vectors=feature_vectors.astype(np.int8),
+        feature_means=_append_mean_row(regions.centers @ feature_vectors.T, weights),
+        slope_groups=np.append(design.region_groups, design.region_groups.max() + 1).astype(np.int32),
+        quality_slopes=convert_slopes(quality),
+        cost_slopes=convert_slopes(cost),
+        quality_scores=np.vstack([scores, logit(np.clip(weights @ qualities, 1e-6, 1 - 1e-6))]).astype(np.float32),
+        quality_margins=margins,
+        costs=_append_mean_row(costs, weights),
+        sample_counts=np.minimum(np.rint(sample_counts), 2**32 - 1).astype(np.uint32),
+        firm_counts=np.minimum(firm_counts, 2**16 - 1).astype(np.uint16),
+        region_centers=regions.centers.astype(np.float16),
+        region_weights=weights.astype(np.float32),
+        region_ages=np.zeros(len(weights), np.uint8),
+    )
+
+
+def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.float32]:
+    return np.vstack([values, weights @ values]).astype(np.float32)
+
+
+def _count_evidence(quality: Regression) -> tuple[Floats, Floats]:
+    """Return the samples and the firms [K + 1, M] behind each estimate of quality."""
+    design = quality.design
+    shape = design.region_count, design.model_count
+    is_used = quality.is_firm_used[design.firms].astype(np.float32)
+    sample_counts = sum_cells(design.region_models, design.counts * is_used, *shape)
+    shares = is_used / np.bincount(design.contributions)[design.contributions]
+    firm_counts = np.rint(sum_cells(design.region_models, shares, *shape))
+    model_firm_counts = (sum_cells(design.firm_models, is_used, design.firm_count, shape[1]) > 0).sum(axis=0)
+    return np.vstack([sample_counts, sample_counts.sum(axis=0)]), np.vstack([firm_counts, model_firm_counts])
+
+
+def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
+    """Return scores [K, M] averaged over the trees, and the standard deviation of each minus its region's mean."""
+    effects = regression.regions
+    posteriors = [
+        effects.infer(index, effects.precisions, effects.weighted_sums) for index in range(len(regression.design.trees))
+    ]
+    covariances = np.mean([posterior.covariances for posterior in posteriors], axis=0)
+    # Uncertainty that all models share does not affect the choice between them.
+    shares = (effects.precisions + 1e-9) / (effects.precisions + 1e-9).sum(axis=1, keepdims=True)
+    projections = np.einsum("kij,kj->ki", covariances, shares)
+    variances = np.einsum("kii->ki", covariances)
+    return np.mean([posterior.means for posterior in posteriors], axis=0), np.sqrt(np.maximum(variances, 0))
+
+
+def _compute_margins(
+    quality: Regression, scores: Floats, deviations: Floats, sample_counts: Floats, firm_counts: Floats
+) -> Floats:
+    """Return quality minus its lower bound [K, M]."""
+    settings, effects = quality.settings, quality.regions
+    deviations = np.sqrt(deviations**2 + quality.firms.variances[-1] / np.maximum(firm_counts[-1], 1))
+    bounds = scores
+    if settings.has_thin_margin:
+        # Thin evidence may lower a bound but not raise it.
+        min_firm_counts = np.minimum(firm_counts[-1], MIN_TRUSTED_FIRM_COUNT)
+        is_thick = (firm_counts[:-1] >= min_firm_counts) & (sample_counts[:-1] >= MIN_TRUSTED_SAMPLE_COUNT)
+        bounds = np.minimum(
+            scores, effects.infer(0, effects.precisions * is_thick, effects.weighted_sums * is_thick).means
+        )
+        bounds = np.where(is_thick, scores, bounds)
+    return np.asarray(expit(scores) - expit(bounds - settings.margin_deviations * deviations))

@@ -1,0 +1,84 @@
+"""The coordinator's merge: from one round's summaries to a table."""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from fedrouter.formats.federation import ModelSpec, compute_next_identifier, get_time_ms, parse_model_pool
+from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
+from fedrouter.formats.summary import Summary
+from fedrouter.formats.table import TableData, TableHeader
+from fedrouter.policy.assembly import assemble_arrays
+from fedrouter.policy.design import create_design
+from fedrouter.policy.evidence import stack_summaries
+from fedrouter.policy.regions import fit_regions
+from fedrouter.policy.regression import CostRegression, QualityRegression, Regression
+from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.table import RoutingTable
+
+_MAX_THREAD_COUNT = 16
+
+
+class BuildResult(NamedTuple):
+    """`flagged_firms` maps the ID of each firm whose data contradicts the others' to the reason."""
+
+    data: TableData
+    flagged_firms: dict[str, str]
+
+
+def build_table(
+    summaries: Iterable[Summary], models: Iterable[str | ModelSpec], previous: RoutingTable | None = None
+) -> RoutingTable:
+    """Merge one summary per firm into an unsigned table for `models`, with a version above that of `previous`."""
+    result = build_table_data(
+        summaries,
+        models,
+        previous.data if previous else None,
+        version=compute_next_identifier(previous.version if previous else 0, get_time_ms()),
+        parent_digest=compute_digest(previous.to_bytes()[:-SIGNATURE_SIZE]) if previous else "",
+    )
+    return RoutingTable(result.data)
+
+
+def build_table_data(
+    summaries: Iterable[Summary],
+    models: Iterable[str | ModelSpec],
+    previous: TableData | None,
+    *,
+    version: int,
+    parent_digest: str = "",
+    manifest_digest: str = "",
+    sample_weights: Mapping[str, int] | None = None,
+    settings: PolicySettings = DEFAULT_SETTINGS,
+) -> BuildResult:
+    """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
+
+    `previous` supplies the warm start and the regions to carry over; one from another embedding space is ignored.
+    `sample_weights` are the firms' registered weights, by firm ID.
+    """
+    pool: Sequence[ModelSpec] = parse_model_pool(models)
+    evidence = stack_summaries(summaries, pool, sample_weights or {})
+    if previous and previous.header.embedding_space != evidence.embedding_space:
+        previous = None
+    initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else None
+    thread_count = min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
+    with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
+        regions = fit_regions(evidence, initial_centers, settings, executor)
+        design = create_design(evidence, regions, settings)
+        quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
+        for _ in range(settings.iteration_count):
+            list(executor.map(Regression.run_iteration, (quality, cost)))
+        arrays = assemble_arrays(evidence, regions, quality, cost, executor)
+    header = TableHeader(
+        version=version,
+        models=tuple(pool),
+        embedding_space=evidence.embedding_space,
+        parent_digest=parent_digest,
+        manifest_digest=manifest_digest,
+        firm_count=len(evidence.firm_ids),
+    )
+    return BuildResult(TableData(header, arrays), {})

@@ -1,0 +1,163 @@
+"""The additive terms of the regression. Each holds its coefficients, its fitted prior and its value per cell.
+
+`update` refits a term to `residuals`, the working response minus all other terms, with `weights` as precisions.
+"""
+
+from functools import reduce
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.policy.design import Design
+from fedrouter.policy.settings import PolicySettings
+from fedrouter.policy.shrinkage import (
+    LEVEL_COUNT,
+    CovarianceStatistics,
+    Floats,
+    TreePosterior,
+    create_covariance,
+    infer_tree,
+    update_covariance,
+)
+
+Cells = NDArray[np.float32]
+
+_ROOT_VARIANCE = 25.0
+# Degrees of freedom of the Student t prior on firm effects, under which one extreme firm does not move the others.
+_FIRM_FREEDOM = 5.0
+
+
+def sum_cells(indices: NDArray[np.intp], values: Cells | None, row_count: int, model_count: int) -> Floats:
+    """Return sums [row_count, model_count] of `values` by combined index."""
+    return np.bincount(indices, values, row_count * model_count).reshape(row_count, model_count).astype(np.float64)
+
+
+class RegionEffects:
+    """One score per region and model, shrunk along a tree of regions."""
+
+    def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
+        self._design, self._settings, self._initial_scores = design, settings, initial_scores
+        self._covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
+        self.scores = np.tile(initial_scores, (design.region_count, 1))
+        self.precisions, self.weighted_sums = np.zeros_like(self.scores), np.zeros_like(self.scores)
+        self.values: Cells = initial_scores.astype(np.float32)[design.models]
+
+    def update(self, residuals: Cells, weights: Cells) -> None:
+        design = self._design
+        self.precisions = sum_cells(design.region_models, weights, *self.scores.shape)
+        self.weighted_sums = sum_cells(design.region_models, weights * residuals, *self.scores.shape)
+        posterior = self.infer(0, self.precisions, self.weighted_sums)
+        self._covariances = [
+            update_covariance(covariance, statistics, self._settings.covariance_prior_count)
+            for covariance, statistics in zip(self._covariances, posterior.statistics[:-1], strict=True)
+        ]
+        self.scores = posterior.means
+        self.values = self.scores.astype(np.float32).ravel()[design.region_models]
+
+    def infer(self, tree_index: int, precisions: Floats, weighted_sums: Floats) -> TreePosterior:
+        root = create_covariance(self._design.model_count, 0, _ROOT_VARIANCE)
+        centered_sums = weighted_sums - precisions * self._initial_scores
+        posterior = infer_tree(self._design.trees[tree_index], [*self._covariances, root], precisions, centered_sums)
+        return posterior._replace(means=posterior.means + self._initial_scores)
+
+
+class SlopeEffects:
+    """One slope per group of regions, feature and model, shrunk toward a global slope and that toward 0."""
+
+    def __init__(self, design: Design, settings: PolicySettings) -> None:
+        self._design, self._settings = design, settings
+        group_count, feature_count = int(design.region_groups.max()) + 1, design.features.shape[1]
+        self._covariances = [create_covariance(design.model_count, scale * 3e-4, scale * 1e-4) for scale in (0.3, 1)]
+        self._blocks = [
+            slice(*bounds) for bounds in zip(design.block_starts[:-1], design.block_starts[1:], strict=True)
+        ]
+        self.slopes = np.zeros((group_count, design.model_count, feature_count))
+        self.values: Cells = np.zeros_like(design.counts)
+
+    def update(self, residuals: Cells, weights: Cells) -> None:
+        """Make one Gauss-Seidel pass over the features, which are nearly uncorrelated."""
+        features, (group_count, _, feature_count) = self._design.features, self.slopes.shape
+        if feature_count == 0:
+            return
+        grams, moments = np.zeros((*self.slopes.shape, feature_count)), np.zeros(self.slopes.shape)
+        for index, block in zip(np.ndindex(self.slopes.shape[:2]), self._blocks, strict=True):
+            if block.start < block.stop:
+                weighted = features[block] * weights[block, None]
+                grams[index], moments[index] = weighted.T @ features[block], residuals[block] @ weighted
+        tree, statistics = [np.zeros(group_count, np.intp)], []
+        for feature in range(feature_count):
+            self.slopes[:, :, feature] = 0
+            weighted_sums = moments[:, :, feature] - np.einsum("gmf,gmf->gm", grams[:, :, feature], self.slopes)
+            posterior = infer_tree(tree, self._covariances, grams[:, :, feature, feature], weighted_sums)
+            self.slopes[:, :, feature] = posterior.means
+            statistics.append(posterior.statistics)
+        self._covariances = [
+            update_covariance(
+                covariance, CovarianceStatistics(*reduce(np.add, level)), self._settings.covariance_prior_count
+            )
+            for covariance, level in zip(self._covariances, zip(*statistics, strict=True), strict=True)
+        ]
+        for slopes, block in zip(self.slopes.astype(np.float32).reshape(-1, feature_count), self._blocks, strict=True):
+            self.values[block] = features[block] @ slopes
+
+
+class FirmEffects:
+    """Per firm: a coefficient on each of `basis_count` covariates, the first of them constant, and one per model."""
+
+    def __init__(self, design: Design, basis_count: int) -> None:
+        self._design, self._basis_count = design, basis_count
+        self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 0.01), np.full(design.model_count, 0.01)])
+        self._scales = np.ones((design.firm_count, len(self.variances)))
+        self.coefficients = np.zeros_like(self._scales)
+        self.values: Cells = np.zeros_like(design.counts)
+
+    def update(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> Cells:
+        """Refit jointly with effects that all firms share, and return the shared part per cell.
+
+        A grader's offset is confounded with the models that the firm tried; alternating updates would crawl.
+        """
+        design, basis_count = self._design, self._basis_count
+        grams, moments = self._compute_normal_equations(residuals, weights, bases)
+        prior_variances = self.variances * self._scales
+        posteriors = np.linalg.inv(grams + np.eye(len(self.variances)) / prior_variances[:, None, :])
+        gains = posteriors @ grams
+        shared_gram = (gains / prior_variances[:, :, None]).sum(axis=0)[basis_count:, basis_count:]
+        own = np.einsum("fij,fj->fi", posteriors, moments)
+        shared_moments = (own / prior_variances).sum(axis=0)[basis_count:]
+        shared = np.linalg.solve(shared_gram + np.eye(design.model_count) / _ROOT_VARIANCE, shared_moments)
+        self.coefficients = own - gains[:, :, basis_count:] @ shared
+        self._update_variances(np.einsum("fii->fi", posteriors) / prior_variances)
+        coefficients = self.coefficients.astype(np.float32)
+        self.values = (coefficients[:, basis_count:] + coefficients[:, :1]).ravel()[design.firm_models]
+        for index, basis in enumerate(bases, 1):
+            # A mean over firms other than 0 belongs to the regions' scores.
+            self.values += (coefficients[:, index] - coefficients[:, index].mean())[design.firms] * basis
+        return shared.astype(np.float32)[design.models]
+
+    def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, Floats]:
+        design, basis_count = self._design, self._basis_count
+        shape, size = (design.firm_count, design.model_count), len(self.variances)
+        grams, moments = np.zeros((design.firm_count, size, size)), np.zeros((design.firm_count, size))
+        moments[:, basis_count:] = sum_cells(design.firm_models, weights * residuals, *shape)
+        moments[:, 0] = moments[:, basis_count:].sum(axis=1)
+        for index, weighted in enumerate([weights, *(weights * basis for basis in bases)]):
+            sums = sum_cells(design.firm_models, weighted, *shape)
+            grams[:, index, basis_count:] = grams[:, basis_count:, index] = sums
+            grams[:, index, 0] = grams[:, 0, index] = sums.sum(axis=1)
+            for other, basis in enumerate(bases[:index], 1):
+                grams[:, index, other] = grams[:, other, index] = np.bincount(design.firms, weighted * basis, shape[0])
+            if index > 0:
+                moments[:, index] = np.bincount(design.firms, weighted * residuals, shape[0])
+        diagonal = np.arange(basis_count, size)
+        grams[:, diagonal, diagonal] = grams[:, 0, basis_count:]
+        return grams, moments
+
+    def _update_variances(self, uncertainty_ratios: Floats) -> None:
+        """`uncertainty_ratios` are posterior over prior variances; 1 minus each is an effective observation count."""
+        squares = self.coefficients**2
+        scatter, counts = (squares / self._scales).sum(axis=0), (1 - uncertainty_ratios).sum(axis=0)
+        models = slice(self._basis_count, None)
+        scatter[models], counts[models] = scatter[models].sum(), counts[models].sum()
+        self.variances = np.maximum((scatter + self.variances) / (counts + 1), 1e-5)
+        expected_squares = squares / self.variances + uncertainty_ratios * self._scales
+        self._scales = (_FIRM_FREEDOM + expected_squares) / (_FIRM_FREEDOM + 1)

@@ -1,0 +1,162 @@
+"""Regions: weighted k-means over the centroids, in a metric that discounts variation within a region."""
+
+from concurrent.futures import Executor
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.policy.clustering import (
+    Clustering,
+    assign_clusters,
+    compute_cluster_means,
+    compute_squared_norms,
+    fit_clusters,
+)
+from fedrouter.policy.evidence import Evidence
+from fedrouter.policy.settings import PolicySettings
+
+MIN_REGION_FIRM_COUNT = 3
+# Centers are fitted on at most this many centroids; all centroids are then assigned.
+_MAX_FIT_ROW_COUNT = 131072
+_MAX_COVARIANCE_ROW_COUNT = 16384
+_MAX_WHITENED_COUNT = 64
+
+
+class Metric(NamedTuple):
+    """The linear map that removes the fraction `reductions` [r] along each of the unit `directions` [r, D]."""
+
+    directions: NDArray[np.float32]
+    reductions: NDArray[np.float32]
+
+    def transform(self, vectors: NDArray[np.float32]) -> NDArray[np.float32]:
+        return np.asarray(vectors - ((vectors @ self.directions.T) * self.reductions) @ self.directions)
+
+    def compute_unit_points(self, vectors: NDArray[np.float32]) -> NDArray[np.float32]:
+        return normalize_rows(self.transform(vectors))
+
+
+class Regions(NamedTuple):
+    """`centers` [K, D] are means of centroids, and `labels` [N] give each centroid's region."""
+
+    centers: NDArray[np.float32]
+    labels: NDArray[np.intp]
+    metric: Metric
+
+
+def normalize_rows(vectors: NDArray[np.float32]) -> NDArray[np.float32]:
+    return np.asarray(vectors / np.sqrt(np.maximum(compute_squared_norms(vectors), 1e-30))[:, None])
+
+
+def count_firms(labels: NDArray[np.intp], firms: NDArray[np.intp], label_count: int) -> NDArray[np.intp]:
+    """Return the number of distinct `firms` with each label."""
+    return np.bincount(np.unique(firms * label_count + labels) % label_count, minlength=label_count)
+
+
+def compute_merge_distances(centers: NDArray[np.float32], settings: PolicySettings) -> NDArray[np.float32]:
+    """Return the squared distance between unit points below which two regions are one. It scales with their spread."""
+    squared_norms = np.maximum(compute_squared_norms(centers), 1e-6)
+    return np.asarray(settings.merge_distance * np.clip(1 - squared_norms, 1e-3, 0.5) / np.maximum(squared_norms, 0.5))
+
+
+def compute_residual_spectrum(
+    centroids: NDArray[np.float32], clustering: Clustering, weights: NDArray[np.float64]
+) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+    """Return the principal variances (descending) and directions [r, D] of centroids around their region's center."""
+    rows = slice(None, None, 1 + len(centroids) // _MAX_COVARIANCE_ROW_COUNT)
+    residuals = centroids[rows] - clustering.centers[clustering.labels[rows]]
+    residuals *= np.sqrt(weights[rows] / weights[rows].sum()).astype(np.float32)[:, None]
+    if len(residuals) < residuals.shape[1]:
+        _, deviations, directions = np.linalg.svd(residuals, full_matrices=False)
+        return deviations**2, directions
+    variances, directions = np.linalg.eigh(residuals.T @ residuals)
+    return np.maximum(variances[::-1], 0), np.ascontiguousarray(directions.T[::-1])
+
+
+def fit_regions(
+    evidence: Evidence, initial_centers: NDArray[np.float32] | None, settings: PolicySettings, executor: Executor
+) -> Regions:
+    """Fit regions that each draw on at least MIN_REGION_FIRM_COUNT firms, or on all if there are fewer."""
+    firm_sizes = np.bincount(evidence.firms, evidence.sizes)[evidence.firms]
+    weights = (
+        evidence.sizes / firm_sizes * np.minimum(firm_sizes, np.quantile(firm_sizes, 0.9)) ** settings.size_exponent
+    )
+    region_count = int(np.clip(len(weights) / settings.centroids_per_region, 1, settings.max_region_count))
+    rows: Any = slice(None)
+    if len(weights) > _MAX_FIT_ROW_COUNT:
+        rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
+    metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
+    chunks = np.array_split(evidence.centroids, 1 + len(weights) // 4096)
+    points = np.concatenate(list(executor.map(metric.compute_unit_points, chunks)))
+    if initial_centers is not None:
+        initial_centers = metric.compute_unit_points(initial_centers[:region_count])
+    clustering = fit_clusters(
+        points[rows],
+        region_count,
+        weights[rows],
+        initial_centers=initial_centers,
+        iteration_count=4,
+        seed=settings.seed,
+        executor=executor,
+    )
+    centers = compute_cluster_means(evidence.centroids[rows], clustering.labels, weights[rows]).centers
+    parents = _merge_regions(
+        clustering.centers, np.bincount(clustering.labels, weights[rows]), compute_merge_distances(centers, settings)
+    )
+    unit_centers = normalize_rows(
+        compute_cluster_means(points[rows], parents[clustering.labels], weights[rows]).centers
+    )
+    labels = _assign_regions(points, unit_centers, evidence, executor)
+    return Regions(*compute_cluster_means(evidence.centroids, labels, weights), metric)
+
+
+def _fit_metric(
+    centroids: NDArray[np.float32],
+    weights: NDArray[np.float64],
+    region_count: int,
+    settings: PolicySettings,
+    executor: Executor,
+) -> Metric:
+    """Shorten the directions in which centroids vary most within regions: slopes model those better than splits."""
+    rows = slice(None, None, 1 + len(centroids) // _MAX_COVARIANCE_ROW_COUNT)
+    sample, sample_weights = np.ascontiguousarray(centroids[rows]), weights[rows]
+    cluster_count = max(1, min(region_count, len(sample) // 16))
+    clustering = fit_clusters(
+        sample, cluster_count, sample_weights, iteration_count=3, seed=settings.seed, executor=executor
+    )
+    variances, directions = compute_residual_spectrum(sample, clustering, sample_weights)
+    limit = settings.whitening_ratio * max(float(variances[min(len(variances) // 4, _MAX_WHITENED_COUNT)]), 1e-6)
+    is_large = variances > limit
+    return Metric(directions[is_large], 1 - np.sqrt(limit / variances[is_large]))
+
+
+def _merge_regions(
+    centers: NDArray[np.float32], weights: NDArray[Any], max_distances: NDArray[np.float32]
+) -> NDArray[np.intp]:
+    """Return the region that absorbs each region: the heaviest remaining one within `max_distances`, or itself."""
+    unit_centers = normalize_rows(centers)
+    is_close = 2 - 2 * (unit_centers @ unit_centers.T) < max_distances
+    parents = np.full(len(centers), -1)
+    for region in np.argsort(-weights, kind="stable"):
+        if parents[region] < 0:
+            parents[is_close[region] & (parents < 0)] = region
+            parents[region] = region
+    return parents
+
+
+def _assign_regions(
+    points: NDArray[np.float32], unit_centers: NDArray[np.float32], evidence: Evidence, executor: Executor
+) -> NDArray[np.intp]:
+    """Assign every point, and dissolve regions with too few firms into their neighbors."""
+    min_firm_count = min(MIN_REGION_FIRM_COUNT, len(evidence.firm_ids))
+    labels = assign_clusters(points, unit_centers, executor)
+    is_kept = np.ones(len(unit_centers), bool)
+    while True:
+        firm_counts = count_firms(labels, evidence.firms, len(unit_centers))
+        deficient = np.flatnonzero(is_kept & (firm_counts < min_firm_count))
+        if len(deficient) == 0:
+            return labels
+        # Only the smaller half is dissolved per pass, because its centroids may complete the other half.
+        is_kept[deficient[np.argsort(firm_counts[deficient], kind="stable")[: (len(deficient) + 1) // 2]]] = False
+        is_orphan = ~is_kept[labels]
+        labels[is_orphan] = np.flatnonzero(is_kept)[assign_clusters(points[is_orphan], unit_centers[is_kept], executor)]
