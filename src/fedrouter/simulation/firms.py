@@ -66,7 +66,7 @@ class SimulatedFirm:
             choices = np.argmax(log_odds + rng.gumbel(size=log_odds.shape), axis=1)
         else:
             choices = _sample_indices(self._model_shares, row_count, rng)
-        return self.tried_models[choices].astype(np.int32)
+        return np.asarray(self.tried_models[choices], np.int32)
 
     def sample_outcomes(
         self, expected_quality: NDArray[np.float64], expected_cost: NDArray[np.float64], rng: np.random.Generator

@@ -62,7 +62,7 @@ class SimulatedModels:
         return expit(logits), costs
 
     def _add_topic_difficulties(self, queries: LatentQueries, features: NDArray[np.float64]) -> NDArray[np.float64]:
-        return self._difficulties[queries.topics] + features[:, 0]
+        return np.asarray(self._difficulties[queries.topics] + features[:, 0])
 
     def _compute_features(self, queries: LatentQueries) -> NDArray[np.float64]:
         """Return [n, _FEATURE_COUNT], each with mean 0 and the standard deviation `query_effect`."""

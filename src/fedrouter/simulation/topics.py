@@ -106,10 +106,11 @@ def _fill_embeddings(
             key = keys[row, 1]
             for column in range(dimension):
                 vector[column] += share * noise_scales[column] * _compute_noise(key, column)
-        for index in range(len(basis)):
-            latent = latents[row, index]
+        for index in range(0, LATENT_COUNT, 4):
+            first, second, third, fourth = latents[row, index : index + 4]
             for column in range(dimension):
-                vector[column] += latent * basis[index, column]
+                value = vector[column] + first * basis[index, column] + second * basis[index + 1, column]
+                vector[column] = value + third * basis[index + 2, column] + fourth * basis[index + 3, column]
         # An integer sum is exact in any order, so it vectorizes without `fastmath`.
         squared_norm = np.int32(0)
         for column in range(dimension):
