@@ -1,0 +1,1 @@
+"""Runs a cluster of local processes, and the nodes of a replicated store."""

@@ -1,0 +1,239 @@
+"""Starts and stops a cluster of local processes."""
+
+import contextlib
+import fcntl
+import os
+import subprocess
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from fedrouter.cluster.info import (
+    INFO_FILE_NAME,
+    ClusterError,
+    ClusterInfo,
+    ClusterSettings,
+    ProcessInfo,
+    ProcessRole,
+    load_cluster_info,
+)
+from fedrouter.cluster.layout import FEDROUTER_COMMAND, create_layout, get_coordinator_directory, get_store_directory
+from fedrouter.cluster.ports import release_ports, reserve_port
+from fedrouter.cluster.processes import (
+    create_start_error,
+    find_group_leader,
+    is_alive,
+    poll_until,
+    spawn_process,
+    stop_groups,
+    wait_until_listening,
+)
+from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, load_node_configuration, read_database_url
+from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import (
+    DEFAULT_DIMENSION,
+    DEFAULT_EMBEDDING_SPACE_NAME,
+    EmbeddingSpace,
+    parse_model_pool,
+)
+from fedrouter.formats.files import PathLike, create_private_directory
+
+START_TIMEOUT_SECONDS = 120.0
+MAX_PROCESS_COUNT = 1024
+# Patroni needs etcd to stop cleanly, and the others need the database.
+_STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (("router", "coordinator"), ("postgres",), ("etcd",))
+
+
+def start_cluster(
+    directory: PathLike,
+    models: Sequence[str] | None = None,
+    *,
+    router_count: int | None = None,
+    worker_count: int | None = None,
+    coordinator_count: int | None = None,
+    replicated: bool | None = None,
+    dimension: int | None = None,
+    embedding_space: str | None = None,
+    router_arguments: Sequence[str] | None = None,
+) -> ClusterInfo:
+    """Create the cluster in `directory`, or restart those of its processes that are down. Return when they listen.
+
+    A new cluster defaults to one routing node with one worker, and to one coordinator, or three if `replicated`.
+    For an existing cluster, each argument is None or the value that the cluster was created with.
+    """
+    arguments = {
+        "models": None if models is None else tuple(model.name for model in parse_model_pool(models)),
+        "router_count": router_count,
+        "worker_count": worker_count,
+        "coordinator_count": coordinator_count,
+        "replicated": replicated,
+        "dimension": dimension,
+        "embedding_space": embedding_space,
+        "router_arguments": None if router_arguments is None else tuple(map(str, router_arguments)),
+    }
+    given_settings = {name: value for name, value in arguments.items() if value is not None}
+    path = Path(directory).resolve()
+    settings = None if (path / INFO_FILE_NAME).exists() else _create_settings(path, given_settings)
+    with _lock_directory(create_private_directory(path)):
+        if settings is not None and not (path / INFO_FILE_NAME).exists():
+            create_layout(path, settings).save()
+        cluster = load_cluster_info(path)
+        _check_settings(cluster, path, given_settings)
+        is_new = all(process.pid is None for process in cluster.processes)
+        try:
+            _start_missing_processes(cluster)
+        except BaseException:
+            if is_new:
+                _stop_processes(cluster)
+            raise
+        return cluster
+
+
+def start_process(directory: PathLike, name: str) -> ClusterInfo:
+    """Start the process `name` if it is down, and return without waiting for it to listen."""
+    with _lock_directory(Path(directory)):
+        cluster = load_cluster_info(directory)
+        _spawn_missing_processes(cluster, [cluster.get_process(name)])
+        return cluster
+
+
+def stop_cluster(directory: PathLike) -> list[str]:
+    """Stop all processes and keep their data. Return the names of those that were running."""
+    load_cluster_info(directory)
+    with _lock_directory(Path(directory)):
+        return _stop_processes(load_cluster_info(directory))
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    """Serialize launchers, which would otherwise start a process twice."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _create_settings(directory: Path, given_settings: dict[str, Any]) -> ClusterSettings:
+    if "models" not in given_settings:
+        raise InvalidInputError(f"directory={str(directory)!r} holds no cluster, so models (--models) is required")
+    defaults: dict[str, Any] = {
+        "coordinator_count": STORE_NODE_COUNT if given_settings.get("replicated") else 1,
+        "dimension": DEFAULT_DIMENSION,
+        "embedding_space": DEFAULT_EMBEDDING_SPACE_NAME,
+    }
+    settings = ClusterSettings(**(defaults | given_settings))
+    for name, minimum in (("router_count", 0), ("worker_count", 1), ("coordinator_count", 1)):
+        if not minimum <= getattr(settings, name) <= MAX_PROCESS_COUNT:
+            raise InvalidInputError(f"{name}={getattr(settings, name)}, expected {minimum} to {MAX_PROCESS_COUNT}")
+    try:
+        msgspec.convert({"name": settings.embedding_space, "dimension": settings.dimension}, EmbeddingSpace)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid embedding space: {error}") from error
+    return settings
+
+
+def _check_settings(cluster: ClusterInfo, directory: Path, given_settings: dict[str, Any]) -> None:
+    if cluster.directory != str(directory):
+        raise ConflictError(f"the cluster was created in directory={cluster.directory!r} and cannot run elsewhere")
+    for name, value in given_settings.items():
+        if value != getattr(cluster.settings, name):
+            raise ConflictError(
+                f"the cluster in {directory} was created with {name}={getattr(cluster.settings, name)!r}, not "
+                f"{value!r}; omit the option to restart it, or choose another directory"
+            )
+
+
+def _spawn_missing_processes(cluster: ClusterInfo, infos: Sequence[ProcessInfo]) -> dict[str, psutil.Process]:
+    """Return the leaders of the new process groups by name."""
+    leaders = {}
+    for info in infos:
+        if leader := find_group_leader(info):
+            info.pid = leader.pid
+        else:
+            for port in info.ports:
+                reserve_port(port, Path(cluster.directory))
+            leaders[info.name] = spawn_process(info)
+        cluster.save()
+    return leaders
+
+
+def _wait_for_processes(cluster: ClusterInfo, leaders: dict[str, psutil.Process]) -> None:
+    for name, leader in leaders.items():
+        wait_until_listening(cluster.get_process(name), leader, START_TIMEOUT_SECONDS)
+
+
+def _start_missing_processes(cluster: ClusterInfo) -> None:
+    if cluster.settings.replicated:
+        start_store(cluster)
+    if not Path(cluster.admin_credentials).exists():
+        _initialize_coordinator(cluster)
+    leaders = _spawn_missing_processes(cluster, cluster.get_processes("coordinator"))
+    _enroll_routers(cluster, leaders)
+    leaders |= _spawn_missing_processes(cluster, cluster.get_processes("router"))
+    _wait_for_processes(cluster, leaders)
+
+
+def start_store(cluster: ClusterInfo) -> None:
+    """Start the etcd and postgres processes that are down. Return when the store tolerates the loss of a node."""
+    # Imported here, because psycopg would slow down the start of every cluster.
+    from fedrouter.cluster.store.status import is_store_healthy
+
+    leaders = _spawn_missing_processes(cluster, cluster.get_processes("etcd", "postgres"))
+    if not leaders:
+        return
+    configuration = load_node_configuration(get_store_directory(Path(cluster.directory)) / "store-0")
+
+    def check_health() -> bool:
+        for name, leader in leaders.items():
+            if not is_alive(leader):
+                raise create_start_error(cluster.get_process(name), "exited during start-up")
+        return is_store_healthy(configuration)
+
+    if not poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3):
+        reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"
+        raise create_start_error(cluster.get_process(list(leaders)[-1]), reason)
+
+
+def _initialize_coordinator(cluster: ClusterInfo) -> None:
+    directory, settings = Path(cluster.directory), cluster.settings
+    if any(process.pid for process in cluster.get_processes("router")):
+        raise ClusterError(
+            f"{cluster.admin_credentials} is missing although the cluster has run; restore "
+            f"{get_coordinator_directory(directory)} from a backup, because a new signing key would be refused"
+        )
+    arguments = ["coordinator", "init", "--directory", str(get_coordinator_directory(directory))]
+    arguments += [f"--models={','.join(settings.models)}", f"--dimension={settings.dimension}"]
+    arguments += [f"--embedding-space={settings.embedding_space}", *(f"--url={u}" for u in cluster.coordinator_urls)]
+    environment = dict(os.environ)
+    # The URL holds a password, and other users can read a command line.
+    environment.pop("FEDROUTER_DATABASE_URL", None)
+    if settings.replicated:
+        environment["FEDROUTER_DATABASE_URL"] = read_database_url(get_store_directory(directory))
+    result = subprocess.run([*FEDROUTER_COMMAND, *arguments], env=environment, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise ClusterError(f"`coordinator init` failed with exit_status={result.returncode}:\n{result.stderr.strip()}")
+
+
+def _enroll_routers(cluster: ClusterInfo, coordinator_leaders: dict[str, psutil.Process]) -> None:
+    routers = [router for router in cluster.routers if not Path(router.credentials).exists()]
+    if not routers:
+        return
+    # Imported here, so that a restart does not load the HTTP client.
+    from fedrouter.coordinator.admin_client import AdminClient
+
+    _wait_for_processes(cluster, coordinator_leaders)
+    with contextlib.closing(AdminClient(load_credentials(cluster.admin_credentials))) as admin:
+        for router in routers:
+            admin.add_node(router.name).save(router.credentials)
+
+
+def _stop_processes(cluster: ClusterInfo) -> list[str]:
+    names = [name for roles in _STOP_ORDER for name in stop_groups(cluster.get_processes(*roles))]
+    release_ports((port for process in cluster.processes for port in process.ports), Path(cluster.directory))
+    return names

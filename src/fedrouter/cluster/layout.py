@@ -1,0 +1,95 @@
+"""Chooses the ports, directories and command lines of a new local cluster."""
+
+import secrets
+import sys
+from pathlib import Path
+
+from fedrouter.cluster.info import ClusterInfo, ClusterSettings, ProcessInfo, ProcessRole, RouterInfo
+from fedrouter.cluster.ports import LOOPBACK_HOST, allocate_port
+from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, NodeAddress, write_store_configuration
+from fedrouter.formats.files import create_private_directory, write_file_atomically
+
+# `-P` keeps the working directory off `sys.path`.
+FEDROUTER_COMMAND = (sys.executable, "-P", "-m", "fedrouter")
+
+
+def get_coordinator_directory(directory: Path) -> Path:
+    """All coordinators of a local cluster share this directory."""
+    return directory / "coordinator"
+
+
+def get_store_directory(directory: Path) -> Path:
+    """Return the directory of the replicated store's configuration, which no data directory contains."""
+    return directory / "store"
+
+
+def _describe_process(
+    directory: Path, name: str, role: ProcessRole, data_directory: Path, ports: list[int], arguments: list[object]
+) -> ProcessInfo:
+    return ProcessInfo(
+        name=name,
+        role=role,
+        argv=[*FEDROUTER_COMMAND, *map(str, arguments)],
+        data_directory=str(data_directory),
+        ports=ports,
+        log_path=str(directory / "logs" / f"{name}.log"),
+    )
+
+
+def create_store_processes(directory: Path) -> list[ProcessInfo]:
+    """Write the configuration of a replicated store on loopback, and return its etcd and postgres processes."""
+    addresses = [
+        NodeAddress(f"store-{index}", LOOPBACK_HOST, *(allocate_port(directory) for _ in range(4)))
+        for index in range(STORE_NODE_COUNT)
+    ]
+    write_store_configuration(get_store_directory(directory), addresses)
+    processes = []
+    for index, address in enumerate(addresses):
+        ports_by_role: dict[ProcessRole, list[int]] = {
+            "etcd": [address.etcd_client_port, address.etcd_peer_port],
+            "postgres": [address.postgres_port, address.patroni_port],
+        }
+        for role, ports in ports_by_role.items():
+            name = f"{role}-{index}"
+            arguments: list[object] = ["cluster", "run", role, "--data-directory", directory / name]
+            arguments += ["--node-directory", get_store_directory(directory) / address.name]
+            processes.append(_describe_process(directory, name, role, directory / name, ports, arguments))
+    return processes
+
+
+def create_layout(directory: Path, settings: ClusterSettings) -> ClusterInfo:
+    """Write the files that need no running process, and return the cluster with nothing started."""
+    processes = create_store_processes(directory) if settings.replicated else []
+    coordinator_directory = get_coordinator_directory(directory)
+    coordinator_urls, routers = [], []
+    arguments: list[object]
+    for index in range(settings.coordinator_count):
+        port = allocate_port(directory)
+        arguments = ["coordinator", "serve", "--directory", coordinator_directory]
+        arguments += ["--host", LOOPBACK_HOST, "--port", port]
+        name = f"coordinator-{index}"
+        processes.append(_describe_process(directory, name, "coordinator", coordinator_directory, [port], arguments))
+        coordinator_urls.append(f"http://{LOOPBACK_HOST}:{port}")
+
+    # One token for all routing nodes, because a client that fails over between them sends the same one.
+    token = secrets.token_urlsafe(32)
+    credentials_directory = create_private_directory(directory / "credentials")
+    token_path = credentials_directory / "router-token"
+    write_file_atomically(token_path, token.encode())
+    for index in range(settings.router_count):
+        name, port = f"router-{index}", allocate_port(directory)
+        credentials_path = credentials_directory / f"{name}.json"
+        arguments = ["router", "serve", "--credentials", credentials_path, "--data-directory", directory / name]
+        arguments += ["--host", LOOPBACK_HOST, "--port", port, "--workers", settings.worker_count]
+        arguments += ["--token-file", token_path, "--name", name, *settings.router_arguments]
+        processes.append(_describe_process(directory, name, "router", directory / name, [port], arguments))
+        url = f"http://{LOOPBACK_HOST}:{port}"
+        routers.append(RouterInfo(name=name, url=url, token=token, credentials=str(credentials_path)))
+    return ClusterInfo(
+        directory=str(directory),
+        coordinator_urls=coordinator_urls,
+        admin_credentials=str(coordinator_directory / "admin.json"),
+        routers=routers,
+        processes=processes,
+        settings=settings,
+    )

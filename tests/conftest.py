@@ -1,0 +1,24 @@
+"""Fixtures that any test can use."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from tests.support.cluster import DEFAULT_MODELS, run_cluster
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """A function with the arguments of `start_cluster` after `directory`. Its clusters stop after the test."""
+    indexes = itertools.count()
+    with contextlib.ExitStack() as stack:
+        yield lambda models=DEFAULT_MODELS, **settings: stack.enter_context(
+            run_cluster(tmp_path / f"cluster-{next(indexes)}", models, **settings)
+        )
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """A running cluster with one coordinator, one routing node and DEFAULT_MODELS."""
+    return create_cluster()
