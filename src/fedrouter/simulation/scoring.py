@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,7 @@ FRONTIER_COST_WEIGHTS = (0.0, *COST_WEIGHTS, 300.0, 3000.0)
 TEST_QUERY_COUNT = 2000
 # Standard errors come from the means of this many blocks of each firm's queries.
 BLOCK_COUNT = 50
+_TASK_COUNT = 24
 _REGRET_ROWS = [FRONTIER_COST_WEIGHTS.index(cost_weight) for cost_weight in COST_WEIGHTS]
 
 Floats = NDArray[np.float64]
@@ -118,14 +120,16 @@ def score_table(
     model_count: int = POOL_SIZE,
     executor: Executor | None = None,
 ) -> Score:
-    """Score `table` on each firm's test queries. `executor` is a thread pool."""
-
-    def score_firm(firm_index: int) -> Score:
-        queries = world.sample_queries(firm_index, TEST_QUERY_COUNT)
-        return score_choices(choose_table_models(table, queries.embeddings), queries, model_count)
-
-    indices = range(world.firm_count) if firm_indices is None else firm_indices
-    return concatenate_scores(executor.map(score_firm, indices) if executor else map(score_firm, indices))
+    """Score `table` on the test queries of `firm_indices`, by default of all firms."""
+    indices = list(range(world.firm_count) if firm_indices is None else firm_indices)
+    if executor:
+        task_size = -(-len(indices) // _TASK_COUNT)
+        tasks = [indices[start : start + task_size] for start in range(0, len(indices), task_size)]
+        return concatenate_scores(executor.map(partial(score_table, table, world, model_count=model_count), tasks))
+    return concatenate_scores(
+        score_choices(choose_table_models(table, queries.embeddings), queries, model_count)
+        for queries in (world.sample_queries(index, TEST_QUERY_COUNT) for index in indices)
+    )
 
 
 def compare_scores(score: Score, baseline: Score) -> Comparison:

@@ -1,6 +1,7 @@
 """Run one function for every firm of a world, in this process or in a pool of workers."""
 
 import multiprocessing
+import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
 from typing import TypeVar
@@ -14,7 +15,9 @@ Result = TypeVar("Result")
 
 
 def create_worker_pool(worker_count: int | None = None) -> ProcessPoolExecutor:
-    """Return a pool whose workers each use one BLAS thread."""
+    """Return a pool whose workers each use one BLAS thread; by default one worker per usable core."""
+    if worker_count is None and hasattr(os, "sched_getaffinity"):
+        worker_count = len(os.sched_getaffinity(0))
     return ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn"), _limit_threads)
 
 

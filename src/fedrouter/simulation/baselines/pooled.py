@@ -200,7 +200,7 @@ def _score_shrunk_means(world: World, cells: list[_FirmCells], regions: NDArray[
         qualities = [exclusions + shrink_means(counts, sums, levels, priors) for priors in QUALITY_PRIOR_COUNTS]
         quality, cost = max(
             ((quality, cost) for quality in qualities for cost in costs),
-            key=lambda pair: compute_total_utility(choose_models(*pair, COST_WEIGHTS), utilities),
+            key=lambda pair: compute_total_utility(choose_models(pair[0], pair[1], COST_WEIGHTS), utilities),
         )
         scores.append(_score_estimates(world, cells, quality, cost))
     return scores

@@ -1,0 +1,1 @@
+"""Benchmarks of the routing policy on simulated worlds and on RouterBench."""
