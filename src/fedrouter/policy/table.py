@@ -1,12 +1,11 @@
 """`RoutingTable`: a table with its decision function."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -14,40 +13,19 @@ from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableErro
 from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy import kernels
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
+from fedrouter.policy.decision import BatchDecision as BatchDecision
+from fedrouter.policy.decision import Decision as Decision
 
 if TYPE_CHECKING:
     from fedrouter.policy.matrix_product import MatrixProduct
 
-DEFAULT_COST_WEIGHT = 10.0
 MAX_COST_WEIGHT = 1e12
 ALL_MODELS_MASK = 2**64 - 1
 # Below this row count, the call into ONNX Runtime costs more than it saves.
 _MIN_ONNX_ROW_COUNT = 2
 # The products of one chunk stay in the L2 cache between the two kernels.
 _CHUNK_ROW_COUNT = 64
-
-
-class Decision(msgspec.Struct, frozen=True):
-    """One decision. `decision_id` is set by a routing node, and `blend_digest` by a table blended inside a firm."""
-
-    model: str
-    fallback_models: list[str]
-    table_version: int
-    region: int
-    expected_quality: float
-    expected_cost: float
-    decision_id: str | None = None
-    is_unfamiliar: bool = False
-    is_exploration: bool = False
-    blend_digest: str | None = None
-
-
-class BatchDecision(msgspec.Struct, frozen=True):
-    """The chosen model of each query of a batch, all from one table."""
-
-    models: Sequence[str]
-    table_version: int
-    blend_digest: str | None = None
 
 
 def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:
@@ -113,7 +91,7 @@ class RoutingTable:
 
         With `explore`, choose the eligible model with the highest upper bound instead.
         """
-        parameters = self._parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
         status, flags, region, ranking, quality, cost = kernels.decide_query(
             self.convert_embeddings(embedding, axis_count=1), *parameters, *self._packed
         )
@@ -136,11 +114,11 @@ class RoutingTable:
         max_cost: float | None = None,
     ) -> BatchDecision:
         """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch."""
-        parameters = self._parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
         _, decisions = self.decide(
             self.convert_embeddings(embeddings, axis_count=2), np.array([parameters], kernels.PARAMETER_DTYPE)
         )
-        return BatchDecision(self.get_chosen_models(decisions), self.version, self.blend_digest)
+        return self.create_batch_decision(decisions)
 
     def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return quantized queries (uint8) and DECISION_DTYPE records, for callers that validate their own input.
@@ -175,13 +153,18 @@ class RoutingTable:
         indices = ranking.to_bytes(kernels.RANKING_LENGTH, "little")
         return [self.models[index] for index in indices if index != kernels.NO_MODEL]
 
-    def get_chosen_models(self, decisions: NDArray[Any]) -> list[str]:
-        """Return the chosen model of each decision, or raise the error of the first failed one."""
+    def create_batch_decision(self, decisions: NDArray[Any]) -> BatchDecision:
+        """Convert DECISION_DTYPE records, or raise the error of the first failed one."""
         if decisions["status"].any():
             row_index = int(np.flatnonzero(decisions["status"])[0])
             raise create_status_error(decisions["status"][row_index], f"embeddings[{row_index}]")
-        names: list[str] = np.array(self.models, object)[decisions["ranking"] & 255].tolist()
-        return names
+        return BatchDecision(
+            np.array(self.models, object)[decisions["ranking"] & 255].tolist(),
+            self.version,
+            self.blend_digest,
+            unfamiliar_indices=(decisions["flags"] & kernels.FLAG_UNFAMILIAR).nonzero()[0].tolist(),
+            exploration_indices=(decisions["flags"] & kernels.FLAG_EXPLORED).nonzero()[0].tolist(),
+        )
 
     def convert_embeddings(self, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
         """Return `values` as a C-contiguous float32 array with `axis_count` axes, the last of the table's dimension."""
@@ -207,7 +190,7 @@ class RoutingTable:
 
         return create_matrix_product(self._packed.matrix)
 
-    def _parse_parameters(
+    def parse_parameters(
         self,
         cost_weight: float,
         min_quality: float | None,
@@ -215,6 +198,7 @@ class RoutingTable:
         allowed_models: Collection[str] | None,
         explore: bool,
     ) -> tuple[float, float, float, int, bool]:
+        """Validate a request's parameters and return the fields of PARAMETER_DTYPE."""
         try:
             limits = float(cost_weight), float(min_quality or 0), math.inf if max_cost is None else float(max_cost)
             allowed_mask = self.get_allowed_mask(allowed_models)

@@ -1,0 +1,74 @@
+"""`fedrouter router`: run a routing node."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.logging_setup import configure_logging
+from fedrouter.router.settings import (
+    DEFAULT_AUDIT_SIZE_MIB,
+    DEFAULT_MAX_EXPLORATION_RATE,
+    AuditFailurePolicy,
+    NodeSettings,
+    get_default_name,
+)
+
+app = typer.Typer(no_args_is_help=True)
+
+
+@app.callback()
+def describe_group() -> None:
+    """Run a routing node."""
+
+
+@app.command("serve")
+def serve_router(
+    credentials: CredentialsOption,
+    data_directory: Annotated[Path, typer.Option(help="Holds tables, the version floor and the audit log.")],
+    host: Annotated[str, typer.Option(help="Any address but loopback needs TLS.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free port.")] = 8700,
+    workers: Annotated[int, typer.Option(min=1, max=256, help="HTTP processes; at most one per core.")] = 1,
+    token_file: Annotated[
+        Path | None, typer.Option(help="The callers' bearer token. By default DATA_DIRECTORY/token is generated.")
+    ] = None,
+    name: Annotated[str | None, typer.Option(help="Shown to the operator. By default the host name.")] = None,
+    floor_directory: Annotated[
+        Path | None, typer.Option(help="Holds the second version floor; never restore it. By default in memory.")
+    ] = None,
+    allowed_models: Annotated[str | None, typer.Option(help="Comma-separated; no other model is chosen.")] = None,
+    exploration_rate: Annotated[float, typer.Option(help="Largest share of queries that try another model.")] = 0.0,
+    max_exploration_rate: Annotated[
+        float, typer.Option(help="Refuse a larger --exploration-rate.")
+    ] = DEFAULT_MAX_EXPLORATION_RATE,
+    blend: Annotated[Path | None, typer.Option(help="Blend each table with this file of the firm's evidence.")] = None,
+    audit_size_mib: Annotated[int, typer.Option(help="Older audit records are deleted.")] = DEFAULT_AUDIT_SIZE_MIB,
+    on_audit_failure: Annotated[
+        AuditFailurePolicy, typer.Option(help="On a full disk, serve unrecorded (drop) or reply 503 (block).")
+    ] = "drop",
+    tls_certificate: Annotated[Path | None, typer.Option(help="PEM certificate chain.")] = None,
+    tls_key: Annotated[Path | None, typer.Option(help="PEM private key.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Follow the coordinator and serve decisions until SIGTERM."""
+    from fedrouter.router.http.listeners import create_tls_context
+    from fedrouter.router.server import RouterServer
+
+    configure_logging()
+    settings = NodeSettings(
+        credentials=load_credentials(credentials),
+        data_directory=data_directory.absolute(),
+        name=name or get_default_name(),
+        floor_directory=floor_directory,
+        allowed_models=None if allowed_models is None else allowed_models.replace(",", " ").split(),
+        exploration_rate=exploration_rate,
+        max_exploration_rate=max_exploration_rate,
+        blend_path=blend,
+        audit_size_mib=audit_size_mib,
+        on_audit_failure=on_audit_failure,
+    )
+    server = RouterServer(settings, host, port, workers, token_file, create_tls_context(host, tls_certificate, tls_key))
+    print_result({"url": server.url, "token_file": server.token_path}, as_json)
+    server.run()

@@ -1,0 +1,40 @@
+"""The results of routing. This module is separate from the kernels so that an HTTP client imports no compiler."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+DEFAULT_COST_WEIGHT = 10.0
+
+
+class Decision(msgspec.Struct, frozen=True, gc=False):
+    """One decision. `decision_id` is set by a routing node, and `blend_digest` by a table blended inside a firm."""
+
+    model: str
+    fallback_models: list[str]
+    table_version: int
+    region: int
+    expected_quality: float
+    expected_cost: float
+    decision_id: str | None = None
+    is_unfamiliar: bool = False
+    is_exploration: bool = False
+    blend_digest: str | None = None
+
+
+class BatchDecision(msgspec.Struct, frozen=True):
+    """The chosen model of each query of a batch, all from one table. The index lists name the flagged rows."""
+
+    models: Sequence[str]
+    table_version: int
+    blend_digest: str | None = None
+    first_decision_id: str | None = None
+    unfamiliar_indices: Sequence[int] = ()
+    exploration_indices: Sequence[int] = ()
+
+    def get_decision_id(self, row_index: int) -> str | None:
+        """Return the ID of one row's decision. The IDs of a batch end in consecutive sequence numbers."""
+        if self.first_decision_id is None:
+            return None
+        stream_id, _, first_sequence = self.first_decision_id.partition("-")
+        return f"{stream_id}-{int(first_sequence) + range(len(self.models))[row_index]}"

@@ -1,0 +1,103 @@
+"""The files of the audit log.
+
+Each process writes one *stream*, whose decisions have consecutive sequence numbers. A stream is split into
+*segments*, each for one table. A segment is a header followed by fixed-size records, so a decision ID
+(`<stream_id>-<sequence>`) locates its record without an index. The writer holds a lock on its open segment.
+"""
+
+import contextlib
+import enum
+import fcntl
+import os
+import re
+import struct
+from io import FileIO
+from pathlib import Path
+from typing import NamedTuple
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.router.locks import try_lock_file
+
+_MAGIC = b"FRAUDIT\0"
+_FORMAT_VERSION = 1
+_HEADER = struct.Struct("<8sHHIQQQ64s44s20x")
+_NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
+
+HEADER_SIZE = _HEADER.size
+
+
+class SegmentState(enum.IntEnum):
+    OPEN = 0  # Its writer is running, or crashed.
+    ROTATED = 1  # A later segment may continue the stream.
+    CLOSED = 2  # The stream ended in an orderly way.
+
+
+class SegmentHeader(NamedTuple):
+    """`end_sequence` is the next sequence number when the header was last written; dropped decisions count."""
+
+    state: int
+    dimension: int
+    table_version: int
+    first_sequence: int
+    end_sequence: int
+    blend_digest: str
+    public_key: str
+
+    def to_bytes(self) -> bytes:
+        return _HEADER.pack(_MAGIC, _FORMAT_VERSION, *self[:5], self.blend_digest.encode(), self.public_key.encode())
+
+
+class Segment(NamedTuple):
+    """What the name of a segment file says. Segments sort by stream, then by sequence number."""
+
+    stream_id: str
+    first_sequence: int
+    table_version: int
+
+    def get_path(self, data_directory: Path) -> Path:
+        return data_directory / "audit" / f"{self.stream_id}-{self.first_sequence}-{self.table_version}.audit"
+
+
+def read_header(file: FileIO) -> SegmentHeader:
+    content = os.pread(file.fileno(), HEADER_SIZE, 0)
+    if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
+        raise InvalidInputError(f"audit segment {file.name} has a damaged header", "invalid_audit_log")
+    _, format_version, state, dimension, version, first_sequence, end_sequence, *texts = _HEADER.unpack(content)
+    if format_version != _FORMAT_VERSION:
+        raise InvalidInputError(
+            f"audit segment {file.name} has format_version={format_version}; this release reads {_FORMAT_VERSION}",
+            "invalid_audit_log",
+        )
+    blend_digest, public_key = (text.rstrip(b"\0").decode("latin-1") for text in texts)
+    return SegmentHeader(state, dimension, version, first_sequence, end_sequence, blend_digest, public_key)
+
+
+def has_writer(file: FileIO) -> bool:
+    return not try_lock_file(file, fcntl.LOCK_SH)
+
+
+def list_segments(data_directory: Path, stream_id: str = "") -> list[Segment]:
+    """Return the segments of one stream, or of all, in order."""
+    try:
+        names = os.listdir(data_directory / "audit")
+    except FileNotFoundError:
+        return []
+    matches = (_NAME_PATTERN.fullmatch(name) for name in names if name.startswith(stream_id))
+    return sorted(Segment(match[1], int(match[2]), int(match[3])) for match in matches if match)
+
+
+def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
+    """Delete the least recently written segments until the log fits in `max_size` bytes, and return the others."""
+    statuses = {}
+    for segment in list_segments(data_directory):
+        with contextlib.suppress(FileNotFoundError):
+            statuses[segment] = segment.get_path(data_directory).stat()
+    total_size = sum(status.st_size for status in statuses.values())
+    for segment in sorted(statuses, key=lambda segment: statuses[segment].st_mtime_ns):
+        if total_size <= max_size:
+            break
+        with FileIO(segment.get_path(data_directory)) as file:
+            if not has_writer(file):
+                os.unlink(file.name)
+                total_size -= statuses.pop(segment).st_size
+    return list(statuses)

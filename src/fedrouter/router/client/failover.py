@@ -1,0 +1,122 @@
+"""The failover rules of one call, free of I/O. The clients perform the attempts that a `Call` asks for."""
+
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from fedrouter.errors import AuthenticationError, FedRouterError, NotFoundError, RetryLaterError
+from fedrouter.router.client.nodes import SUSPENSION_SECONDS, Node, NodePool
+from fedrouter.router.client.wire import Request
+from fedrouter.transport import decode_error_reply
+
+ReplyT = TypeVar("ReplyT")
+
+# While every node fails, rounds of attempts repeat for this long, which covers the restart of a node.
+_RETRY_SECONDS = 1.5
+_RETRY_INTERVAL_SECONDS = 0.05
+# A reply from a lagging node is used once the other nodes have been silent for this many hedge intervals.
+_LAGGING_HEDGE_COUNT = 12
+# A large batch takes longer, and is hedged later.
+_HEDGE_BODY_SIZE = 256 << 10
+
+
+class Call(Generic[ReplyT]):
+    """Usage: until `reply` is set, start an attempt if `advance` returns a node, then wait until `wake_time` for
+    an outcome and record it. Attempts that are still running at the end are abandoned."""
+
+    def __init__(self, pool: NodePool[Any], request: Request[ReplyT], now: float) -> None:
+        self.reply: ReplyT | None = None
+        self.wake_time = now
+        self._pool, self._request, self._start_time = pool, request, now
+        self._hedge_seconds = pool.hedge_seconds * (1 + len(request.body) // _HEDGE_BODY_SIZE)
+        self._untried_nodes = pool.nodes.copy()
+        self._running_nodes: list[Node[Any]] = []
+        self._retriable_nodes: list[Node[Any]] = []
+        self._lagging_reply: Any = None
+        self._lagging_deadline = 0.0
+        self._error: FedRouterError | None = None
+
+    def advance(self, now: float) -> Node[Any] | None:
+        """Return the node to send the request to now, if any. Raises the call's error when no hope is left."""
+        if now < self.wake_time:
+            return None
+        deadline = self._start_time + self._pool.timeout_seconds
+        for node in self._running_nodes:
+            node.probe_time = now + SUSPENSION_SECONDS
+        if self._lagging_reply is not None:
+            self._untried_nodes = [node for node in self._untried_nodes if not node.is_silent]
+            deadline = min(deadline, self._lagging_deadline)
+            if now >= deadline or not (self._untried_nodes or self._running_nodes):
+                for node in self._running_nodes:
+                    node.is_silent = True
+                self.reply = self._lagging_reply
+                return None
+        if now >= deadline:
+            urls = ", ".join(node.url for node in self._running_nodes)
+            raise RetryLaterError(
+                f"no reply within timeout_seconds={self._pool.timeout_seconds}: {urls or self._error}"
+            )
+        if self._untried_nodes:
+            node = self._pool.select_node(self._untried_nodes, now)
+            self._untried_nodes.remove(node)
+            self._running_nodes.append(node)
+            self.wake_time = min(now + self._hedge_seconds, deadline)
+            return node
+        is_retrying = bool(self._running_nodes) or now < self._start_time + _RETRY_SECONDS
+        if self._retriable_nodes and is_retrying and self._lagging_reply is None:
+            self._untried_nodes, self._retriable_nodes = self._retriable_nodes, []
+            self.wake_time = min(now + _RETRY_INTERVAL_SECONDS, deadline)
+        elif self._running_nodes:
+            self.wake_time = deadline
+        else:
+            assert self._error is not None
+            raise self._error
+        return None
+
+    def record_reply(self, node: Node[Any], http_status: int, body: bytes, now: float) -> None:
+        """Raises the error of a request that no node would accept."""
+        node.is_silent = False
+        if http_status != 200:
+            self._record_error(node, decode_error_reply(http_status, body), now)
+            return
+        try:
+            reply = self._request.decoder.decode(body)
+        except msgspec.DecodeError as error:
+            self._record_error(node, RetryLaterError(f"{node.url} sent an unexpected reply: {error}"), now)
+            return
+        pool = self._pool
+        version = getattr(reply, "table_version", pool.highest_version)
+        if version >= pool.highest_version:
+            pool.highest_version, node.probe_time, self.reply = version, 0.0, reply
+            return
+        self._end_attempt(node, now)
+        if self._lagging_reply is None:
+            self._lagging_deadline = now + _LAGGING_HEDGE_COUNT * self._hedge_seconds
+        if self._lagging_reply is None or version > self._lagging_reply.table_version:
+            self._lagging_reply = reply
+
+    def record_failure(self, node: Node[Any], error: OSError, is_reused: bool, now: float) -> None:
+        """`is_reused` says that the connection came from the pool, where the node may have closed it long ago."""
+        node.is_silent = False
+        if is_reused:
+            self._running_nodes.remove(node)
+            self._untried_nodes.append(node)
+            self.wake_time = now
+        else:
+            self._record_error(node, RetryLaterError(f"{node.url}: {type(error).__name__}: {error}"), now)
+
+    def _record_error(self, node: Node[Any], error: FedRouterError, now: float) -> None:
+        if isinstance(error, NotFoundError) and self._request.is_node_specific:
+            self._running_nodes.remove(node)
+            self.wake_time, self._error = now, self._error or error
+            return
+        if not isinstance(error, RetryLaterError | AuthenticationError):
+            raise error
+        self._end_attempt(node, now)
+        if isinstance(error, RetryLaterError) and error.code not in ("table_too_old", "overloaded"):
+            self._retriable_nodes.append(node)
+        self._error = error
+
+    def _end_attempt(self, node: Node[Any], now: float) -> None:
+        self._running_nodes.remove(node)
+        node.probe_time, self.wake_time = now + SUSPENSION_SECONDS, now

@@ -1,0 +1,91 @@
+"""The nodes that a client knows, and the order in which it tries them."""
+
+import random
+import ssl
+from collections.abc import Sequence
+from typing import Any, Generic, TypeVar
+from urllib.parse import urlsplit
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.files import PathLike
+from fedrouter.router.client.wire import Request
+from fedrouter.transport import is_loopback_host
+
+ConnectionT = TypeVar("ConnectionT")
+
+DEFAULT_TIMEOUT_SECONDS = 10.0
+DEFAULT_HEDGE_SECONDS = 0.02
+# A node that failed or lagged is tried last for this long. Then one request probes it.
+SUSPENSION_SECONDS = 0.5
+
+
+class Node(Generic[ConnectionT]):
+    def __init__(self, url: str, token: str) -> None:
+        try:
+            parts = urlsplit(url)
+            self.is_tls = parts.scheme == "https"
+            self.host, self.port = parts.hostname or "", parts.port or (443 if self.is_tls else 80)
+        except (ValueError, AttributeError, TypeError) as error:
+            raise InvalidInputError(f"url={url!r} is invalid: {error}") from error
+        if parts.scheme not in ("http", "https") or not self.host or not url.isascii() or " " in url:
+            raise InvalidInputError(f"url={url!r}, expected http://HOST:PORT or https://HOST:PORT")
+        if not self.is_tls and not is_loopback_host(self.host):
+            raise InvalidInputError(f"url={url} is not on loopback, so it must use https")
+        self.url = url
+        self._path = parts.path.rstrip("/").encode()
+        self._headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
+        self.idle_connections: list[ConnectionT] = []
+        # 0 for a healthy node, and otherwise the monotonic time of the next probe.
+        self.probe_time = 0.0
+        # Set when the node stayed silent while a caller held a reply from a lagging node.
+        self.is_silent = False
+
+    def encode_request(self, request: Request[Any]) -> bytes:
+        return b"%b %b%b HTTP/1.1\r\n%b\r\nContent-Type: %b\r\nContent-Length: %d\r\n\r\n%b" % (
+            request.method, self._path, request.target, self._headers, request.content_type, len(request.body),
+            request.body,
+        )  # fmt: skip
+
+
+class NodePool(Generic[ConnectionT]):
+    """The state and the constructor that `RouterClient` and `AsyncRouterClient` share."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
+        ca_certificate_path: PathLike | None = None,
+    ) -> None:
+        """`timeout_seconds` bounds a whole call. After `hedge_seconds` without a reply, another node is asked too."""
+        if not isinstance(token, str) or not (token.strip().isascii() and token.strip().isprintable()):
+            raise InvalidInputError("token must be a string of printable ASCII")
+        url_list = [urls] if isinstance(urls, str) else list(urls)
+        if not url_list or not (timeout_seconds > 0 and hedge_seconds > 0):
+            raise InvalidInputError(
+                f"url_count={len(url_list)}, timeout_seconds={timeout_seconds} and hedge_seconds={hedge_seconds} "
+                "must all be positive"
+            )
+        self.nodes: list[Node[ConnectionT]] = [Node(url, token.strip()) for url in url_list]
+        self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
+        self.highest_version = 0
+        self._next_index = random.randrange(len(self.nodes))
+        self._tls_context = None
+        if any(node.is_tls for node in self.nodes):
+            try:
+                self._tls_context = ssl.create_default_context(cafile=ca_certificate_path)
+            except OSError as error:
+                raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
+
+    def select_node(self, candidates: list[Node[ConnectionT]], now: float) -> Node[ConnectionT]:
+        """Take turns among healthy candidates. Without one, take the candidate whose probe is due first."""
+        for _ in candidates:
+            self._next_index += 1
+            node = candidates[self._next_index % len(candidates)]
+            if node.probe_time <= now:
+                if node.probe_time:
+                    node.probe_time = now + SUSPENSION_SECONDS
+                return node
+        return min(candidates, key=lambda node: node.probe_time)

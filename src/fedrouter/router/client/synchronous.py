@@ -1,0 +1,178 @@
+"""`RouterClient`: the blocking client."""
+
+import os
+import select
+import socket
+import ssl
+import time
+from collections.abc import Generator
+from typing import Self, TypeVar, Unpack
+
+from numpy.typing import ArrayLike
+
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.router.client import wire
+from fedrouter.router.client.failover import Call
+from fedrouter.router.client.nodes import Node, NodePool
+from fedrouter.router.messages import FeedbackReceipt, TableInfo
+from fedrouter.router.options import RouteKeywords
+
+ReplyT = TypeVar("ReplyT")
+# Yields a descriptor and the poll event that it waits for, and returns the reply's status and body.
+Exchange = Generator[tuple[int, int], None, tuple[int, bytes]]
+
+
+class _Connection:
+    def __init__(self, stream: socket.socket) -> None:
+        self.stream = stream
+        self.parser = wire.ReplyParser()
+        self.pid = os.getpid()
+
+
+class _Attempt:
+    """One request to one node, on a non-blocking socket so that a call can wait for several."""
+
+    def __init__(self, node: Node[_Connection], content: bytes, tls_context: ssl.SSLContext | None) -> None:
+        self.node = node
+        self.connection = _take_connection(node)
+        self.is_reused = self.connection is not None
+        self.exchange = self._exchange(content, tls_context)
+
+    def close(self) -> None:
+        if self.connection is not None:
+            self.connection.stream.close()
+
+    def _exchange(self, content: bytes, tls_context: ssl.SSLContext | None) -> Exchange:
+        connection = self.connection or (yield from self._connect(tls_context))
+        stream, remaining = connection.stream, memoryview(content)
+        while remaining:
+            try:
+                remaining = remaining[stream.send(remaining) :]
+            except (BlockingIOError, ssl.SSLWantWriteError):
+                yield stream.fileno(), select.POLLOUT
+        yield stream.fileno(), select.POLLIN
+        while True:
+            try:
+                data = stream.recv(65536)
+            except (BlockingIOError, ssl.SSLWantReadError):
+                yield stream.fileno(), select.POLLIN
+                continue
+            if not data:
+                raise ConnectionError("the node closed the connection")
+            if (reply := connection.parser.feed_data(data)) is not None:
+                if connection.parser.is_keep_alive:
+                    self.connection = None
+                    self.node.idle_connections.append(connection)
+                return reply
+
+    def _connect(self, tls_context: ssl.SSLContext | None) -> Generator[tuple[int, int], None, _Connection]:
+        for family, _, _, _, address in socket.getaddrinfo(self.node.host, self.node.port, type=socket.SOCK_STREAM):
+            self.close()
+            self.connection = connection = _Connection(socket.socket(family))
+            connection.stream.setblocking(False)
+            connection.stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            try:
+                connection.stream.connect(address)
+                error_number = 0
+            except BlockingIOError:
+                yield connection.stream.fileno(), select.POLLOUT
+                error_number = connection.stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            except OSError as error:
+                error_number = error.errno or -1
+            if not error_number:
+                break
+        else:
+            raise OSError(error_number, os.strerror(error_number))
+        if tls_context is None or not self.node.is_tls:
+            return connection
+        connection.stream = stream = tls_context.wrap_socket(
+            connection.stream, server_hostname=self.node.host, do_handshake_on_connect=False
+        )
+        while True:
+            try:
+                stream.do_handshake()
+                return connection
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                yield stream.fileno(), select.POLLIN if isinstance(error, ssl.SSLWantReadError) else select.POLLOUT
+
+
+def _take_connection(node: Node[_Connection]) -> _Connection | None:
+    while True:
+        try:
+            connection = node.idle_connections.pop()
+        except IndexError:
+            return None
+        if connection.pid == os.getpid():
+            return connection
+        connection.stream.close()  # Sharing it with the parent process would mix up replies.
+
+
+class RouterClient(NodePool[_Connection]):
+    """Spreads requests over routing nodes and fails over between them. It is thread-safe and survives `fork`.
+
+    It prefers nodes at the highest table version that it has seen, and uses a lagging one only when no other
+    answers. RetryLaterError means that no node could answer.
+    """
+
+    def route(
+        self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        return self._send_request(wire.create_route_request(embedding, cost_weight, keywords))
+
+    def route_batch(
+        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> BatchDecision:
+        return self._send_request(wire.create_batch_request(embeddings, cost_weight, keywords))
+
+    def get_table_info(self) -> TableInfo:
+        return self._send_request(wire.create_table_request())
+
+    def send_feedback(
+        self, decision_id: str | None, quality: float, cost: float, model: str | None = None
+    ) -> FeedbackReceipt:
+        """Add an evaluation to the firm's log, on the node that made the decision."""
+        return self._send_request(wire.create_feedback_request(decision_id, quality, cost, model))
+
+    def close(self) -> None:
+        for node in self.nodes:
+            while (connection := _take_connection(node)) is not None:
+                connection.stream.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _send_request(self, request: wire.Request[ReplyT]) -> ReplyT:
+        call, poller = Call(self, request, time.monotonic()), select.poll()
+        waiting_attempts: dict[int, _Attempt] = {}
+
+        def continue_attempt(attempt: _Attempt) -> None:
+            try:
+                descriptor, event = next(attempt.exchange)
+            except StopIteration as stop:
+                attempt.close()
+                http_status, body = stop.value
+                call.record_reply(attempt.node, http_status, body, time.monotonic())
+            except OSError as error:
+                attempt.close()
+                call.record_failure(attempt.node, error, attempt.is_reused, time.monotonic())
+            else:
+                poller.register(descriptor, event)
+                waiting_attempts[descriptor] = attempt
+
+        try:
+            while True:
+                if (node := call.advance(time.monotonic())) is not None:
+                    continue_attempt(_Attempt(node, node.encode_request(request), self._tls_context))
+                if call.reply is not None:
+                    return call.reply
+                for descriptor, _ in poller.poll(max(0.0, call.wake_time - time.monotonic()) * 1000):
+                    poller.unregister(descriptor)
+                    continue_attempt(waiting_attempts.pop(descriptor))
+                    if call.reply is not None:
+                        return call.reply
+        finally:
+            for attempt in waiting_attempts.values():
+                attempt.close()

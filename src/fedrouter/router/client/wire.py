@@ -1,0 +1,102 @@
+"""Encodes requests and parses replies. A general HTTP client would cost several times the decision itself."""
+
+from typing import Generic, NamedTuple, TypeVar
+from urllib.parse import urlencode
+
+import httptools
+import msgspec
+import numpy as np
+import pybase64
+from numpy.typing import ArrayLike, NDArray
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.policy.decision import BatchDecision, Decision
+from fedrouter.router.messages import FeedbackReceipt, TableInfo, create_feedback
+from fedrouter.router.options import RouteKeywords, create_options
+
+ReplyT = TypeVar("ReplyT")
+
+_DECODERS = {
+    reply_type: msgspec.json.Decoder(reply_type) for reply_type in (Decision, BatchDecision, TableInfo, FeedbackReceipt)
+}
+
+
+class Request(NamedTuple, Generic[ReplyT]):
+    """`is_node_specific` marks a request that only the node with a certain audit record can answer."""
+
+    method: bytes
+    target: bytes
+    content_type: bytes
+    body: bytes
+    decoder: "msgspec.json.Decoder[ReplyT]"
+    is_node_specific: bool = False
+
+
+def create_route_request(embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
+    options = msgspec.json.encode(create_options(cost_weight, keywords))
+    body = b'{"embedding":"%b",%b' % (pybase64.b64encode(_convert_embeddings(embedding, 1).data), options[1:])
+    return Request(b"POST", b"/v1/route", b"application/json", body, _get_decoder(Decision))
+
+
+def create_batch_request(embeddings: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[BatchDecision]:
+    array = _convert_embeddings(embeddings, 2)
+    fields = msgspec.to_builtins(create_options(cost_weight, keywords))
+    if "allowed_models" in fields:
+        # No model's name has a comma, and such an entry must not turn into two.
+        fields["allowed_models"] = ",".join(name for name in fields["allowed_models"] if "," not in name)
+    if len(array):
+        fields["dimension"] = array.shape[1]
+    target = b"/v1/route/batch?" + urlencode(fields).encode()
+    return Request(b"POST", target, b"application/octet-stream", array.tobytes(), _get_decoder(BatchDecision))
+
+
+def create_table_request() -> Request[TableInfo]:
+    return Request(b"GET", b"/v1/table", b"application/json", b"", _get_decoder(TableInfo))
+
+
+def create_feedback_request(
+    decision_id: str | None, quality: float, cost: float, model: str | None
+) -> Request[FeedbackReceipt]:
+    body = msgspec.json.encode(create_feedback(decision_id, quality, cost, model))
+    return Request(b"POST", b"/v1/feedback", b"application/json", body, _get_decoder(FeedbackReceipt), True)
+
+
+class ReplyParser:
+    """Parses the replies of one connection, one at a time."""
+
+    def __init__(self) -> None:
+        self._parser = httptools.HttpResponseParser(self)
+        self._parts: list[bytes] = []
+        self._reply: tuple[int, bytes] | None = None
+        self.is_keep_alive = True
+
+    def feed_data(self, data: bytes) -> tuple[int, bytes] | None:
+        """Return the status and body once the reply is complete. Raises ConnectionError for bytes that are not HTTP."""
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            raise ConnectionError(f"the reply is not HTTP: {error}") from error
+        reply, self._reply = self._reply, None
+        return reply
+
+    def on_body(self, content: bytes) -> None:
+        self._parts.append(content)
+
+    def on_message_complete(self) -> None:
+        self._reply = self._parser.get_status_code(), b"".join(self._parts)
+        self._parts = []
+        self.is_keep_alive = self._parser.should_keep_alive()
+
+
+def _get_decoder(reply_type: type[ReplyT]) -> "msgspec.json.Decoder[ReplyT]":
+    return _DECODERS[reply_type]
+
+
+def _convert_embeddings(values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
+    try:
+        array = np.ascontiguousarray(values, "<f4")
+    except (TypeError, ValueError, OverflowError):
+        raise InvalidInputError("embedding is not a rectangular array of numbers", "invalid_embedding") from None
+    if array.ndim != axis_count and array.shape != (0,):
+        raise InvalidInputError(f"embedding has shape={array.shape}, expected ndim={axis_count}", "invalid_embedding")
+    return array

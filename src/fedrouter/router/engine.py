@@ -1,0 +1,155 @@
+"""Makes one process's decisions: from the node's active table, under its controls, recorded and counted."""
+
+import logging
+import struct
+import time
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidInputError, RetryLaterError
+from fedrouter.policy import kernels
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.policy.table import RoutingTable, create_status_error
+from fedrouter.router.audit.writer import AuditWriter
+from fedrouter.router.counters import AUDIT_FAILURE_COUNT, Array, assign_model_counters, count_decisions
+from fedrouter.router.exploration import ExplorationSchedule
+from fedrouter.router.messages import TableInfo
+from fedrouter.router.options import RouteOptions
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_state import ACTIVE_VERSION, SharedState
+from fedrouter.router.table_loader import TableLoader
+
+_PARAMETER_STRUCT = struct.Struct("<dddQQ")
+_DECISION_STRUCT = struct.Struct("<BBHIff")
+_MAX_CACHE_SIZE = 4096
+_LOAD_RETRY_SECONDS = 0.25
+
+_logger = logging.getLogger(__name__)
+
+
+class DecisionEngine:
+    """Not thread-safe. Pass the other methods the table that `get_table` returned last."""
+
+    def __init__(self, settings: NodeSettings, state: SharedState, loader: TableLoader, counters: Array) -> None:
+        self._settings = settings
+        self._words = state.words
+        self._loader = loader
+        self._counters = counters
+        self.audit_writer = AuditWriter(settings)
+        self._exploration = ExplorationSchedule(settings.exploration_rate) if settings.exploration_rate else None
+        self._table: RoutingTable | None = None
+        self._load_retry_time = 0.0
+        self._model_indices = np.empty(0, np.int64)
+        self._node_mask = 0
+        self._models_by_ranking: dict[int, tuple[str, list[str]]] = {}
+
+    def get_table(self) -> RoutingTable:
+        """Return the active table, or raise RetryLaterError.
+
+        Call this after receiving a request. Then no process of the node has served a higher version before.
+        """
+        table, version = self._table, self._words[ACTIVE_VERSION]
+        if table is not None and table.version >= version:
+            return table
+        if version == 0:
+            raise RetryLaterError("the node has no table that it may serve yet", "no_table")
+        if time.monotonic() >= self._load_retry_time:
+            try:
+                return self._switch_table(self._loader.load_table(version))
+            except InvalidInputError as error:
+                _logger.error("active table cannot be loaded", extra={"table_version": version, "error": str(error)})
+                self._load_retry_time = time.monotonic() + _LOAD_RETRY_SECONDS
+        raise RetryLaterError(f"the file of table version={version} is damaged and not yet repaired", "no_table")
+
+    def describe_table(self) -> TableInfo:
+        table = self.get_table()
+        allowed_models = tuple(name for index, name in enumerate(table.models) if self._node_mask >> index & 1)
+        return TableInfo(
+            table.version, table.embedding_space, table.data.header.models, allowed_models, table.region_count,
+            table.blend_digest,
+        )  # fmt: skip
+
+    def pack_parameters(self, table: RoutingTable, options: RouteOptions) -> bytes:
+        """Check `options` against `table`, and return one PARAMETER_DTYPE record."""
+        cost_weight = DEFAULT_COST_WEIGHT if options.cost_weight is None else options.cost_weight
+        *limits, allowed_mask, _ = table.parse_parameters(
+            cost_weight, options.min_quality, options.max_cost, options.allowed_models, explore=False
+        )
+        if options.embedding_space not in (None, table.embedding_space.name):
+            raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
+        if table.version < (options.min_table_version or 0):
+            raise RetryLaterError(
+                f"table_version={table.version} is below min_table_version={options.min_table_version}",
+                "table_too_old",
+            )
+        return _PARAMETER_STRUCT.pack(*limits, allowed_mask & self._node_mask, 0)
+
+    def route_queries(
+        self, table: RoutingTable, embeddings: NDArray[np.float32], packed_parameters: bytearray
+    ) -> list[Decision | FedRouterError]:
+        """Route independent queries, each with its own parameters. An invalid one does not affect the others."""
+        parameters = self._mark_exploration(packed_parameters, len(embeddings))
+        queries, decisions = table.decide(embeddings, parameters)
+        sequence = self._record_decisions(table, parameters, decisions, queries)
+        stream_id, version, blend_digest = self.audit_writer.stream_id, table.version, table.blend_digest
+        models_by_ranking = self._models_by_ranking
+        results: list[Decision | FedRouterError] = []
+        for status, flags, region, ranking, quality, cost in _DECISION_STRUCT.iter_unpack(decisions.tobytes()):
+            if status:
+                results.append(create_status_error(status))
+            else:
+                model, fallback_models = models_by_ranking.get(ranking) or self._cache_ranking(table, ranking)
+                results.append(
+                    Decision(
+                        model, fallback_models.copy(), version, region, quality, cost, f"{stream_id}-{sequence}",
+                        flags & kernels.FLAG_UNFAMILIAR != 0, flags & kernels.FLAG_EXPLORED != 0, blend_digest,
+                    )
+                )  # fmt: skip
+            sequence += 1
+        return results
+
+    def route_batch(self, table: RoutingTable, embeddings: NDArray[np.float32], options: RouteOptions) -> BatchDecision:
+        """Route the rows of one request. One invalid row fails the batch, and then nothing is recorded."""
+        parameters = self._mark_exploration(bytearray(self.pack_parameters(table, options)), len(embeddings))
+        queries, decisions = table.decide(embeddings, parameters)
+        batch = table.create_batch_decision(decisions)
+        if not batch.models:
+            return batch
+        first_sequence = self._record_decisions(table, parameters, decisions, queries)
+        return msgspec.structs.replace(batch, first_decision_id=f"{self.audit_writer.stream_id}-{first_sequence}")
+
+    def _switch_table(self, table: RoutingTable) -> RoutingTable:
+        self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
+        self._model_indices = assign_model_counters(self._counters, table.models)
+        self._models_by_ranking = {}
+        unknown_models = sorted(set(self._settings.allowed_models or ()) - set(table.models))
+        if unknown_models:
+            _logger.warning("allowed models are not in the table's pool", extra={"models": unknown_models})
+        self._table = table
+        return table
+
+    def _mark_exploration(self, packed_parameters: bytearray, row_count: int) -> Array:
+        parameters = np.frombuffer(packed_parameters, kernels.PARAMETER_DTYPE)
+        if self._exploration is not None and (rows := self._exploration.select_rows(row_count)):
+            parameters = parameters.repeat(row_count // len(parameters))
+            parameters["explore"][rows] = 1
+        return parameters
+
+    def _record_decisions(self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array) -> int:
+        """Return the sequence number of the first decision."""
+        first_sequence = self.audit_writer.next_sequence
+        if not self.audit_writer.append_records(table, parameters, decisions, queries):
+            self._counters[AUDIT_FAILURE_COUNT] += len(decisions)
+            if self._settings.on_audit_failure == "block":
+                raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
+        count_decisions(decisions, self._model_indices, self._counters)
+        return first_sequence
+
+    def _cache_ranking(self, table: RoutingTable, ranking: int) -> tuple[str, list[str]]:
+        if len(self._models_by_ranking) >= _MAX_CACHE_SIZE:
+            self._models_by_ranking.clear()
+        model, *fallback_models = table.get_ranked_models(ranking)
+        self._models_by_ranking[ranking] = model, fallback_models
+        return model, fallback_models

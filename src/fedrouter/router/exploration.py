@@ -1,0 +1,30 @@
+"""Selects the queries that explore."""
+
+import math
+import random
+
+
+class ExplorationSchedule:
+    """Selects one random query from each block of `1 / rate` queries, except the first block.
+
+    Unlike independent draws, this never exceeds `rate` on any prefix of the traffic. Unlike a fixed stride, it
+    does not align with periodic traffic.
+    """
+
+    def __init__(self, rate: float) -> None:
+        self._block_size = math.ceil(1 / max(rate, 1e-18))
+        self._random = random.Random()
+        self._query_count = 0
+        self._next_index = self._draw_index(block_index=1)
+
+    def select_rows(self, row_count: int) -> list[int]:
+        """Return the rows that explore among the next `row_count` queries."""
+        rows = []
+        while self._next_index < self._query_count + row_count:
+            rows.append(self._next_index - self._query_count)
+            self._next_index = self._draw_index(self._next_index // self._block_size + 1)
+        self._query_count += row_count
+        return rows
+
+    def _draw_index(self, block_index: int) -> int:
+        return block_index * self._block_size + self._random.randrange(self._block_size)

@@ -1,0 +1,1 @@
+"""An HTTP/1.1 server for several worker processes. It knows nothing about routing."""

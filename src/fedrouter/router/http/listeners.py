@@ -1,0 +1,79 @@
+"""Listening sockets, the TLS context and bearer tokens."""
+
+import errno
+import hmac
+import resource
+import secrets
+import socket
+import ssl
+import time
+from pathlib import Path
+
+from fedrouter.errors import AuthenticationError, InvalidInputError
+from fedrouter.formats.files import write_file_atomically
+from fedrouter.router.http.messages import RequestHead
+from fedrouter.transport import is_loopback_host
+
+_BACKLOG = 4096
+_BIND_TIMEOUT_SECONDS = 2.0
+_OPEN_FILE_LIMIT = 65536
+
+
+def create_tls_context(host: str, certificate_path: Path | None, key_path: Path | None) -> ssl.SSLContext | None:
+    """Return None for plain HTTP, which is permitted on loopback only."""
+    if certificate_path is None:
+        if key_path is not None or not is_loopback_host(host):
+            raise InvalidInputError(f"--tls-certificate is required with --tls-key, and off loopback (host={host})")
+        return None
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    try:
+        context.load_cert_chain(certificate_path, key_path)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot load TLS certificate {certificate_path} and key {key_path}: {error}"
+        ) from error
+    return context
+
+
+def bind_listeners(host: str, port: int, count: int) -> list[socket.socket]:
+    """Return `count` sockets on one port, over which the kernel spreads connections. Port 0 picks a free one."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= soft_limit < _OPEN_FILE_LIMIT:
+        new_limit = _OPEN_FILE_LIMIT if hard_limit < 0 else min(hard_limit, _OPEN_FILE_LIMIT)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    deadline = time.monotonic() + _BIND_TIMEOUT_SECONDS
+    while True:
+        try:
+            # Without this probe, SO_REUSEPORT would silently share the port with another server.
+            with socket.socket(family) as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.bind((host, port))
+                address = probe.getsockname()
+            return [
+                socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=True) for _ in range(count)
+            ]
+        except OSError as error:
+            # The workers of a killed server need a moment to exit.
+            if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
+                raise InvalidInputError(f"cannot listen on host={host} port={port}: {error}") from error
+            time.sleep(0.02)
+
+
+def load_token(path: Path, create: bool = False) -> bytes:
+    """Read a bearer token. With `create`, generate the file first if it does not exist."""
+    if create and not path.exists():
+        write_file_atomically(path, f"{secrets.token_urlsafe(32)}\n".encode())
+    try:
+        token = path.read_text(encoding="utf-8-sig").strip()
+    except (OSError, UnicodeError) as error:
+        raise InvalidInputError(f"cannot read token file {str(path)!r}: {error}") from error
+    if not token or not token.isascii() or not token.isprintable():
+        raise InvalidInputError(f"token file {str(path)!r} must hold one line of printable ASCII")
+    return token.encode()
+
+
+def check_token(head: RequestHead, token: bytes) -> None:
+    scheme, _, credential = head.headers.get(b"authorization", b"").partition(b" ")
+    if scheme.lower() != b"bearer" or not hmac.compare_digest(credential.strip(), token):
+        raise AuthenticationError("the request needs the header 'Authorization: Bearer TOKEN' with this server's token")

@@ -1,0 +1,114 @@
+"""Request heads, and the bytes of replies."""
+
+from http import HTTPStatus
+
+import httptools
+import msgspec
+
+from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.formats.messages import ErrorDetail, ErrorReply
+
+_SINGLETON_HEADERS = (b"authorization", b"content-length", b"content-type", b"host", b"transfer-encoding")
+
+
+class HttpError(FedRouterError):
+    """An error of the protocol, with any status."""
+
+    def __init__(self, http_status: int, code: str, message: str, headers: bytes = b"") -> None:
+        super().__init__(message, code)
+        self.http_status = http_status
+        self.headers = headers
+
+
+class RequestHead(msgspec.Struct, frozen=True):
+    """Header names are in lower case. `content_length` is -1 for a chunked body."""
+
+    method: bytes
+    path: bytes
+    query: bytes
+    headers: dict[bytes, bytes]
+    content_length: int
+    is_keep_alive: bool
+    expects_continue: bool
+
+
+class RequestParser:
+    """Parses one request head with llhttp, and then its body if that is chunked."""
+
+    def __init__(self) -> None:
+        self._parser = httptools.HttpRequestParser(self)
+        self._url = b""
+        self._headers: dict[bytes, bytes] = {}
+        self._is_keep_alive: bool | None = None
+        self._has_duplicate_header = False
+        self.body = bytearray()
+        self.is_complete = False
+
+    def parse_head(self, content: bytes) -> RequestHead:
+        """`content` ends with the first empty line."""
+        self.feed_data(content)
+        headers = self._headers
+        if self._is_keep_alive is None or self._has_duplicate_header:
+            raise InvalidInputError("the request head is incomplete or repeats a header", "invalid_http")
+        encoding, expectation = headers.get(b"transfer-encoding"), headers.get(b"expect")
+        if encoding is not None and encoding.lower() != b"chunked":
+            raise InvalidInputError("the only supported Transfer-Encoding is chunked", "invalid_http")
+        if expectation is not None and expectation.lower() != b"100-continue":
+            raise HttpError(417, "invalid_http", "the only supported Expect header is 100-continue")
+        try:
+            url = httptools.parse_url(self._url)
+        except httptools.HttpParserInvalidURLError:
+            raise InvalidInputError("the request target is not a valid URL", "invalid_http") from None
+        is_current_version = self._parser.get_http_version() == "1.1"
+        return RequestHead(
+            self._parser.get_method(),
+            url.path or b"/",
+            url.query or b"",
+            headers,
+            -1 if encoding else int(headers.get(b"content-length", b"0").lstrip(b"0") or 0),
+            self._is_keep_alive and is_current_version,
+            expectation is not None and is_current_version,
+        )
+
+    def feed_data(self, content: bytes) -> None:
+        try:
+            self._parser.feed_data(content)
+        except httptools.HttpParserUpgrade:
+            # Some clients offer HTTP/2 on every plain connection. A server may ignore the offer.
+            if b"transfer-encoding" in self._headers:
+                raise InvalidInputError("Upgrade is not supported with a chunked body", "invalid_http") from None
+        except httptools.HttpParserError as error:
+            raise InvalidInputError(f"malformed HTTP request: {error}", "invalid_http") from None
+
+    def on_url(self, url: bytes) -> None:
+        self._url += url
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if self._is_keep_alive is None:  # Later fields are trailers.
+            name = name.lower()
+            self._has_duplicate_header |= name in self._headers and name in _SINGLETON_HEADERS
+            self._headers[name] = value.strip(b" \t")
+
+    def on_headers_complete(self) -> None:
+        self._is_keep_alive = self._parser.should_keep_alive()
+
+    def on_body(self, content: bytes) -> None:
+        self.body += content
+
+    def on_message_complete(self) -> None:
+        self.is_complete = True
+
+
+def encode_reply(status: int, body: bytes, content_type: bytes = b"application/json", headers: bytes = b"") -> bytes:
+    """Return a whole reply. `headers` is zero or more complete header lines."""
+    return b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\n%bContent-Length: %d\r\n\r\n%b" % (
+        status, HTTPStatus(status).phrase.encode(), content_type, headers, len(body), body,
+    )  # fmt: skip
+
+
+def encode_error_reply(error: FedRouterError) -> bytes:
+    headers = {401: b"WWW-Authenticate: Bearer\r\n", 503: b"Retry-After: 1\r\n"}.get(error.http_status, b"")
+    if isinstance(error, HttpError):
+        headers += error.headers
+    body = msgspec.json.encode(ErrorReply(ErrorDetail(error.code, str(error))))
+    return encode_reply(error.http_status, body, headers=headers)

@@ -1,0 +1,183 @@
+"""`Router`: a routing node inside the application's process."""
+
+import os
+import threading
+import time
+import weakref
+from collections.abc import Collection
+from pathlib import Path
+from typing import Self, Unpack
+
+from numpy.typing import ArrayLike
+
+from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, RetryLaterError
+from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.files import PathLike, create_private_directory
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.policy.table import RoutingTable
+from fedrouter.router.counters import create_counters
+from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.options import RouteKeywords, create_options
+from fedrouter.router.settings import (
+    DEFAULT_AUDIT_SIZE_MIB,
+    DEFAULT_MAX_EXPLORATION_RATE,
+    AuditFailurePolicy,
+    NodeSettings,
+    get_default_name,
+)
+from fedrouter.router.shared_state import SharedState
+from fedrouter.router.table_loader import TableLoader
+from fedrouter.router.table_sync import TableFollower
+from fedrouter.router.warm_up import warm_up_kernels
+
+
+class _NodeMember:
+    """What one process holds of a node."""
+
+    def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
+        self._pid = os.getpid()
+        self._state = SharedState(settings.data_directory)
+        self.follower = TableFollower(settings, self._state)
+        self.engine = DecisionEngine(settings, self._state, loader, create_counters(1)[0])
+        threading.Thread(target=self.follower.run, name="fedrouter-sync", daemon=True).start()
+
+    def close(self) -> None:
+        if os.getpid() == self._pid:
+            self.follower.stop()
+            self.engine.audit_writer.close()
+            self._state.close()
+            return
+        # A forked child only gives up its copies of the parent's locks.
+        self.engine.audit_writer.abandon_segment()
+        if self.follower.lock_file is not None:
+            self.follower.lock_file.close()
+
+
+class Router:
+    """Follows the coordinator in background threads, and decides without any network call.
+
+    It is thread-safe and survives `fork`. All processes that use one `data_directory` form one node, with one
+    version floor. The constructor waits up to `timeout_seconds` for a table, then raises RetryLaterError; with 0
+    it does not wait. The other keywords match the options of `fedrouter router serve`.
+    """
+
+    def __init__(
+        self,
+        credentials_path: PathLike | Credentials,
+        data_directory: PathLike,
+        *,
+        timeout_seconds: float = 30.0,
+        name: str | None = None,
+        floor_directory: PathLike | None = None,
+        allowed_models: Collection[str] | None = None,
+        exploration_rate: float = 0.0,
+        max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE,
+        blend_path: PathLike | None = None,
+        audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
+        on_audit_failure: AuditFailurePolicy = "drop",
+    ) -> None:
+        is_loaded = isinstance(credentials_path, Credentials)
+        self._settings = NodeSettings(
+            credentials=credentials_path if is_loaded else load_credentials(credentials_path),  # type: ignore[arg-type]
+            data_directory=create_private_directory(data_directory),
+            name=name or get_default_name(),
+            floor_directory=None if floor_directory is None else Path(floor_directory),
+            allowed_models=allowed_models,
+            exploration_rate=exploration_rate,
+            max_exploration_rate=max_exploration_rate,
+            blend_path=None if blend_path is None else Path(blend_path),
+            audit_size_mib=audit_size_mib,
+            on_audit_failure=on_audit_failure,
+        )
+        self._loader = TableLoader(self._settings)
+        self._mutex = threading.Lock()
+        self._is_closed = False
+        self._member: _NodeMember | None = None
+        member = self._join_node()
+        _routers.add(self)
+        try:
+            warm_up_kernels()
+            if timeout_seconds > 0:
+                _wait_for_table(member, timeout_seconds)
+        except BaseException:
+            self.close()
+            raise
+
+    @property
+    def table(self) -> RoutingTable:
+        """The table in force. Routing with it directly bypasses the node's controls and audit log."""
+        with self._mutex:
+            return (self._member or self._join_node()).engine.get_table()
+
+    def route(
+        self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        options = create_options(cost_weight, keywords)
+        with self._mutex:
+            engine = (self._member or self._join_node()).engine
+            table = engine.get_table()
+            embeddings = table.convert_embeddings(embedding, axis_count=1)[None]
+            result = engine.route_queries(table, embeddings, bytearray(engine.pack_parameters(table, options)))[0]
+        if isinstance(result, FedRouterError):
+            raise result
+        return result
+
+    def route_batch(
+        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> BatchDecision:
+        options = create_options(cost_weight, keywords)
+        with self._mutex:
+            engine = (self._member or self._join_node()).engine
+            table = engine.get_table()
+            return engine.route_batch(table, table.convert_embeddings(embeddings, axis_count=2), options)
+
+    def close(self) -> None:
+        with self._mutex:
+            self._is_closed = True
+            self._leave_node()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _join_node(self) -> _NodeMember:
+        if self._is_closed:
+            raise FedRouterError("the Router is closed", "closed")
+        self._member = _NodeMember(self._settings, self._loader)
+        # Also runs when the Router is collected or the interpreter exits.
+        self._finalizer = weakref.finalize(self, self._member.close)
+        return self._member
+
+    def _leave_node(self) -> None:
+        self._member = None
+        self._finalizer()
+
+
+def _wait_for_table(member: _NodeMember, timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            member.engine.get_table()
+            return
+        except RetryLaterError as error:
+            cause = member.follower.last_error
+            if isinstance(cause, AuthenticationError | AuthorizationError):
+                raise cause from None
+            if time.monotonic() >= deadline:
+                raise RetryLaterError(
+                    f"no table within timeout_seconds={timeout_seconds}: {cause or error}", error.code
+                ) from None
+        time.sleep(0.01)
+
+
+def _detach_routers() -> None:
+    """A forked child has none of the parent's threads, so it joins the node anew on first use."""
+    for router in _routers:
+        router._mutex = threading.Lock()
+        router._leave_node()
+
+
+_routers: "weakref.WeakSet[Router]" = weakref.WeakSet()
+os.register_at_fork(after_in_child=_detach_routers)

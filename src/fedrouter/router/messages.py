@@ -1,0 +1,45 @@
+"""JSON messages of a routing node, besides decisions."""
+
+from typing import Annotated
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
+
+
+class TableInfo(msgspec.Struct, frozen=True):
+    """Reply to `GET /v1/table`. `allowed_models` is the part of the pool that the node may choose."""
+
+    table_version: int
+    embedding_space: EmbeddingSpace
+    models: tuple[ModelSpec, ...]
+    allowed_models: tuple[str, ...]
+    region_count: int
+    blend_digest: str | None
+
+
+class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Body of `POST /v1/feedback`. `model` is needed only if a fallback answered instead of the chosen model."""
+
+    decision_id: str
+    quality: Annotated[float, msgspec.Meta(ge=0, le=1)]
+    cost: Annotated[float, msgspec.Meta(ge=0, le=1e6)]
+    model: ModelName | None = None
+
+
+class FeedbackReceipt(msgspec.Struct, frozen=True):
+    """Reply to `POST /v1/feedback`: the evaluation is durable."""
+
+    decision_id: str
+    model: str
+
+
+def create_feedback(decision_id: str | None, quality: float, cost: float, model: str | None) -> Feedback:
+    """Check the arguments of a Python call."""
+    try:
+        fields = {"decision_id": decision_id, "quality": float(quality), "cost": float(cost), "model": model}
+        return msgspec.convert(fields, Feedback)
+    except (TypeError, ValueError) as error:
+        reason = error if isinstance(error, msgspec.ValidationError) else "quality and cost must be numbers"
+        raise InvalidInputError(f"invalid feedback: {reason}") from None

@@ -1,0 +1,88 @@
+"""A routing node as a server: a supervisor, one process that follows the coordinator, and the HTTP workers."""
+
+import asyncio
+import functools
+import os
+import socket
+import ssl
+from collections.abc import Callable
+from pathlib import Path
+
+import uvloop
+
+from fedrouter.errors import ConflictError
+from fedrouter.formats.files import create_private_directory
+from fedrouter.router.api import RouterApi
+from fedrouter.router.counters import START_COUNT, create_counters
+from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.http.connection import HttpLimits, ServerState
+from fedrouter.router.http.listeners import bind_listeners, load_token
+from fedrouter.router.http.server import serve_http
+from fedrouter.router.http.supervisor import supervise_workers
+from fedrouter.router.locks import open_private_file, try_lock_file
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_state import SharedState
+from fedrouter.router.table_loader import TableLoader
+from fedrouter.router.table_sync import TableFollower
+from fedrouter.router.warm_up import warm_up_kernels
+
+
+class RouterServer:
+    """The constructor checks the settings and listens. Connections wait in the backlog until `run` is called."""
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        host: str,
+        port: int,
+        worker_count: int,
+        token_path: Path | None,
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        self._settings, self._tls_context = settings, tls_context
+        directory = create_private_directory(settings.data_directory)
+        self._lock_file = open_private_file(directory / "server.lock")
+        if not try_lock_file(self._lock_file):
+            raise ConflictError(f"another routing node is serving from data_directory={str(directory)!r}")
+        self.token_path = token_path or directory / "token"
+        self._token = load_token(self.token_path, create=token_path is None)
+        self._state = SharedState(directory)
+        self._follower = TableFollower(settings, self._state)
+        self._loader = TableLoader(settings)
+        self._counters = create_counters(worker_count)
+        warm_up_kernels()
+        # The supervisor keeps every listener open, so connections to a killed worker wait for its replacement.
+        self._listeners: list[socket.socket] = bind_listeners(host, port, worker_count)
+        authority = f"[{host}]" if ":" in host else host
+        self.url = f"{'https' if tls_context else 'http'}://{authority}:{self._listeners[0].getsockname()[1]}"
+
+    def run(self) -> None:
+        """Serve until SIGTERM or SIGINT."""
+        workers: dict[str, Callable[[], None]] = {"sync": self._run_follower}
+        for index in range(len(self._listeners)):
+            workers[f"http-{index}"] = functools.partial(self._run_worker, index)
+        supervise_workers(workers, on_stop=self._close_inherited_files)
+
+    def _run_follower(self) -> None:
+        self._close_inherited_files()
+        # Verifying a table must not delay the replies of a worker on the same core.
+        os.nice(10)
+        self._follower.run()
+
+    def _run_worker(self, index: int) -> None:
+        listener = self._listeners.pop(index)
+        self._close_inherited_files()
+        self._counters[index, START_COUNT] += 1
+        engine = DecisionEngine(self._settings, self._state, self._loader, self._counters[index])
+
+        async def serve() -> None:
+            api = RouterApi(engine, self._state, self._token, self._counters, index)
+            await serve_http(ServerState(api, HttpLimits()), listener, self._tls_context)
+
+        with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+            runner.run(serve())
+        engine.audit_writer.close()
+
+    def _close_inherited_files(self) -> None:
+        for resource in (self._lock_file, *self._listeners):
+            resource.close()

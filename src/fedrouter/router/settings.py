@@ -1,0 +1,58 @@
+"""The settings of one routing node."""
+
+import socket
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import Name
+
+DEFAULT_MAX_EXPLORATION_RATE = 0.02
+DEFAULT_AUDIT_SIZE_MIB = 1024
+
+# What happens to a decision that cannot be recorded: `drop` serves it and leaves a gap, and `block` refuses it.
+AuditFailurePolicy = Literal["drop", "block"]
+
+
+def get_default_name() -> str:
+    return socket.gethostname()
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodeSettings:
+    """`docs/routing.md` describes each field under the name of its command-line option."""
+
+    credentials: Credentials
+    data_directory: Path
+    name: str = field(default_factory=get_default_name)
+    floor_directory: Path | None = None
+    allowed_models: Collection[str] | None = None
+    # Off by default. It earns evidence for a new model, but sends that share of queries to a model that is
+    # probably worse. Turn it on where feedback is recorded. See journal/routing-exploration.md.
+    exploration_rate: float = 0.0
+    max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
+    blend_path: Path | None = None
+    audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
+    on_audit_failure: AuditFailurePolicy = "drop"
+
+    def __post_init__(self) -> None:
+        try:
+            msgspec.convert(self.name, Name)
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"name={self.name!r}, expected 1 to 128 printable characters") from error
+        if isinstance(self.allowed_models, str) or (self.allowed_models is not None and not self.allowed_models):
+            raise InvalidInputError(f"allowed_models={self.allowed_models!r}, expected a non-empty list of names")
+        if not 0 <= self.exploration_rate <= min(self.max_exploration_rate, 1):
+            raise InvalidInputError(
+                f"exploration_rate={self.exploration_rate}, expected 0 to "
+                f"max_exploration_rate={min(self.max_exploration_rate, 1)}"
+            )
+        if self.audit_size_mib < 1:
+            raise InvalidInputError(f"audit_size_mib={self.audit_size_mib}, expected >= 1")
+        if self.on_audit_failure not in ("drop", "block"):
+            raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")

@@ -1,0 +1,185 @@
+"""Follows the coordinator and decides which table version the node serves.
+
+Invariants:
+
+- A version becomes active only after its table and both floors are durable.
+- The active version never falls, and is at or above every floor that can be found.
+- The first version becomes active only after the second floor was found or the coordinator has answered.
+"""
+
+import logging
+import random
+import threading
+from io import FileIO
+from typing import NamedTuple
+
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.table import decode_table
+from fedrouter.router.audit.segments import delete_old_segments
+from fedrouter.router.locks import open_private_file, try_lock_file
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, SYNC_FAILURE_COUNT, SharedState
+from fedrouter.router.table_store import TableStore
+from fedrouter.router.version_floor import open_floors
+from fedrouter.transport import CoordinatorConnection
+
+_POLL_WAIT_SECONDS = 10.0
+_POLL_TIMEOUT_MARGIN_SECONDS = 4.0
+_RETRY_SECONDS = 1.0
+_MAINTENANCE_INTERVAL_SECONDS = 0.25
+
+_logger = logging.getLogger(__name__)
+
+
+class _SignedTable(NamedTuple):
+    proof: TableProof
+    content: bytes
+
+
+class TableFollower:
+    """Any number of processes may run a follower for one data directory. The holder of a file lock does the work."""
+
+    def __init__(self, settings: NodeSettings, state: SharedState) -> None:
+        self._settings = settings
+        self._words = state.words
+        self._store = TableStore(settings.data_directory, settings.credentials.public_key)
+        self._floors = open_floors(settings)
+        self._connection = CoordinatorConnection(settings.credentials, retry_seconds=0)
+        self.lock_file: FileIO | None = None
+        self._stop_event = threading.Event()
+        # Held while the directory or the shared words change, so that nothing changes after `stop` returns.
+        self._mutex = threading.Lock()
+        self._table: _SignedTable | None = None
+        self._floor_proof: TableProof | None = None
+        self._min_version = 0
+        self._is_confirmed = False
+        self.last_error: FedRouterError | OSError | None = None
+
+    def run(self) -> None:
+        """Work until `stop` is called."""
+        poll_thread: threading.Thread | None = None
+        while True:
+            with self._mutex:
+                if self._stop_event.is_set():
+                    break
+                self.lock_file = self.lock_file or open_private_file(self._settings.data_directory / "sync.lock")
+                if poll_thread is not None or try_lock_file(self.lock_file):
+                    if poll_thread is None or not poll_thread.is_alive():
+                        poll_thread = threading.Thread(target=self._follow, name="fedrouter-poll", daemon=True)
+                        poll_thread.start()
+                    self._delete_old_files()
+            self._stop_event.wait(_MAINTENANCE_INTERVAL_SECONDS)
+        if poll_thread is None:
+            self._connection.close()
+
+    def stop(self) -> None:
+        """Release the lock at once. A poll in progress ends in the background, and its reply is discarded."""
+        with self._mutex:
+            self._stop_event.set()
+            if self.lock_file is not None:
+                self.lock_file.close()
+
+    def _follow(self) -> None:
+        with self._mutex:
+            if not self._stop_event.is_set():
+                self._recover_table()
+        wait_seconds = 0.0
+        while not self._stop_event.is_set():
+            try:
+                self._poll_table(wait_seconds)
+                wait_seconds, self.last_error = _POLL_WAIT_SECONDS, None
+            except (FedRouterError, OSError) as error:
+                self._report_failure(error)
+                wait_seconds = 0.0
+                self._stop_event.wait(random.uniform(0.25, 1) * _RETRY_SECONDS)
+        self._connection.close()
+
+    def _recover_table(self) -> None:
+        """Read the floors, and take the newest intact table that is at or above them."""
+        first_proof, second_proof = (floor.read_proof() for floor in self._floors)
+        proofs = [proof for proof in (first_proof, second_proof) if proof is not None]
+        versions = self._store.list_versions()
+        self._floor_proof = max(proofs, key=lambda proof: proof.version, default=None)
+        # Without the first floor, any stored table may have been served, even one that is now damaged.
+        floor_versions = [proof.version for proof in proofs] + (versions if first_proof is None else [])
+        self._min_version = max([self._words[ACTIVE_VERSION], *floor_versions])
+        self._is_confirmed = second_proof is not None or self._words[ACTIVE_VERSION] > 0
+        for version in (version for version in versions if version >= self._min_version):
+            try:
+                table = _SignedTable(*self._store.load_table(version)[1:])
+                if self._is_confirmed:
+                    self._activate_table(table)
+                self._table = table
+                return
+            except (InvalidInputError, OSError) as error:
+                _logger.error("stored table is unusable", extra={"table_version": version, "error": str(error)})
+
+    def _poll_table(self, wait_seconds: float) -> None:
+        with self._mutex:
+            if self._table is not None and self._is_confirmed and not self._stop_event.is_set():
+                # Restores files that were deleted or damaged, which a restarted worker would need.
+                self._activate_table(self._table)
+        content = self._send_poll(self._table.proof if self._table else None, wait_seconds)
+        table = self._table
+        if content:
+            table = _SignedTable(decode_table(content, self._settings.credentials.public_key)[1], content)
+        if table is None:
+            self._check_missing_table(0)
+        else:
+            self._check_missing_table(table.proof.version)
+            if content and self._table is not None and table.proof.version <= self._table.proof.version:
+                raise InvalidTableError(
+                    f"coordinator sent version={table.proof.version}, expected > {self._table.proof.version}"
+                )
+        with self._mutex:
+            if self._stop_event.is_set():
+                return
+            self._words[LAST_CONTACT_MS] = get_time_ms()
+            if table is not None:
+                self._activate_table(table)
+                self._table, self._is_confirmed = table, True
+
+    def _check_missing_table(self, latest_version: int) -> None:
+        """Raise InvalidTableError if the coordinator's latest table is below a floor."""
+        if latest_version < self._min_version:
+            if self._table is None and self._floor_proof is not None:
+                # A signed table that the coordinator does not know tells it that its store was restored.
+                self._send_poll(self._floor_proof, 0.0)
+            raise InvalidTableError(f"coordinator has version={latest_version}, expected >= {self._min_version}")
+
+    def _send_poll(self, served_table: TableProof | None, wait_seconds: float) -> bytes:
+        poll = TablePoll(self._settings.name, served_table, wait_seconds)
+        timeout_seconds = wait_seconds + _POLL_TIMEOUT_MARGIN_SECONDS
+        return self._connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=timeout_seconds).content
+
+    def _activate_table(self, table: _SignedTable) -> None:
+        version = table.proof.version
+        # Persist first: otherwise a restart could load a version below one already served.
+        self._store.save_table(version, table.content)
+        for floor in self._floors:
+            floor.raise_to(table.proof)
+        self._min_version = version
+        if version > self._words[ACTIVE_VERSION]:
+            self._words[ACTIVE_VERSION] = version
+            _logger.info("table activated", extra={"table_version": version})
+
+    def _delete_old_files(self) -> None:
+        try:
+            segments = delete_old_segments(self._settings.data_directory, self._settings.audit_size_mib << 20)
+            self._store.delete_old_tables({self._words[ACTIVE_VERSION], *(entry.table_version for entry in segments)})
+        except OSError as error:
+            self._count_failure(error)
+
+    def _report_failure(self, error: FedRouterError | OSError) -> None:
+        with self._mutex:
+            if not self._stop_event.is_set():
+                self._count_failure(error)
+
+    def _count_failure(self, error: FedRouterError | OSError) -> None:
+        self._words[SYNC_FAILURE_COUNT] += 1
+        if type(error) is not type(self.last_error):
+            _logger.warning("table sync failed", extra={"error": str(error)})
+        self.last_error = error

@@ -1,0 +1,70 @@
+"""Version floors: files that hold the signed proof of the highest table that a node may have served."""
+
+import logging
+import os
+import tempfile
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError, SignatureError
+from fedrouter.formats.files import create_private_directory, write_file_atomically
+from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.router.settings import NodeSettings
+
+_logger = logging.getLogger(__name__)
+
+
+class _FloorFile(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    table: TableProof
+
+
+class VersionFloor:
+    def __init__(self, path: Path, public_key: str) -> None:
+        self.path = path
+        self._public_key = public_key
+
+    def read_proof(self) -> TableProof | None:
+        """Return None if the floor is missing or damaged. Neither says that nothing was served."""
+        try:
+            proof = msgspec.json.decode(self.path.read_bytes(), type=_FloorFile).table
+            proof.verify(self._public_key)
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError, SignatureError) as error:
+            _logger.error("version floor is damaged", extra={"path": self.path, "error": str(error)})
+            return None
+        return proof
+
+    def raise_to(self, proof: TableProof) -> None:
+        """Make the floor durable at `proof.version` or above. If it is there already, no disk space is needed."""
+        stored_proof = self.read_proof()
+        if stored_proof is None or stored_proof.version < proof.version:
+            create_private_directory(self.path.parent)
+            write_file_atomically(self.path, msgspec.json.encode(_FloorFile(1, proof)))
+
+
+def open_floors(settings: NodeSettings) -> tuple[VersionFloor, VersionFloor]:
+    """Return the floor in the data directory, and the second floor, which a restore of that directory spares."""
+    public_key, data_directory = settings.credentials.public_key, settings.data_directory.resolve()
+    floor_directory = (settings.floor_directory or _create_default_floor_directory()).resolve()
+    if floor_directory.is_relative_to(data_directory):
+        raise InvalidInputError(
+            f"floor_directory={str(floor_directory)!r} is inside the data directory, so a restore would lower it too"
+        )
+    node_key = compute_digest(public_key.encode() + os.fsencode(data_directory))[:32]
+    return (
+        VersionFloor(data_directory / "floor.json", public_key),
+        VersionFloor(create_private_directory(floor_directory) / f"floor-{node_key}.json", public_key),
+    )
+
+
+def _create_default_floor_directory() -> Path:
+    parent = Path("/dev/shm") if Path("/dev/shm").is_dir() else Path(tempfile.gettempdir())
+    directory = create_private_directory(parent / f"fedrouter-{os.getuid()}")
+    if directory.lstat().st_uid != os.getuid():
+        raise InvalidInputError(f"{directory} belongs to another user; set floor_directory")
+    return directory
