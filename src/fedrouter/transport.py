@@ -1,10 +1,17 @@
-"""HTTP calls to the coordinators, with failover between their URLs."""
+"""HTTP calls to the coordinators, with failover between their URLs.
+
+A paused coordinator still accepts connections, and a timeout short enough to notice it would abort slow uploads.
+So a request that is late triggers a probe of `/readyz`. If the probe fails, the request is also sent to the next
+URL, and the first reply counts. See journal/coordinator-failover.md.
+"""
 
 import ipaddress
+import queue
 import random
 import ssl
+import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from types import TracebackType
 from typing import Self, TypeVar
 
@@ -13,14 +20,19 @@ import msgspec
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.messages import ErrorReply
+from fedrouter.formats.messages import ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
 
 DEFAULT_RETRY_SECONDS = 60.0
 DEFAULT_TIMEOUT_SECONDS = 15.0
 CONNECT_TIMEOUT_SECONDS = 1.5
-MAX_BACKOFF_SECONDS = 1.0
+MAX_BACKOFF_SECONDS = 0.5
+PROBE_INTERVAL_SECONDS = 0.3
+PROBE_TIMEOUT_SECONDS = 0.7
+
+# A 2xx response, or the reason for its absence.
+_Outcome = httpx.Response | Exception
 
 
 def is_loopback_host(host: str) -> bool:
@@ -28,6 +40,19 @@ def is_loopback_host(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def parse_coordinator_url(text: str) -> str:
+    """Return the URL without a trailing slash. Tokens travel in plain HTTP on loopback only."""
+    try:
+        url = httpx.URL(text)
+    except httpx.InvalidURL as error:
+        raise InvalidInputError(f"coordinator_url={text!r} is invalid: {error}") from error
+    if url.scheme not in ("http", "https") or not url.host:
+        raise InvalidInputError(f"coordinator_url={text!r} must start with https:// or http:// and name a host")
+    if url.scheme == "http" and not is_loopback_host(url.host):
+        raise InvalidInputError(f"coordinator_url={text} is not on loopback, so it must use https")
+    return str(url).rstrip("/")
 
 
 def decode_error_reply(http_status: int, body: bytes) -> FedRouterError:
@@ -39,22 +64,72 @@ def decode_error_reply(http_status: int, body: bytes) -> FedRouterError:
     return create_remote_error(http_status, detail.code, detail.message)
 
 
+class _Attempts:
+    """The attempts of one request, at most one per URL at a time. A reply is (URL, final outcome)."""
+
+    def __init__(self, send_attempt: Callable[[str], _Outcome], is_ready: Callable[[str], bool] | None) -> None:
+        self._send_attempt = send_attempt
+        self._is_ready = is_ready
+        self._outcomes: queue.SimpleQueue[tuple[str, _Outcome]] = queue.SimpleQueue()
+        self._pending_urls: set[str] = set()
+        self.failure = RetryLaterError("no coordinator answered")
+
+    def try_url(self, url: str, expected_seconds: float) -> tuple[str, _Outcome] | None:
+        """Return a reply, or None once `url` has failed, or has become late and not ready."""
+        if url in self._pending_urls:
+            return None
+        self._pending_urls.add(url)
+        if self._is_ready is None:
+            self._run_attempt(url)
+            return self._take_reply(None)
+        threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
+        interval_seconds = expected_seconds + PROBE_INTERVAL_SECONDS
+        while (reply := self._take_reply(interval_seconds)) is None and url in self._pending_urls:
+            if not self._is_ready(url):
+                return self._take_reply(0)
+            interval_seconds = PROBE_INTERVAL_SECONDS
+        return reply
+
+    def wait_for_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:
+        """Wait for a late attempt. Without `timeout_seconds`, wait until all attempts have ended."""
+        reply = None if timeout_seconds is None else self._take_reply(timeout_seconds)
+        while timeout_seconds is None and reply is None and self._pending_urls:
+            reply = self._take_reply(None)
+        return reply
+
+    def _run_attempt(self, url: str) -> None:
+        self._outcomes.put((url, self._send_attempt(url)))
+
+    def _take_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:
+        try:
+            url, outcome = self._outcomes.get(timeout=timeout_seconds)
+        except queue.Empty:
+            return None
+        self._pending_urls.remove(url)
+        if not isinstance(outcome, RetryLaterError):
+            return url, outcome
+        # A coordinator's own explanation says more than another's refused connection.
+        if self.failure.code == RetryLaterError.code or outcome.code != RetryLaterError.code:
+            self.failure = outcome
+        return None
+
+
 class CoordinatorConnection:
     """Sends idempotent requests to the first coordinator that answers, and stays with it until it fails."""
 
     def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
         self.credentials = credentials
         self._retry_seconds = retry_seconds
-        self._urls = [httpx.URL(url.rstrip("/")) for url in credentials.coordinator_urls]
-        for url in self._urls:
-            if url.scheme != "https" and not is_loopback_host(url.host):
-                raise InvalidInputError(f"coordinator_url={url} is not on loopback, so it must use https")
-        self._url_index = random.randrange(len(self._urls))
+        self._urls = list(dict.fromkeys(map(parse_coordinator_url, credentials.coordinator_urls)))
+        self._current_url = random.choice(self._urls)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if any(url.scheme == "https" for url in self._urls):
+        if any(url.startswith("https") for url in self._urls):
             context.load_default_certs()
             if credentials.ca_certificate:
-                context.load_verify_locations(cadata=credentials.ca_certificate)
+                try:
+                    context.load_verify_locations(cadata=credentials.ca_certificate)
+                except (ssl.SSLError, TypeError) as error:
+                    raise InvalidInputError("ca_certificate in the credentials is not a PEM certificate") from error
         # Plain HTTP is for loopback only, so it must not reach a proxy named by the environment.
         self._client = httpx.Client(
             headers={"authorization": f"Bearer {credentials.token}"}, verify=context, mounts={"http://": None}
@@ -79,28 +154,45 @@ class CoordinatorConnection:
         content = msgspec.json.encode(body) if isinstance(body, msgspec.Struct) else body
         headers = {"content-type": "application/json" if is_message else "application/octet-stream"}
         timeout = httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS)
+
+        def send_attempt(url: str) -> _Outcome:
+            try:
+                response = self._client.request(
+                    method, url + path, content=content, headers=headers, params=parameters, timeout=timeout
+                )
+            except httpx.RequestError as error:
+                return RetryLaterError(f"{url}: {type(error).__name__}: {error}")
+            except Exception as error:  # Raised again on the caller's thread.
+                return error
+            return response if response.is_success else decode_error_reply(response.status_code, response.content)
+
+        attempts = _Attempts(send_attempt, self._is_ready if len(self._urls) > 1 else None)
+        expected_seconds = body.wait_seconds if isinstance(body, TablePoll) else 0.0
         deadline = time.monotonic() + (self._retry_seconds if retry_seconds is None else retry_seconds)
         backoff_seconds = 0.05
         while True:
-            for _ in self._urls:
-                url = self._urls[self._url_index]
-                try:
-                    response = self._client.request(
-                        method, f"{url}{path}", content=content, headers=headers, params=parameters, timeout=timeout
-                    )
-                except httpx.RequestError as error:
-                    failure: FedRouterError = RetryLaterError(f"{type(error).__name__}: {error}")
-                else:
-                    if response.is_success:
-                        return response
-                    failure = decode_error_reply(response.status_code, response.content)
-                    if not isinstance(failure, RetryLaterError):
-                        raise failure
-                self._url_index = (self._url_index + 1) % len(self._urls)
-            if time.monotonic() + backoff_seconds > deadline:
-                raise RetryLaterError(f"{method} {url}{path} failed: {failure}", failure.code)
-            time.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
+            start_index = self._urls.index(self._current_url)
+            for url in self._urls[start_index:] + self._urls[:start_index]:
+                if (reply := attempts.try_url(url, expected_seconds)) is not None:
+                    break
+            else:
+                is_expired = time.monotonic() + backoff_seconds > deadline
+                reply = attempts.wait_for_reply(None if is_expired else backoff_seconds * random.uniform(0.5, 1))
+                if reply is None and is_expired:
+                    failure = attempts.failure
+                    raise RetryLaterError(f"{method} {path.partition('?')[0]} failed: {failure}", failure.code)
+            if reply is not None:
+                self._current_url, outcome = reply
+                if isinstance(outcome, Exception):
+                    raise outcome
+                return outcome
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def _is_ready(self, url: str) -> bool:
+        try:
+            return self._client.get(f"{url}/readyz", timeout=PROBE_TIMEOUT_SECONDS).is_success
+        except httpx.RequestError:
+            return False
 
     def fetch_json(
         self, method: str, path: str, reply_type: type[ReplyT], body: bytes | msgspec.Struct | None = None

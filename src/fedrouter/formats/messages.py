@@ -51,12 +51,14 @@ class LedgerAdvance(msgspec.Struct, frozen=True):
     """Body of `POST /v1/ledger`: compare and set the calling firm's ledger sequence number.
 
     It succeeds if the stored number is `expected_sequence` and `new_sequence` is larger, or if the stored pair is
-    already (`new_sequence`, `ledger_digest`). Otherwise it fails with code `ledger_conflict`.
+    already (`new_sequence`, `ledger_digest`). Otherwise it fails with code `ledger_conflict`. After enrolment and
+    after `admin recover`, one advance may start above the stored number. `latest_receipt` reveals a restored store.
     """
 
     expected_sequence: NonNegativeInteger
     new_sequence: NonNegativeInteger
     ledger_digest: Digest
+    latest_receipt: Receipt | None = None
 
 
 class TablePoll(msgspec.Struct, frozen=True):

@@ -1,0 +1,54 @@
+"""`fedrouter admin`: the operator's commands."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_tables
+from fedrouter.cli.admin_context import create_admin_client, print_reply
+from fedrouter.cli.output import JsonOption
+from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
+from fedrouter.transport import DEFAULT_RETRY_SECONDS
+
+app = typer.Typer(no_args_is_help=True)
+app.add_typer(admin_members.firm_app, name="firm")
+app.add_typer(admin_models.app, name="model")
+app.add_typer(admin_rounds.app, name="round")
+app.add_typer(admin_tables.app, name="table")
+app.add_typer(admin_members.node_app, name="node")
+
+
+@app.callback()
+def declare_options(
+    credentials: Annotated[Path | None, typer.Option(envvar="FEDROUTER_CREDENTIALS", help="Admin credentials.")] = None,
+    retry_seconds: Annotated[
+        float, typer.Option(min=0, help="How long to retry unreachable coordinators before exiting with status 75.")
+    ] = DEFAULT_RETRY_SECONDS,
+) -> None:
+    """Operate a federation: firms, models, rounds, tables and nodes."""
+
+
+@app.command("status")
+def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Show the settings, the restore alarm, the latest round and the latest table."""
+    print_reply(create_admin_client(context).get_status(), as_json)
+
+
+@app.command("configure")
+def change_settings(
+    context: typer.Context,
+    min_centroid_size: Annotated[int | None, typer.Option(help="Distinct queries per centroid, 20 or more.")] = None,
+    min_cell_size: Annotated[int | None, typer.Option(help="Distinct queries per model sum, 5 or more.")] = None,
+    retained_rounds: Annotated[int | None, typer.Option(help="Finished rounds whose uploads are kept.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Change the privacy floors or the upload retention."""
+    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds)
+    print_reply(create_admin_client(context).call(CHANGE_SETTINGS, change), as_json)
+
+
+@app.command("recover")
+def recover_store(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Resume after a restore: refuse any unfinished round, and republish above every version that may be lost."""
+    print_reply(create_admin_client(context).recover(), as_json)

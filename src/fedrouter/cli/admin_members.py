@@ -1,0 +1,95 @@
+"""`fedrouter admin firm` and `fedrouter admin node`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fedrouter.cli.admin_context import create_admin_client, print_reply
+from fedrouter.cli.output import JsonOption
+from fedrouter.coordinator.enrolment import enrol_members, get_credentials_file_name
+from fedrouter.coordinator.firm_file import read_firm_file
+from fedrouter.formats.admin_messages import MAX_SAMPLE_WEIGHT
+
+firm_app = typer.Typer(help="Enrol and manage firms.", no_args_is_help=True)
+node_app = typer.Typer(help="Issue read-only credentials and list routing nodes.", no_args_is_help=True)
+
+OutputOption = Annotated[Path, typer.Option("--output", dir_okay=False, help="Credentials file to write.")]
+WeightOption = Annotated[
+    int,
+    typer.Option("--sample-weight", min=1, max=MAX_SAMPLE_WEIGHT, help="Number of evaluations that the firm holds."),
+]
+
+
+@firm_app.command("add")
+def add_firm(
+    context: typer.Context, name: str, sample_weight: WeightOption, output: OutputOption, as_json: JsonOption = False
+) -> None:
+    """Enrol a firm and write its credential. It takes part from the next round that opens."""
+    enrol_members(create_admin_client(context), "firm", {name: (output, sample_weight)})
+    print_reply({"name": name, "sample_weight": sample_weight, "credentials": output}, as_json)
+
+
+@firm_app.command("import")
+def import_firms(
+    context: typer.Context,
+    file: Annotated[Path, typer.Argument(help="CSV file with the columns name and sample_weight.")],
+    output_directory: Annotated[Path, typer.Option(help="Receives one credentials file per firm.")] = Path(
+        "credentials"
+    ),
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Print what the file contains; enrol nothing.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Enrol all firms of a file, or none. Repeating it with the same directory adds new firms and updates weights."""
+    weights = read_firm_file(file)
+    members = {name: (output_directory / get_credentials_file_name(name), weights[name]) for name in weights}
+    firms = [{"name": name, "sample_weight": weight, "credentials": path} for name, (path, weight) in members.items()]
+    if dry_run:
+        print_reply({"firms": firms}, as_json)
+        return
+    counts = msgspec.structs.asdict(enrol_members(create_admin_client(context), "firm", members))
+    print_reply({**counts, "output_directory": output_directory, **({"firms": firms} if as_json else {})}, as_json)
+
+
+@firm_app.command("list")
+def list_firms(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the firms, their weights and the latest round that each uploaded to."""
+    print_reply(create_admin_client(context).list_firms(), as_json)
+
+
+@firm_app.command("set-weight")
+def set_weight(context: typer.Context, name: str, sample_weight: WeightOption, as_json: JsonOption = False) -> None:
+    """Set a firm's weight for the rounds that open from now on."""
+    print_reply(create_admin_client(context).set_firm_weight(name, sample_weight), as_json)
+
+
+@firm_app.command("revoke")
+def revoke_firm(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
+    """Invalidate a firm's credential. `firm add` issues a new one."""
+    print_reply(create_admin_client(context).revoke_member(name), as_json)
+
+
+@firm_app.command("remove")
+def remove_firm(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
+    """Invalidate a firm's credential and delete its uploads. Manifests and tables stay."""
+    print_reply(create_admin_client(context).remove_member(name), as_json)
+
+
+@node_app.command("add")
+def add_node(context: typer.Context, name: str, output: OutputOption, as_json: JsonOption = False) -> None:
+    """Write a credential that can only read tables."""
+    enrol_members(create_admin_client(context), "node", {name: (output, None)})
+    print_reply({"name": name, "credentials": output}, as_json)
+
+
+@node_app.command("revoke")
+def revoke_node(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
+    """Invalidate a credential from `node add`, and drop its nodes from the list."""
+    print_reply({"name": create_admin_client(context).remove_member(name, "node").name, "state": "revoked"}, as_json)
+
+
+@node_app.command("list")
+def list_nodes(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the routing nodes that polled in the last 7 days, with the version that each serves."""
+    print_reply(create_admin_client(context).list_nodes(), as_json)

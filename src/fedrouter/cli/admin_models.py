@@ -1,0 +1,63 @@
+"""`fedrouter admin model`."""
+
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import Annotated
+
+import typer
+
+from fedrouter.cli.admin_context import create_admin_client, print_reply
+from fedrouter.cli.output import JsonOption
+from fedrouter.formats.admin_messages import PoolChange
+from fedrouter.formats.federation import ModelSpec
+
+app = typer.Typer(help="Change the model pool. Each change publishes a new table version.", no_args_is_help=True)
+
+
+def _describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
+    return [
+        {"name": model.name, "context_tokens": model.context_tokens, "price_factor": model.price_factor}
+        for model in models
+    ]
+
+
+def _print_change(change: PoolChange, as_json: bool) -> None:
+    print_reply({"table_version": change.table_version, "models": _describe_models(change.models)}, as_json)
+
+
+@app.command("list")
+def list_models(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the model pool."""
+    print_reply(_describe_models(create_admin_client(context).list_models()), as_json)
+
+
+@app.command("add")
+def add_model(
+    context: typer.Context,
+    name: str,
+    context_tokens: Annotated[int | None, typer.Option(min=1, help="Size of the model's context window.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Add a model. It gets traffic only through opt-in exploration until a round brings evidence."""
+    _print_change(create_admin_client(context).add_model(name, context_tokens), as_json)
+
+
+@app.command("retire")
+def retire_model(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
+    """Remove a model from the pool at once."""
+    _print_change(create_admin_client(context).retire_model(name), as_json)
+
+
+@app.command("set-price")
+def set_price(
+    context: typer.Context,
+    name: str,
+    factor: Annotated[float, typer.Option(min=1e-6, max=1e6, help="New price divided by the price at registration.")],
+    since: Annotated[
+        datetime | None, typer.Option(help="When the provider changed the price, in UTC. Default: now.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Change a model's price at once, without new evaluations."""
+    time_ms = None if since is None else int(1000 * since.replace(tzinfo=UTC).timestamp())
+    _print_change(create_admin_client(context).set_model_price(name, factor, time_ms), as_json)

@@ -1,0 +1,1 @@
+"""The coordinator: rounds, the store, the HTTP API and the console."""

@@ -1,0 +1,158 @@
+"""The operator's client of the admin API. It imports neither NumPy nor the server."""
+
+import secrets
+import time
+from collections.abc import Mapping
+from typing import Self
+
+import msgspec
+
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
+
+CLOSE_TIMEOUT_SECONDS = 3600.0
+MAX_POLL_INTERVAL_SECONDS = 1.0
+
+
+def generate_token() -> str:
+    return f"fr_{secrets.token_urlsafe(32)}"
+
+
+def compute_token_digest(token: str) -> str:
+    """A token has 256 random bits, so a fast hash without salt protects it."""
+    return compute_digest(token.encode())
+
+
+class AdminClient:
+    """Each call carries a request ID, so its retries, on any coordinator, take effect once."""
+
+    def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
+        self.credentials = credentials
+        self._connection = CoordinatorConnection(credentials, retry_seconds)
+
+    def call(self, operation: Operation[RequestT, ReplyT], request: RequestT) -> ReplyT:
+        path = f"{operation.path}?request_id={secrets.token_hex(16)}"
+        assert isinstance(request, msgspec.Struct)
+        return self._connection.fetch_json("POST", path, operation.reply_type, request)
+
+    def get_status(self) -> api.FederationReport:
+        return self.call(api.GET_STATUS, api.Request())
+
+    def recover(self) -> api.Recovery:
+        return self.call(api.RECOVER, api.Request())
+
+    def create_credentials(self, role: MemberRole, name: str) -> Credentials:
+        """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""
+        return msgspec.structs.replace(self.credentials, role=role, name=name, token=generate_token())
+
+    def enrol_members(self, weights: Mapping[Credentials, int | None]) -> api.Enrolment:
+        """Enrol all or none of the credentials. The value is a firm's sample weight, or None for a node."""
+        members = tuple(
+            api.NewMember(
+                "node" if entry.role == "node" else "firm", entry.name, compute_token_digest(entry.token), weight
+            )
+            for entry, weight in weights.items()
+        )
+        return self.call(api.ADD_MEMBERS, api.NewMembers(members))
+
+    def add_firms(self, sample_weights: Mapping[str, int]) -> dict[str, Credentials]:
+        credentials = {name: self.create_credentials("firm", name) for name in sample_weights}
+        self.enrol_members({credentials[name]: int(weight) for name, weight in sample_weights.items()})
+        return credentials
+
+    def add_firm(self, name: str, sample_weight: int) -> Credentials:
+        return self.add_firms({name: sample_weight})[name]
+
+    def add_node(self, name: str) -> Credentials:
+        credentials = self.create_credentials("node", name)
+        self.enrol_members({credentials: None})
+        return credentials
+
+    def list_firms(self) -> list[api.Member]:
+        return self.call(api.LIST_FIRMS, api.Request())
+
+    def set_firm_weight(self, name: str, sample_weight: int) -> api.Member:
+        return self.call(api.SET_WEIGHT, api.WeightChange(name, int(sample_weight)))
+
+    def revoke_member(self, name: str, role: MemberRole = "firm") -> api.Member:
+        return self.call(api.REVOKE_MEMBER, api.MemberName(role, name))
+
+    def remove_member(self, name: str, role: MemberRole = "firm") -> api.Member:
+        return self.call(api.REMOVE_MEMBER, api.MemberName(role, name))
+
+    def list_nodes(self) -> list[api.NodeRecord]:
+        return self.call(api.LIST_NODES, api.Request())
+
+    def list_models(self) -> tuple[ModelSpec, ...]:
+        return self.get_status().models
+
+    def add_model(self, name: str, context_tokens: int | None = None) -> api.PoolChange:
+        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens))
+
+    def retire_model(self, name: str) -> api.PoolChange:
+        return self.call(api.RETIRE_MODEL, api.ModelSelector(name))
+
+    def set_model_price(self, name: str, factor: float, effective_time_ms: int | None = None) -> api.PoolChange:
+        return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms))
+
+    def open_round(self, deadline_seconds: float = api.DEFAULT_DEADLINE_SECONDS) -> api.RoundReport:
+        return self.call(api.OPEN_ROUND, api.NewRound(deadline_seconds))
+
+    def seal_round(self, round_id: int | None = None) -> api.RoundReport:
+        return self.call(api.SEAL_ROUND, api.RoundSelector(round_id))
+
+    def close_round(
+        self, round_id: int | None = None, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS
+    ) -> api.RoundReport:
+        """Seal the round if it is open, and wait until it is published or refused."""
+        return self.wait_for_round(self.seal_round(round_id).round_id, timeout_seconds)
+
+    def wait_for_round(self, round_id: int, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> api.RoundReport:
+        """Wait, without sealing, until the round is published or refused."""
+        start_time = time.monotonic()
+        while not (report := self.get_round(round_id)).is_finished:
+            elapsed_seconds = time.monotonic() - start_time
+            if elapsed_seconds > timeout_seconds:
+                raise RetryLaterError(f"round_id={round_id} is still {report.state} after {timeout_seconds:g} s")
+            if elapsed_seconds > 10 and (alarm := self.get_status().restore_alarm) is not None:
+                raise RetryLaterError(f"the store was restored ({alarm}); run `admin recover`", "restore_detected")
+            time.sleep(min(0.03 + elapsed_seconds / 30, MAX_POLL_INTERVAL_SECONDS))
+        return report
+
+    def cancel_round(self, round_id: int | None = None) -> api.RoundReport:
+        return self.call(api.CANCEL_ROUND, api.RoundSelector(round_id))
+
+    def get_round(self, round_id: int | None = None) -> api.RoundReport:
+        return self.call(api.GET_ROUND, api.RoundSelector(round_id))
+
+    def get_manifest(self, round_id: int | None = None) -> api.Manifest:
+        return self.call(api.GET_MANIFEST, api.RoundSelector(round_id))
+
+    def list_rounds(self, limit: int = 50) -> list[api.RoundOverview]:
+        return self.call(api.LIST_ROUNDS, api.Page(limit))
+
+    def set_schedule(self, schedule: api.Schedule | None) -> api.FederationReport:
+        return self.call(api.SET_SCHEDULE, api.ScheduleChange(schedule))
+
+    def list_tables(self, limit: int = 50) -> list[api.TableRecord]:
+        return self.call(api.LIST_TABLES, api.Page(limit))
+
+    def download_table(self, version: int) -> bytes:
+        return self._connection.send_request("GET", f"/v1/tables/{version}").content
+
+    def republish_table(self, version: int) -> api.TableRecord:
+        return self.call(api.REPUBLISH_TABLE, api.TableSelector(version))
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()

@@ -1,0 +1,100 @@
+"""The endpoints of firms' clients and routing nodes."""
+
+import logging
+from collections import Counter
+
+from fastapi import Request, Response
+
+from fedrouter.coordinator.api.endpoints import BINARY_MEDIA_TYPE, Endpoint
+from fedrouter.coordinator.api.requests import (
+    TooManyRequestsError,
+    create_json_response,
+    decode_message,
+    get_path_integer,
+    read_body,
+)
+from fedrouter.coordinator.distribution import TableDistributor
+from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.store import uploads
+from fedrouter.coordinator.store.members import Caller
+from fedrouter.coordinator.store.recovery import check_proof
+from fedrouter.formats.credentials import Role
+from fedrouter.formats.messages import FederationStatus, LedgerAdvance, TablePoll
+from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.signatures import derive_public_key
+from fedrouter.formats.summary import MAX_SUMMARY_SIZE
+
+MAX_MESSAGE_SIZE = 16 << 10
+# Bounds the memory that one firm's stalled bodies can hold.
+MAX_CONCURRENT_UPLOAD_COUNT = 32
+_ALL_ROLES: tuple[Role, ...] = ("firm", "node", "admin")
+
+logger = logging.getLogger(__name__)
+
+
+class MemberApi:
+    def __init__(self, follower: StoreFollower, distributor: TableDistributor, body_timeout_seconds: float) -> None:
+        self._follower = follower
+        self._store = follower.store
+        self._public_key = derive_public_key(follower.store.private_key)
+        self._distributor = distributor
+        self._body_timeout_seconds = body_timeout_seconds
+        self._upload_counts: Counter[str] = Counter()
+        self.endpoints = [
+            Endpoint("GET", "/v1/federation", _ALL_ROLES, self.get_status, None, FederationStatus),
+            Endpoint("POST", "/v1/ledger", ("firm",), self.advance_ledger, LedgerAdvance, has_empty_reply=True),
+            Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
+            Endpoint("POST", "/v1/tables/poll", _ALL_ROLES, self.poll_table, TablePoll, bytes, has_empty_reply=True),
+            Endpoint("GET", "/v1/tables/{version}", _ALL_ROLES, self.download_table, None, bytes),
+        ]
+
+    async def get_status(self, request: Request, caller: Caller) -> Response:
+        """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
+        return create_json_response(await self._follower.run_procedure(uploads.get_federation_status, caller))
+
+    async def advance_ledger(self, request: Request, caller: Caller) -> Response:
+        """Compare and set the calling firm's ledger sequence number."""
+        advance = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), LedgerAdvance)
+
+        def check_and_advance() -> None:
+            self._check_receipt(advance.latest_receipt)
+            self._store.run(uploads.advance_ledger, caller, advance)
+
+        await self._follower.call(check_and_advance)
+        return Response(status_code=204)
+
+    async def accept_upload(self, request: Request, caller: Caller) -> Response:
+        """Upload a summary. The same bytes again return the same receipt."""
+        round_id = get_path_integer(request, "round_id")
+        if self._upload_counts[caller.name] >= MAX_CONCURRENT_UPLOAD_COUNT:
+            raise TooManyRequestsError(f"firm={caller.name!r} has {MAX_CONCURRENT_UPLOAD_COUNT} uploads in progress")
+        self._upload_counts[caller.name] += 1
+        try:
+            content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
+            receipt = await self._follower.call(lambda: self._store_upload(caller, round_id, content))
+        finally:
+            self._upload_counts[caller.name] -= 1
+        fields = {"round_id": round_id, "firm": caller.name, "upload_digest": receipt.upload_digest}
+        logger.info("upload_acknowledged", extra=fields)
+        return create_json_response(receipt)
+
+    async def poll_table(self, request: Request, caller: Caller) -> Response:
+        """Wait for a table that is newer than the one the node serves."""
+        poll = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), TablePoll)
+        content = await self._distributor.poll_table(caller, poll)
+        return Response(status_code=204) if content is None else Response(content, media_type=BINARY_MEDIA_TYPE)
+
+    async def download_table(self, request: Request, caller: Caller) -> Response:
+        """Download a signed table."""
+        content = await self._distributor.download_table(get_path_integer(request, "version"))
+        return Response(content, media_type=BINARY_MEDIA_TYPE)
+
+    def _store_upload(self, caller: Caller, round_id: int, content: bytes) -> Receipt:
+        upload = uploads.parse_upload(caller, round_id, content)
+        self._check_receipt(upload.summary.latest_receipt)
+        return self._store.run(uploads.accept_upload, upload)
+
+    def _check_receipt(self, receipt: Receipt | None) -> None:
+        if receipt is not None:
+            receipt.verify(self._public_key)
+            check_proof(self._store, receipt)

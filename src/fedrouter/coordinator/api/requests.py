@@ -1,0 +1,99 @@
+"""What every request passes through: authentication first, then a body under a size limit and a total deadline."""
+
+import asyncio
+import base64
+import binascii
+from collections.abc import Collection
+from typing import TypeVar
+
+import msgspec
+from fastapi import Request, Response
+
+from fedrouter.coordinator.admin_client import compute_token_digest
+from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.store.members import Caller
+from fedrouter.errors import (
+    AuthenticationError,
+    AuthorizationError,
+    InputTooLargeError,
+    InvalidInputError,
+    RetryLaterError,
+)
+from fedrouter.formats.credentials import Role
+from fedrouter.formats.federation import NonNegativeInteger
+
+MessageT = TypeVar("MessageT")
+
+
+class BodyTimeoutError(RetryLaterError):
+    code = "body_timeout"
+    http_status = 408
+
+
+class TooManyRequestsError(RetryLaterError):
+    code = "too_many_requests"
+    http_status = 429
+
+
+def get_bearer_token(request: Request) -> str:
+    scheme, _, token = request.headers.get("authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise AuthenticationError("the request needs the header `Authorization: Bearer TOKEN`")
+    return token.strip()
+
+
+def get_basic_password(request: Request) -> str:
+    scheme, _, encoded = request.headers.get("authorization", "").partition(" ")
+    if scheme.lower() != "basic":
+        return get_bearer_token(request)
+    try:
+        return base64.b64decode(encoded).decode().partition(":")[2].strip()
+    except (binascii.Error, ValueError) as error:
+        raise AuthenticationError("the Basic credentials are not base64 of UTF-8 text") from error
+
+
+async def authenticate_token(follower: StoreFollower, token: str, roles: Collection[Role]) -> Caller:
+    digest = compute_token_digest(token)
+    caller = (await follower.get_recent_snapshot()).callers.get(digest)
+    # Another coordinator may have enrolled the token since the last read.
+    caller = caller or (await follower.wait_for_read()).callers.get(digest)
+    if caller is None:
+        raise AuthenticationError("the token is unknown or revoked")
+    if caller.role not in roles:
+        raise AuthorizationError(f"the token has role={caller.role}, expected {' or '.join(roles)}")
+    return caller
+
+
+async def read_body(request: Request, max_size: int, timeout_seconds: float) -> bytes:
+    declared_size, size, chunks = int(request.headers.get("content-length", 0)), 0, []
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            if declared_size <= max_size:
+                async for chunk in request.stream():
+                    chunks.append(chunk)
+                    if (size := size + len(chunk)) > max_size:
+                        break
+    except TimeoutError as error:
+        raise BodyTimeoutError(f"only {size} bytes of the body arrived within {timeout_seconds:g} s") from error
+    if (size := max(size, declared_size)) > max_size:
+        raise InputTooLargeError(f"the body has at least {size} bytes, expected <= {max_size}")
+    return b"".join(chunks)
+
+
+def decode_message(body: bytes, message_type: type[MessageT]) -> MessageT:
+    try:
+        return msgspec.json.decode(body or b"{}", type=message_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InvalidInputError(f"invalid request body: {str(error)[:300]}") from error
+
+
+def get_path_integer(request: Request, name: str) -> int:
+    try:
+        value: int = msgspec.convert(request.path_params[name], NonNegativeInteger, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"{name} in the URL is invalid: {error}") from error
+    return value
+
+
+def create_json_response(value: object, http_status: int = 200, headers: dict[str, str] | None = None) -> Response:
+    return Response(msgspec.json.encode(value), http_status, headers, "application/json")

@@ -1,0 +1,145 @@
+"""Online backups. A backup is a coordinator directory on SQLite, whichever database it was taken from.
+
+Every copy carries the restore alarm, so it publishes nothing until `admin recover`, even if no member has yet shown
+a proof that it does not know.
+"""
+
+import shutil
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from sqlalchemy import ColumnElement, Table, delete, insert, select, true
+
+from fedrouter.coordinator import settings as directories
+from fedrouter.coordinator.settings import Settings, load_settings, open_store, retry_while_unavailable
+from fedrouter.coordinator.store import migrations, schema
+from fedrouter.coordinator.store.federation import open_federation
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Store, Transaction, encode_json, procedure
+from fedrouter.errors import ConflictError
+from fedrouter.formats.files import write_file_atomically
+
+Rows = list[dict[str, Any]]
+
+UPLOAD_BATCH_SIZE = 32
+
+
+class CopyReport(msgspec.Struct, frozen=True):
+    directory: str
+    round_count: int
+    table_count: int
+    upload_count: int
+
+
+class _Catalog(msgspec.Struct, frozen=True):
+    """The mutable rows at one instant, and the keys of the immutable rows that they refer to."""
+
+    federation: dict[str, Any]
+    members: Rows
+    rounds: Rows
+    latest_participants: Rows
+    versions: Sequence[int]
+    upload_keys: Sequence[tuple[int, str]]
+
+
+def back_up_coordinator(directory: Path, output_directory: Path) -> CopyReport:
+    return _copy_coordinator(directory, output_directory, None)
+
+
+def restore_coordinator(backup_directory: Path, directory: Path, database_url: str | None = None) -> CopyReport:
+    return _copy_coordinator(backup_directory, directory, database_url)
+
+
+def _copy_coordinator(source_directory: Path, target_directory: Path, database_url: str | None) -> CopyReport:
+    settings: Settings = msgspec.structs.replace(load_settings(source_directory), database_url=database_url)
+    source = open_store(source_directory)
+    try:
+        retry_while_unavailable(partial(source.run, open_federation))
+        if target_directory.exists() and any(target_directory.iterdir()):
+            raise ConflictError(f"directory={target_directory} is not empty; a copy never overwrites anything")
+        path = directories.prepare_directory(target_directory, settings)
+        try:
+            for name in (directories.KEY_FILE_NAME, directories.ADMIN_FILE_NAME):
+                if (source_directory / name).exists():
+                    write_file_atomically(path / name, (source_directory / name).read_bytes())
+            catalog = _copy_store(source, open_store(path, settings))
+        except BaseException:
+            shutil.rmtree(path, ignore_errors=True)
+            raise
+    finally:
+        source.close()
+    # The settings come last, so that an interrupted copy cannot be served or restored.
+    settings.save(path)
+    return CopyReport(str(path), len(catalog.rounds), len(catalog.versions), len(catalog.upload_keys))
+
+
+def _copy_store(source: Store, target: Store) -> _Catalog:
+    def copy_rows(table: Table, condition: ColumnElement[bool]) -> None:
+        target.run(_insert_rows, table, retry_while_unavailable(partial(source.run, _select_rows, table, condition)))
+
+    try:
+        retry_while_unavailable(partial(target.run, _prepare_target))
+        catalog = retry_while_unavailable(partial(source.run, _read_catalog))
+        for row in catalog.rounds[:-1]:
+            copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
+        for version in catalog.versions:
+            copy_rows(schema.routing_tables, schema.routing_tables.c.version == version)
+        uploads = schema.upload_contents
+        for round_id in {round_id for round_id, _ in catalog.upload_keys}:
+            firm_ids = [firm_id for key_round_id, firm_id in catalog.upload_keys if key_round_id == round_id]
+            for index in range(0, len(firm_ids), UPLOAD_BATCH_SIZE):
+                is_in_batch = uploads.c.firm_id.in_(firm_ids[index : index + UPLOAD_BATCH_SIZE])
+                copy_rows(uploads, (uploads.c.round_id == round_id) & is_in_batch)
+        target.run(_write_catalog, catalog)
+    finally:
+        target.close()
+    return catalog
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def _select_rows(transaction: Transaction, table: Table, condition: ColumnElement[bool]) -> Rows:
+    query = select(table).where(condition).order_by(*table.primary_key)
+    return [dict(row) for row in transaction.execute(query).mappings()]
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _insert_rows(transaction: Transaction, table: Table, rows: Rows) -> None:
+    if rows:
+        transaction.execute(insert(table), rows)
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _read_catalog(transaction: Transaction) -> _Catalog:
+    alarm = transaction.state.restore_alarm or f"it is a backup taken at time_ms={transaction.now_ms}"
+    floor = max(transaction.state.identifier_floor, transaction.now_ms)
+    state = msgspec.structs.replace(transaction.state, restore_alarm=alarm, identifier_floor=floor)
+    rounds = _select_rows(transaction, schema.rounds, true())
+    is_in_latest_round = schema.participants.c.round_id == (rounds[-1]["round_id"] if rounds else 0)
+    return _Catalog(
+        federation={**_select_rows(transaction, schema.federation, true())[0], "state": encode_json(state)},
+        members=_select_rows(transaction, schema.members, true()),
+        rounds=rounds,
+        latest_participants=_select_rows(transaction, schema.participants, is_in_latest_round),
+        versions=transaction.execute(select(schema.routing_tables.c.version)).scalars().all(),
+        upload_keys=[tuple(row) for row in transaction.execute(select(*schema.upload_contents.primary_key))],
+    )
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _prepare_target(transaction: Transaction) -> None:
+    migrations.upgrade_schema(transaction.connection)
+    if _select_rows(transaction, schema.federation, true()):
+        raise ConflictError("the database already holds a federation; restore into an empty database")
+    # Only an interrupted copy leaves rows without a federation.
+    for table in (schema.participants, schema.routing_tables, schema.upload_contents):
+        transaction.execute(delete(table))
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _write_catalog(transaction: Transaction, catalog: _Catalog) -> None:
+    _insert_rows(transaction, schema.members, catalog.members)
+    _insert_rows(transaction, schema.rounds, catalog.rounds)
+    _insert_rows(transaction, schema.participants, catalog.latest_participants)
+    _insert_rows(transaction, schema.federation, [catalog.federation])

@@ -1,0 +1,98 @@
+"""The process that builds and publishes one round's table, so that a build cannot stall or crash its coordinator.
+
+It starts while the round is open, reads the round ID from standard input, and exits when that input closes. On a
+failure it prints the reason on standard output and exits with status 1.
+"""
+
+import logging
+import math
+import os
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from fedrouter.coordinator.settings import open_store, retry_while_unavailable
+from fedrouter.coordinator.store.builds import publish_round, read_build_input
+from fedrouter.coordinator.store.transactions import RestoreDetectedError, Store
+from fedrouter.coordinator.store.uploads import read_upload_contents
+from fedrouter.errors import InvalidSummaryError
+from fedrouter.formats.admin_messages import Manifest, TableRecord
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+from fedrouter.logging_setup import configure_logging
+from fedrouter.policy.builder import build_table_data
+
+READ_BATCH_SIZE = 32
+NICENESS = 5
+
+logger = logging.getLogger("fedrouter.coordinator.build_worker")
+
+
+def finish_round(store: Store, round_id: int) -> TableRecord | None:
+    """Build and publish a sealed round's table. Return None if the round ended otherwise in the meantime."""
+    start_time = time.monotonic()
+    build_input = retry_while_unavailable(partial(store.run, read_build_input, round_id), math.inf)
+    manifest = build_input.manifest
+    summaries = list(_read_summaries(store, manifest))
+    read_time = time.monotonic()
+    # `publish_round` assigns the version and the parent, under the exclusive lock.
+    result = build_table_data(
+        summaries,
+        build_input.models,
+        build_input.previous,
+        version=0,
+        parent_digest="",
+        manifest_digest=manifest.manifest_digest,
+        sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
+    )
+    build_time = time.monotonic()
+    publish = partial(store.run, publish_round, round_id, result.data, dict(result.flagged_firms))
+    record = retry_while_unavailable(publish, math.inf)
+    durations = {
+        "read_seconds": round(read_time - start_time, 3),
+        "build_seconds": round(build_time - read_time, 3),
+        "publish_seconds": round(time.monotonic() - build_time, 3),
+    }
+    logger.info("build_finished", extra={"round_id": round_id, "table_version": record and record.version, **durations})
+    return record
+
+
+def _read_summaries(store: Store, manifest: Manifest) -> Iterator[Summary]:
+    for start_index in range(0, len(manifest.uploads), READ_BATCH_SIZE):
+        entries = manifest.uploads[start_index : start_index + READ_BATCH_SIZE]
+        read_batch = partial(store.run, read_upload_contents, manifest.round_id, [entry.firm_id for entry in entries])
+        contents = retry_while_unavailable(read_batch, math.inf)
+        for entry in entries:
+            content = contents.get(entry.firm_id, b"")
+            if compute_digest(content) != entry.upload_digest:
+                raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
+            yield Summary.from_bytes(content)
+
+
+def _exit_at_end_of_input() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def main() -> None:
+    configure_logging()
+    os.nice(NICENESS)
+    line = sys.stdin.readline()
+    if not line:
+        return
+    threading.Thread(target=_exit_at_end_of_input, daemon=True).start()
+    try:
+        finish_round(open_store(Path(sys.argv[1])), int(line))
+    except RestoreDetectedError:
+        return
+    except Exception as error:
+        logger.exception("build_failed")
+        print(f"{type(error).__name__}: {error}")
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

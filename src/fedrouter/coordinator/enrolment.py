@@ -1,0 +1,48 @@
+"""Enrols members and writes their credential files, so that an interrupted run can be repeated."""
+
+import re
+from collections.abc import Mapping
+from pathlib import Path
+
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.errors import ConflictError, FedRouterError, RetryLaterError
+from fedrouter.formats.admin_messages import Enrolment, MemberRole
+from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.files import create_private_directory
+from fedrouter.formats.signatures import compute_digest
+
+
+def get_credentials_file_name(name: str) -> str:
+    """Return `<name>.json`, or a portable form of the name made unique by a digest."""
+    stem = re.sub(r"[^A-Za-z0-9_-]+", "-", name).strip("-")
+    return f"{stem}.json" if stem == name else f"{stem or 'firm'}-{compute_digest(name.encode())[:8]}.json"
+
+
+def enrol_members(client: AdminClient, role: MemberRole, members: Mapping[str, tuple[Path, int | None]]) -> Enrolment:
+    """Enrol members given as name -> (credentials path, sample weight).
+
+    The files are written first: the coordinator keeps only digests, so a token that was enrolled but not saved
+    would be lost. An existing file of the same member is reused, and no other file is overwritten.
+    """
+    weights: dict[Credentials, int | None] = {}
+    created_paths = []
+    try:
+        for name, (path, weight) in members.items():
+            if path.exists() and path.stat().st_size > 0:
+                credentials = load_credentials(path)
+                identity = credentials.role, credentials.name, credentials.public_key
+                if identity != (role, name, client.credentials.public_key):
+                    raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
+            else:
+                credentials = client.create_credentials(role, name)
+                create_private_directory(path.parent)
+                credentials.save(path)
+                created_paths.append(path)
+            weights[credentials] = weight
+        return client.enrol_members(weights)
+    except RetryLaterError as error:
+        raise RetryLaterError(f"{error}; repeat the command with the same output to finish", error.code) from error
+    except FedRouterError:
+        for path in created_paths:
+            path.unlink()
+        raise

@@ -1,0 +1,106 @@
+"""Reads the firms to enrol from a CSV file, as spreadsheets save it."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.errors import InputTooLargeError, InvalidInputError
+from fedrouter.formats.admin_messages import MAX_SAMPLE_WEIGHT
+from fedrouter.formats.federation import Name
+
+MAX_FILE_SIZE = 32 << 20
+# In order of preference, in lower case and without separators.
+_NAME_COLUMNS = ("name", "firm", "firmid", "firmname")
+_WEIGHT_COLUMNS = ("sampleweight", "weight")
+_DELIMITERS = ",;\t|"
+_PLAIN_NUMBER = re.compile(r"\+?\d+(?:[.,]\d+)?(?:[eE]\+?\d{1,2})?", re.ASCII)
+_GROUPED_NUMBER = re.compile(r"\+?([1-9]\d{0,2}([., '\u2019_])(?:\d{2,3}\2)*\d{3})(?:(?!\2)[.,]0+)?", re.ASCII)
+
+# (line number, cells)
+_Row = tuple[int, list[str]]
+
+
+def read_firm_file(path: Path) -> dict[str, int]:
+    """Return sample weights by firm name. Rows above the header, empty rows and other columns are ignored."""
+    with path.open("rb") as file:
+        content = file.read(MAX_FILE_SIZE + 1)
+    if len(content) > MAX_FILE_SIZE:
+        raise InputTooLargeError(f"{path} exceeds {MAX_FILE_SIZE} bytes")
+    try:
+        return _parse_firms(content.decode("utf-8-sig"))
+    except UnicodeError as error:
+        raise InvalidInputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
+    except (InvalidInputError, csv.Error) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
+def _parse_firms(text: str) -> dict[str, int]:
+    delimiter, header, rows = _find_table(text)
+    name_index, weight_index = _find_column(header, _NAME_COLUMNS), _find_column(header, _WEIGHT_COLUMNS)
+    entries: dict[str, tuple[int, str]] = {}
+    for line_number, cells in rows:
+        if any(cells[len(header) :]):
+            raise InvalidInputError(
+                f"line {line_number} has more cells than the header; quote a value with {delimiter!r}"
+            )
+        cells += [""] * len(header)
+        name = cells[name_index]
+        if name in entries:
+            raise InvalidInputError(f"line {line_number} repeats name={name!r} of line {entries[name][0]}")
+        if name.casefold() in ("total", "totals", "sum", "grand total"):
+            raise InvalidInputError(f"line {line_number} with name={name!r} looks like a totals row; delete it")
+        try:
+            entries[msgspec.convert(name, Name)] = line_number, " ".join(cells[weight_index].split())
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"line {line_number} needs a name of 1 to 128 characters on one line") from error
+    if not entries:
+        raise InvalidInputError("no firm follows the header")
+    # 20,000 could be 20. A weight is an integer, so a value such as 1,234 shows that the mark groups digits.
+    matches = filter(None, (_GROUPED_NUMBER.fullmatch(value) for _, value in entries.values()))
+    group_marks = {match[2] for match in matches if not re.fullmatch(r"\d+[.,]000", match[0])}
+    if delimiter == "," and "." not in group_marks:
+        group_marks.add(",")
+    return {name: _parse_weight(line_number, value, group_marks) for name, (line_number, value) in entries.items()}
+
+
+def _find_table(text: str) -> tuple[str, list[str], Iterator[_Row]]:
+    """Return the delimiter that gives a row with both columns, that row normalized, and the rows below it."""
+    for delimiter in _DELIMITERS:
+        rows = _read_rows(text, delimiter)
+        for _, cells in rows:
+            header = [re.sub(r"[\W_]", "", cell.casefold()) for cell in cells]
+            if set(header) & set(_NAME_COLUMNS) and set(header) & set(_WEIGHT_COLUMNS):
+                return delimiter, header, rows
+    raise InvalidInputError("no header row has the columns `name` and `sample_weight`")
+
+
+def _read_rows(text: str, delimiter: str) -> Iterator[_Row]:
+    reader = csv.reader(io.StringIO(text, newline=None), delimiter=delimiter, skipinitialspace=True)
+    for cells in reader:
+        if any(stripped_cells := [cell.strip() for cell in cells]):
+            yield reader.line_num, stripped_cells
+
+
+def _find_column(header: list[str], candidates: tuple[str, ...]) -> int:
+    column = next(candidate for candidate in candidates if candidate in header)
+    if header.count(column) > 1:
+        raise InvalidInputError(f"the header has the column {column!r} more than once")
+    return header.index(column)
+
+
+def _parse_weight(line_number: int, value: str, group_marks: set[str]) -> int:
+    subject, number = f"line {line_number} has sample_weight={value[:40]!r}", Decimal(0)
+    if grouped := _GROUPED_NUMBER.fullmatch(value):
+        if grouped[2] not in group_marks:
+            raise InvalidInputError(f"{subject}, which is ambiguous; write it without a separator")
+        number = Decimal(grouped[1].replace(grouped[2], ""))
+    elif _PLAIN_NUMBER.fullmatch(value):
+        number = Decimal(value.replace(",", "."))
+    if not 1 <= number <= MAX_SAMPLE_WEIGHT or number != int(number):
+        raise InvalidInputError(f"{subject}, expected an integer from 1 to {MAX_SAMPLE_WEIGHT}")
+    return int(number)

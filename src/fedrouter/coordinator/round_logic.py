@@ -1,0 +1,116 @@
+"""The rules of a round, free of I/O.
+
+A round is `open`, then `sealed`, then `published` or `refused`. It seals at its deadline, when every firm is in, or
+on command, and never merely because its coverage suffices: the largest firms could reach that alone.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum, auto
+
+import msgspec
+
+from fedrouter.errors import ConflictError
+from fedrouter.formats.admin_messages import Participant, RoundState, Schedule, SizeCoverage
+from fedrouter.formats.federation import MIN_COVERAGE_PERCENT
+from fedrouter.formats.signatures import compute_digest
+
+MAX_BUILD_FAILURE_COUNT = 3
+# A build that takes its coordinator down reports no failure, so the number of takeovers has a limit too.
+MAX_BUILD_CLAIM_COUNT = 20
+SIZE_GROUP_COUNT = 4
+
+_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
+    "open": ("sealed", "refused"),
+    "sealed": ("published", "refused"),
+    "published": (),
+    "refused": (),
+}
+
+
+class RoundAction(Enum):
+    WAIT = auto()
+    OPEN = auto()
+    SEAL = auto()
+    BUILD = auto()
+
+
+@dataclass(frozen=True)
+class RoundProgress:
+    """The latest round. `has_pending_firm` is true while a firm that can upload has not done so."""
+
+    round_id: int
+    state: RoundState
+    opened_ms: int
+    deadline_ms: int
+    build_lease_ms: int
+    has_pending_firm: bool
+
+
+def decide_round_action(progress: RoundProgress | None, schedule: Schedule | None, now_ms: int) -> RoundAction:
+    if progress is not None and progress.state == "open":
+        return RoundAction.WAIT if progress.has_pending_firm and now_ms < progress.deadline_ms else RoundAction.SEAL
+    if progress is not None and progress.state == "sealed":
+        return RoundAction.BUILD if now_ms >= progress.build_lease_ms else RoundAction.WAIT
+    if schedule is not None and (progress is None or now_ms >= progress.opened_ms + 1000 * schedule.interval_seconds):
+        return RoundAction.OPEN
+    return RoundAction.WAIT
+
+
+def is_unfinished(state: RoundState) -> bool:
+    return bool(_TRANSITIONS[state])
+
+
+def check_transition(round_id: int, state: RoundState, new_state: RoundState) -> None:
+    if new_state not in _TRANSITIONS[state]:
+        raise ConflictError(f"round_id={round_id} has state={state} and cannot become {new_state}")
+
+
+def compute_credit(registered_weight: int, summarized_weight: int) -> int:
+    """A firm counts for its registered weight, but for no more than its upload summarizes."""
+    return min(registered_weight, summarized_weight)
+
+
+def compute_weight_deficit(credited_weight: int, registered_weight: int) -> int:
+    """Return the further credit that a round needs to publish. Integers make exactly 60% sufficient."""
+    required_weight = -(-MIN_COVERAGE_PERCENT * registered_weight // 100)
+    return max(0, required_weight - credited_weight)
+
+
+def find_refusal_reason(participants: Sequence[Participant]) -> str | None:
+    """Return why a round with these participants may not publish, or None if it may."""
+    credited_weight = sum(entry.credited_weight for entry in participants)
+    registered_weight = sum(entry.registered_weight for entry in participants)
+    deficit = compute_weight_deficit(credited_weight, registered_weight)
+    if deficit == 0:
+        return None
+    missing_count = sum(entry.upload_digest is None for entry in participants)
+    # Rounding down keeps a coverage just below the threshold from printing as the threshold.
+    percent = 1000 * credited_weight // registered_weight / 10
+    return (
+        f"coverage is {percent:g}% (credited_weight={credited_weight} of registered_weight={registered_weight}), "
+        f"{deficit} short of {MIN_COVERAGE_PERCENT}%; {missing_count} of {len(participants)} firms did not upload"
+    )
+
+
+def compute_size_coverage(participants: Sequence[Participant]) -> tuple[SizeCoverage, ...]:
+    """Return the coverage of each quartile of firms, smallest first."""
+    ordered = sorted(participants, key=lambda entry: (entry.registered_weight, entry.firm_id))
+    bounds = [len(ordered) * index // SIZE_GROUP_COUNT for index in range(SIZE_GROUP_COUNT + 1)]
+    groups = [ordered[bounds[index] : bounds[index + 1]] for index in range(SIZE_GROUP_COUNT)]
+    return tuple(
+        SizeCoverage(
+            min_weight=group[0].registered_weight,
+            max_weight=group[-1].registered_weight,
+            firm_count=len(group),
+            upload_count=sum(entry.upload_digest is not None for entry in group),
+            coverage=sum(entry.credited_weight for entry in group) / sum(entry.registered_weight for entry in group),
+        )
+        for group in groups
+        if group
+    )
+
+
+def compute_manifest_digest(round_id: int, uploads: Sequence[Participant]) -> str:
+    entries = sorted((entry.firm_id, entry.upload_digest, entry.credited_weight) for entry in uploads)
+    return compute_digest(msgspec.json.encode(("fedrouter manifest 1", round_id, entries)))

@@ -1,0 +1,161 @@
+"""A coordinator's directory: its settings, the signing key, the admin credential and, by default, the store."""
+
+import time
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+
+from fedrouter.coordinator.admin_client import compute_token_digest, generate_token
+from fedrouter.coordinator.store.database import Database, StoreUnavailableError
+from fedrouter.coordinator.store.federation import create_federation, open_federation
+from fedrouter.coordinator.store.members import ADMIN_NAME, set_admin_token
+from fedrouter.coordinator.store.sqlite import SqliteDatabase
+from fedrouter.coordinator.store.transactions import FederationState, Store
+from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
+from fedrouter.formats.files import PathLike, create_private_directory, write_file_atomically
+from fedrouter.formats.signatures import derive_public_key, generate_private_key
+from fedrouter.transport import parse_coordinator_url
+
+ResultT = TypeVar("ResultT")
+Timeout = Annotated[float, msgspec.Meta(gt=0, le=3600)]
+
+SETTINGS_FILE_NAME = "settings.json"
+KEY_FILE_NAME = "signing.key"
+ADMIN_FILE_NAME = "admin.json"
+STORE_FILE_NAME = "store.sqlite"
+STORE_RETRY_SECONDS = 60.0
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Without `database_url`, the store is a SQLite file in the directory. Each timeout is a total deadline."""
+
+    format_version: Literal[1] = 1
+    coordinator_urls: tuple[str, ...]
+    database_url: str | None = None
+    ca_certificate: str | None = None
+    header_timeout_seconds: Timeout = 10.0
+    body_timeout_seconds: Timeout = 120.0
+    build_timeout_seconds: Timeout = 1800.0
+
+    def save(self, directory: Path) -> None:
+        write_file_atomically(directory / SETTINGS_FILE_NAME, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+
+
+def load_settings(directory: Path) -> Settings:
+    path = directory / SETTINGS_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=Settings)
+    except FileNotFoundError as error:
+        raise InvalidInputError(f"{path} does not exist; run `fedrouter coordinator init` or `restore`") from error
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise InvalidInputError(f"{path} is invalid: {error}") from error
+
+
+def open_store(directory: Path, settings: Settings | None = None) -> Store:
+    """Return the store of a coordinator directory, without connecting to it."""
+    database_url = (settings or load_settings(directory)).database_url
+    return Store(_create_database(directory, database_url), _load_private_key(directory))
+
+
+def _load_private_key(directory: Path) -> str:
+    try:
+        private_key = (directory / KEY_FILE_NAME).read_text().strip()
+        derive_public_key(private_key)
+    except ValueError as error:
+        raise InvalidInputError(f"{directory / KEY_FILE_NAME} is not base64 of a 32-byte Ed25519 key") from error
+    return private_key
+
+
+def _create_database(directory: Path, database_url: str | None) -> Database:
+    if database_url is None:
+        path = directory / STORE_FILE_NAME
+        if not path.exists():
+            raise InvalidInputError(f"{path} does not exist; run `fedrouter coordinator restore` with a backup")
+        return SqliteDatabase(path)
+    if not database_url.startswith("postgres"):
+        raise InvalidInputError("database_url must start with postgresql://; omit it to use SQLite")
+    # Importing psycopg takes 0.1 s, which a coordinator on SQLite avoids.
+    from fedrouter.coordinator.store.postgres import PostgresDatabase
+
+    return PostgresDatabase(database_url)
+
+
+def retry_while_unavailable(function: Callable[[], ResultT], retry_seconds: float = STORE_RETRY_SECONDS) -> ResultT:
+    deadline = time.monotonic() + retry_seconds
+    while True:
+        try:
+            return function()
+        except StoreUnavailableError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.25)
+
+
+def prepare_directory(directory: PathLike, settings: Settings) -> Path:
+    """Create a directory that is not yet a coordinator's. Saving `settings` in it completes it."""
+    path = create_private_directory(directory)
+    if (path / SETTINGS_FILE_NAME).exists():
+        raise ConflictError(f"directory={path} already holds a coordinator")
+    if settings.database_url is None:
+        (path / STORE_FILE_NAME).touch(mode=0o600)
+    return path
+
+
+def initialize_coordinator(
+    directory: PathLike,
+    models: Iterable[str | ModelSpec],
+    urls: Sequence[str],
+    *,
+    database_url: str | None = None,
+    embedding_space: EmbeddingSpace | None = None,
+    ca_certificate: str | None = None,
+) -> Credentials:
+    """Create a federation and return its admin credential. An interrupted call can be repeated."""
+    try:
+        space = msgspec.convert(msgspec.to_builtins(embedding_space or EmbeddingSpace()), EmbeddingSpace)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid embedding space: {error}") from error
+    state = FederationState(embedding_space=space, models=parse_model_pool(models))
+    coordinator_urls = tuple(parse_coordinator_url(url) for url in urls)
+    settings = Settings(coordinator_urls=coordinator_urls, database_url=database_url, ca_certificate=ca_certificate)
+    path = prepare_directory(directory, settings)
+    if not (path / KEY_FILE_NAME).exists():
+        write_file_atomically(path / KEY_FILE_NAME, generate_private_key().encode() + b"\n")
+    store = open_store(path, settings)
+    try:
+        token = load_credentials(path / ADMIN_FILE_NAME).token if (path / ADMIN_FILE_NAME).exists() else None
+        credentials = _save_admin_credentials(path, settings, store, token or generate_token())
+        retry_while_unavailable(lambda: store.run(create_federation, state, compute_token_digest(credentials.token)))
+    finally:
+        store.close()
+    settings.save(path)
+    return credentials
+
+
+def rotate_admin_token(directory: Path) -> Credentials:
+    """Write a new admin credential to the directory, and invalidate the old one."""
+    settings, token = load_settings(directory), generate_token()
+    store = open_store(directory, settings)
+    try:
+        store.run(open_federation)
+        store.run(set_admin_token, compute_token_digest(token))
+        return _save_admin_credentials(directory, settings, store, token)
+    finally:
+        store.close()
+
+
+def _save_admin_credentials(directory: Path, settings: Settings, store: Store, token: str) -> Credentials:
+    credentials = Credentials(
+        role="admin",
+        name=ADMIN_NAME,
+        token=token,
+        coordinator_urls=settings.coordinator_urls,
+        public_key=derive_public_key(store.private_key),
+        ca_certificate=settings.ca_certificate,
+    )
+    credentials.save(directory / ADMIN_FILE_NAME)
+    return credentials

@@ -1,0 +1,86 @@
+"""Finishing a sealed round. The lease only avoids duplicate work: publishing is a compare-and-set on the round."""
+
+from dataclasses import dataclass
+
+from sqlalchemy import update
+
+from fedrouter.coordinator.round_logic import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT
+from fedrouter.coordinator.store.rounds import change_state, get_manifest, require_round
+from fedrouter.coordinator.store.schema import rounds
+from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
+from fedrouter.coordinator.store.uploads import get_round_models
+from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import TableData
+
+BUILD_LEASE_MS = 3000
+
+
+@dataclass(frozen=True)
+class BuildInput:
+    manifest: Manifest
+    models: tuple[ModelSpec, ...]
+    previous: TableData | None
+
+
+@procedure("exclusive")
+def claim_build(transaction: Transaction, round_id: int, owner: str) -> bool:
+    """Take the lease on a sealed round if it is free."""
+    row = require_round(transaction, round_id)
+    if row.state != "sealed" or (row.build_owner != owner and transaction.now_ms < row.build_lease_ms):
+        return False
+    if row.build_claim_count >= MAX_BUILD_CLAIM_COUNT:
+        reason = f"the build was interrupted {row.build_claim_count} times; check the coordinators' memory"
+        change_state(transaction, row, "refused", refusal_reason=reason)
+        return False
+    changes = {"build_owner": owner, "build_claim_count": row.build_claim_count + 1}
+    transaction.execute(update(rounds).where(rounds.c.round_id == round_id).values(changes))
+    return renew_build_lease(transaction, round_id, owner)
+
+
+@procedure("shared")
+def renew_build_lease(transaction: Transaction, round_id: int, owner: str) -> bool:
+    """Return whether the round is still sealed. An owner that lost its lease builds on, and may finish first."""
+    condition = (rounds.c.round_id == round_id) & (rounds.c.build_owner == owner)
+    transaction.execute(update(rounds).where(condition).values(build_lease_ms=transaction.now_ms + BUILD_LEASE_MS))
+    return bool(require_round(transaction, round_id).state == "sealed")
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
+    previous = find_table_record(transaction)
+    # A build carries regions over from the previous table, which would keep a removed firm's evidence.
+    if previous is not None and previous.round_id <= transaction.state.removal_round_id:
+        previous = None
+    return BuildInput(
+        manifest=get_manifest(transaction, RoundSelector(round_id)),
+        models=get_round_models(transaction.state, require_round(transaction, round_id)),
+        previous=None if previous is None else read_table_data(transaction, previous.version),
+    )
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def publish_round(
+    transaction: Transaction, round_id: int, data: TableData, flagged_firms: dict[str, str]
+) -> TableRecord | None:
+    """Publish the round's table, or return None if the round has already ended."""
+    row = require_round(transaction, round_id)
+    if row.state != "sealed":
+        return None
+    record = publish_table(transaction, data, round_id, "round")
+    change_state(transaction, row, "published", table_version=record.version, flagged_firms=encode_json(flagged_firms))
+    return record
+
+
+@procedure("exclusive")
+def record_build_failure(transaction: Transaction, round_id: int, reason: str) -> None:
+    """Free the lease for another attempt, or refuse the round after MAX_BUILD_FAILURE_COUNT failures."""
+    row = require_round(transaction, round_id)
+    if row.state != "sealed":
+        return
+    failure_count = row.build_failure_count + 1
+    changes = {"build_failure_count": failure_count, "build_lease_ms": 0}
+    transaction.execute(update(rounds).where(rounds.c.round_id == round_id).values(changes))
+    if failure_count >= MAX_BUILD_FAILURE_COUNT:
+        change_state(transaction, row, "refused", refusal_reason=f"the build failed {failure_count} times: {reason}")

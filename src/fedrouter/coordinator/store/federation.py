@@ -1,0 +1,103 @@
+"""The federation as a whole: its creation, its settings, and the snapshot that each coordinator follows."""
+
+from dataclasses import dataclass
+
+import msgspec
+from sqlalchemy import insert, select
+
+from fedrouter.coordinator.round_logic import RoundProgress
+from fedrouter.coordinator.store import migrations
+from fedrouter.coordinator.store.members import Caller, list_callers, set_admin_token
+from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
+from fedrouter.coordinator.store.schema import federation
+from fedrouter.coordinator.store.tables import find_table_record
+from fedrouter.coordinator.store.transactions import (
+    LONG_TIMEOUT_SECONDS,
+    FederationState,
+    Transaction,
+    encode_json,
+    procedure,
+)
+from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.formats.admin_messages import (
+    FederationReport,
+    Page,
+    Request,
+    ScheduleChange,
+    SettingsChange,
+    TableRecord,
+)
+from fedrouter.formats.signatures import derive_public_key
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """All that a coordinator needs to authenticate requests, answer polls and advance rounds."""
+
+    state: FederationState
+    callers: dict[str, Caller]
+    progress: RoundProgress | None
+    latest_table: TableRecord | None
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def create_federation(transaction: Transaction, state: FederationState, admin_token_digest: str) -> None:
+    """Initialize an empty database. Repeating this with the same signing key changes nothing."""
+    migrations.upgrade_schema(transaction.connection)
+    if transaction.execute(select(federation.c.public_key)).first() is None:
+        public_key = derive_public_key(transaction.private_key)
+        transaction.execute(insert(federation).values(public_key=public_key, state=encode_json(state)))
+        set_admin_token(transaction, admin_token_digest)
+    open_federation(transaction)
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def open_federation(transaction: Transaction) -> None:
+    """Apply pending migrations, and check that the database belongs to the signing key."""
+    if migrations.get_revision(transaction.connection) is None:
+        raise InvalidInputError("the database is empty; run `fedrouter coordinator restore` with a backup")
+    migrations.upgrade_schema(transaction.connection)
+    stored_key = transaction.execute(select(federation.c.public_key)).scalar()
+    if stored_key != derive_public_key(transaction.private_key):
+        raise InvalidInputError(f"the database belongs to another federation, with public_key={stored_key}")
+
+
+@procedure("read")
+def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapshot:
+    """Read the members only if they changed since `previous`."""
+    state = transaction.state
+    if previous is not None and previous.state.member_revision == state.member_revision:
+        callers = previous.callers
+    else:
+        callers = list_callers(transaction)
+    return Snapshot(state, callers, get_progress(transaction), find_table_record(transaction))
+
+
+@procedure("read")
+def get_status(transaction: Transaction, request: Request) -> FederationReport:
+    """Report the settings, the restore alarm, the latest round and the latest table."""
+    state = transaction.state
+    return FederationReport(
+        **{name: getattr(state, name) for name in FederationReport.__struct_fields__ if hasattr(state, name)},
+        firm_count=count_active_firms(transaction),
+        latest_round=next(iter(list_rounds(transaction, Page(1))), None),
+        latest_table=find_table_record(transaction),
+    )
+
+
+@procedure("exclusive")
+def set_schedule(transaction: Transaction, request: ScheduleChange) -> FederationReport:
+    """Open rounds on a schedule, or stop doing so."""
+    transaction.update_state(schedule=request.schedule)
+    return get_status(transaction, Request())
+
+
+@procedure("exclusive")
+def change_settings(transaction: Transaction, request: SettingsChange) -> FederationReport:
+    """Change the privacy floors or the upload retention."""
+    latest = find_round(transaction)
+    if (request.min_centroid_size or request.min_cell_size) and latest is not None and latest.state == "open":
+        raise ConflictError(f"floors cannot change while round_id={latest.round_id} is open", "round_unfinished")
+    changes = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}
+    transaction.update_state(**changes)
+    return get_status(transaction, Request())

@@ -1,0 +1,109 @@
+"""The current schema. The scripts in `migrations/versions` create it."""
+
+from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary, MetaData, Table, Text
+
+REVISION = "0001"
+BARRIER_SLOT_COUNT = 256
+
+metadata = MetaData()
+
+# One row. `state` is the JSON of a FederationState, which changes only under the exclusive lock.
+federation = Table(
+    "federation",
+    metadata,
+    Column("public_key", Text, primary_key=True),
+    Column("state", Text, nullable=False),
+)
+
+# A removed firm keeps its row, so that enrolling the name again cannot reset its ledger sequence number.
+members = Table(
+    "members",
+    metadata,
+    Column("role", Text, primary_key=True),
+    Column("name", Text, primary_key=True),
+    Column("state", Text, nullable=False),
+    Column("token_digest", Text, nullable=False, unique=True),
+    Column("sample_weight", BigInteger, nullable=False),
+    Column("ledger_sequence", BigInteger, nullable=False),
+    Column("ledger_digest", Text, nullable=False),
+    Column("is_ledger_restored", Boolean, nullable=False),
+)
+
+rounds = Table(
+    "rounds",
+    metadata,
+    Column("round_id", BigInteger, primary_key=True, autoincrement=False),
+    Column("state", Text, nullable=False),
+    Column("model_names", Text, nullable=False),
+    Column("opened_ms", BigInteger, nullable=False),
+    Column("deadline_ms", BigInteger, nullable=False),
+    Column("sealed_ms", BigInteger),
+    Column("finished_ms", BigInteger),
+    Column("table_version", BigInteger),
+    Column("refusal_reason", Text),
+    Column("flagged_firms", Text, nullable=False),
+    Column("build_owner", Text),
+    Column("build_lease_ms", BigInteger, nullable=False),
+    Column("build_claim_count", Integer, nullable=False),
+    Column("build_failure_count", Integer, nullable=False),
+)
+
+# One row per firm registered when the round opened. The rows with an `upload_digest` are the round's manifest.
+participants = Table(
+    "participants",
+    metadata,
+    Column("round_id", BigInteger, primary_key=True),
+    Column("firm_id", Text, primary_key=True),
+    Column("registered_weight", BigInteger, nullable=False),
+    Column("credited_weight", BigInteger, nullable=False),
+    Column("upload_digest", Text),
+    Index("participants_by_firm", "firm_id", "round_id"),
+)
+
+upload_contents = Table(
+    "upload_contents",
+    metadata,
+    Column("round_id", BigInteger, primary_key=True),
+    Column("firm_id", Text, primary_key=True),
+    Column("content", LargeBinary, nullable=False),
+)
+
+routing_tables = Table(
+    "routing_tables",
+    metadata,
+    Column("version", BigInteger, primary_key=True, autoincrement=False),
+    Column("digest", Text, nullable=False),
+    Column("published_ms", BigInteger, nullable=False),
+    Column("cause", Text, nullable=False),
+    Column("round_id", BigInteger, nullable=False),
+    Column("model_count", Integer, nullable=False),
+    Column("region_count", Integer, nullable=False),
+    Column("size_bytes", BigInteger, nullable=False),
+    Column("content", LargeBinary, nullable=False),
+)
+
+nodes = Table(
+    "nodes",
+    metadata,
+    Column("member_name", Text, primary_key=True),
+    Column("node_name", Text, primary_key=True),
+    Column("table_version", BigInteger),
+    Column("last_poll_ms", BigInteger, nullable=False),
+)
+
+# The reply to each recent admin request, so that a retry has no second effect.
+admin_requests = Table(
+    "admin_requests",
+    metadata,
+    Column("request_id", Text, primary_key=True),
+    Column("created_ms", BigInteger, nullable=False),
+    Column("reply", Text, nullable=False),
+)
+
+# PostgreSQL waits for replication only in a transaction that writes, so every transaction updates one slot.
+commit_barriers = Table(
+    "commit_barriers",
+    metadata,
+    Column("slot", Integer, primary_key=True, autoincrement=False),
+    Column("counter", BigInteger, nullable=False),
+)

@@ -1,0 +1,147 @@
+"""Published tables, and the changes of the model pool that publish one without a round."""
+
+import msgspec
+from sqlalchemy import insert, select
+
+from fedrouter.coordinator.store.rounds import refuse_unfinished_round
+from fedrouter.coordinator.store.schema import routing_tables
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
+from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError
+from fedrouter.formats.admin_messages import (
+    ModelSelector,
+    NewModel,
+    NewPrice,
+    Page,
+    PoolChange,
+    TableRecord,
+    TableSelector,
+)
+from fedrouter.formats.federation import ModelSpec, PriceChange, parse_model_pool
+from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
+from fedrouter.formats.table import TableData, decode_table
+from fedrouter.policy.derivation import derive_table_data
+
+_SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
+_SELECT_LATEST = _SELECT_RECORDS.order_by(routing_tables.c.version.desc()).limit(1)
+
+
+def find_table_record(transaction: Transaction, version: int | None = None) -> TableRecord | None:
+    """Return the table `version`, or else the latest."""
+    query = _SELECT_LATEST if version is None else _SELECT_RECORDS.where(routing_tables.c.version == version)
+    row = transaction.execute(query).first()
+    return None if row is None else TableRecord(*row)
+
+
+@procedure("read")
+def list_tables(transaction: Transaction, request: Page) -> list[TableRecord]:
+    """List published tables, latest first."""
+    return [TableRecord(*row) for row in transaction.execute(_SELECT_LATEST.limit(request.limit))]
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def read_table_content(transaction: Transaction, version: int) -> bytes:
+    content = transaction.execute(select(routing_tables.c.content).where(routing_tables.c.version == version)).scalar()
+    if content is None:
+        raise NotFoundError(f"table version={version} does not exist")
+    return bytes(content)
+
+
+def read_table_data(transaction: Transaction, version: int) -> TableData:
+    """Verify the signature too, so that damaged content is never signed again under a new version."""
+    return decode_table(read_table_content(transaction, version), derive_public_key(transaction.private_key))[0]
+
+
+def publish_table(transaction: Transaction, source: TableData, round_id: int, cause: str) -> TableRecord:
+    """Publish `source` under the next version and the current model pool. Requires the exclusive lock.
+
+    Every table is published here, so none can bring back a model or a price that changed while it was built.
+    """
+    transaction.state.check_alarm()
+    parent = find_table_record(transaction)
+    version = transaction.allocate_identifier(0 if parent is None else parent.version)
+    parent_digest = "" if parent is None else parent.digest
+    data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
+    content = data.to_bytes(transaction.private_key)
+    record = TableRecord(
+        version=version,
+        published_ms=transaction.now_ms,
+        cause=cause,
+        round_id=round_id,
+        model_count=len(data.header.models),
+        region_count=len(data.arrays.region_vectors),
+        size_bytes=len(content),
+        digest=compute_digest(memoryview(content)[:-SIGNATURE_SIZE]),
+    )
+    transaction.execute(insert(routing_tables).values(**msgspec.structs.asdict(record), content=content))
+    return record
+
+
+def republish_latest_table(transaction: Transaction, cause: str) -> int | None:
+    """Return the new version, or None if no table exists."""
+    latest = find_table_record(transaction)
+    if latest is None:
+        return None
+    return publish_table(transaction, read_table_data(transaction, latest.version), latest.round_id, cause).version
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def republish_table(transaction: Transaction, request: TableSelector) -> TableRecord:
+    """Publish an old table's content under a new version, and refuse any unfinished round."""
+    source = find_table_record(transaction, request.version)
+    if source is None:
+        raise NotFoundError(f"table version={request.version} does not exist")
+    refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
+    data = read_table_data(transaction, source.version)
+    return publish_table(transaction, data, source.round_id, f"republish {source.version}")
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
+    """Add a model without evidence and publish. A retired name returns with its price history."""
+    state = transaction.state
+    if any(model.name == request.name for model in state.models):
+        raise ConflictError(f"model={request.name!r} is already in the pool")
+    retired = {model.name: model for model in state.retired_models}
+    model = retired.pop(request.name, ModelSpec(request.name))
+    model = msgspec.structs.replace(model, context_tokens=request.context_tokens or model.context_tokens)
+    transaction.update_state(models=parse_model_pool((*state.models, model)), retired_models=tuple(retired.values()))
+    return _publish_pool_change(transaction, f"add {request.name}")
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange:
+    """Remove a model from the pool and publish."""
+    state, retired = transaction.state, _require_model(transaction, request.name)
+    if len(state.models) == 1:
+        raise ConflictError(f"model={request.name!r} is the last one in the pool; add another first")
+    models = tuple(model for model in state.models if model is not retired)
+    transaction.update_state(models=models, retired_models=(*state.retired_models, retired))
+    return _publish_pool_change(transaction, f"retire {request.name}")
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
+    """Change a model's price and publish. Changes recorded for the same or a later time are replaced."""
+    old_model, now_ms = _require_model(transaction, request.name), transaction.now_ms
+    time_ms = now_ms if request.effective_time_ms is None else request.effective_time_ms
+    if time_ms > now_ms:
+        raise InvalidInputError(f"effective_time_ms={time_ms} is in the future, but a price applies at once")
+    earlier_changes = [change for change in old_model.price_changes if change.effective_time_ms < time_ms]
+    changes = (*earlier_changes, PriceChange(time_ms, request.factor))
+    new_model = msgspec.structs.replace(old_model, price_changes=changes)
+    models = tuple(new_model if model is old_model else model for model in transaction.state.models)
+    transaction.update_state(models=models)
+    return _publish_pool_change(transaction, f"set-price {request.name} {request.factor:g}")
+
+
+def _require_model(transaction: Transaction, name: str) -> ModelSpec:
+    pool = {model.name: model for model in transaction.state.models}
+    if name not in pool:
+        raise NotFoundError(f"model={name!r} is not in the pool {list(pool)}")
+    return pool[name]
+
+
+def _publish_pool_change(transaction: Transaction, cause: str) -> PoolChange:
+    # A restored store has lost the latest pool changes. The operator repeats them first, and recovery publishes.
+    is_frozen = transaction.state.restore_alarm is not None
+    return PoolChange(transaction.state.models, None if is_frozen else republish_latest_table(transaction, cause))

@@ -1,0 +1,181 @@
+"""What a firm does: read the federation's status, advance its ledger and upload. Also upload retention."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from sqlalchemy import Row, bindparam, delete, insert, select, tuple_, update
+
+from fedrouter.coordinator.round_logic import compute_credit
+from fedrouter.coordinator.store.members import Caller, match_member
+from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
+from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
+from fedrouter.coordinator.store.tables import find_table_record
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, FederationState, Transaction, procedure
+from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, InvalidSummaryError
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.messages import FederationStatus, LedgerAdvance, OpenRound
+from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+
+DELETION_BATCH_SIZE = 32
+
+# The statements of the upload path are built once, which halves its CPU time.
+_SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
+# The row lock serializes the concurrent requests of one firm.
+_LOCK_MEMBER = _SELECT_MEMBER.with_for_update()
+_IS_PARTICIPANT = (participants.c.round_id == bindparam("round")) & (participants.c.firm_id == bindparam("firm"))
+_SELECT_PARTICIPANT = select(participants).where(_IS_PARTICIPANT)
+_UPDATE_PARTICIPANT = update(participants).where(_IS_PARTICIPANT)
+_INSERT_CONTENT = insert(upload_contents)
+_SELECT_LATEST_UPLOAD = (
+    select(participants)
+    .where(participants.c.firm_id == bindparam("firm"), participants.c.upload_digest.is_not(None))
+    .order_by(participants.c.round_id.desc())
+    .limit(1)
+)
+
+
+@dataclass(frozen=True)
+class Upload:
+    """A summary that passed every check that needs no store access."""
+
+    caller: Caller
+    summary: Summary
+    digest: str
+    content: bytes = field(repr=False)
+
+
+def parse_upload(caller: Caller, round_id: int, content: bytes) -> Upload:
+    summary = Summary.from_bytes(content)
+    if summary.firm_id != caller.name:
+        raise AuthorizationError(f"summary has firm_id={summary.firm_id!r}, but the token is for {caller.name!r}")
+    if summary.round_id != round_id:
+        raise InvalidSummaryError(f"summary has round_id={summary.round_id}, but the URL has round_id={round_id}")
+    return Upload(caller, summary, compute_digest(content), content)
+
+
+def get_round_models(state: FederationState, row: RoundRow) -> tuple[ModelSpec, ...]:
+    """Return the round's frozen pool with current price histories, which clients need to normalize new costs."""
+    specs = {model.name: model for model in (*state.retired_models, *state.models)}
+    return tuple(specs[name] for name in get_model_names(row))
+
+
+@procedure("read")
+def get_federation_status(transaction: Transaction, caller: Caller) -> FederationStatus:
+    member = _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
+    latest_round, table, state = find_round(transaction), find_table_record(transaction), transaction.state
+    open_round = None
+    if latest_round is not None and latest_round.state == "open":
+        open_round = OpenRound(latest_round.round_id, latest_round.deadline_ms, get_round_models(state, latest_round))
+    upload = None
+    if caller.role == "firm":
+        # A restored store would report an old ledger sequence number, which an old ledger could match.
+        state.check_alarm()
+        upload = transaction.execute(_SELECT_LATEST_UPLOAD, {"firm": caller.name}).first()
+    return FederationStatus(
+        embedding_space=state.embedding_space,
+        models=state.models,
+        min_centroid_size=state.min_centroid_size,
+        min_cell_size=state.min_cell_size,
+        open_round=open_round,
+        table_version=None if table is None else table.version,
+        ledger_sequence=member.ledger_sequence,
+        ledger_digest=member.ledger_digest,
+        latest_receipt=None if upload is None else _create_receipt(upload).sign(transaction.private_key),
+    )
+
+
+@procedure("shared")
+def advance_ledger(transaction: Transaction, caller: Caller, request: LedgerAdvance) -> None:
+    member = _require_member(transaction.execute(_LOCK_MEMBER, {"digest": caller.token_digest}).first())
+    transaction.state.check_alarm()
+    if (member.ledger_sequence, member.ledger_digest) == (request.new_sequence, request.ledger_digest):
+        return
+    stored, expected, new = member.ledger_sequence, request.expected_sequence, request.new_sequence
+    if expected < stored or new <= expected or (expected > stored and not member.is_ledger_restored):
+        advice = "; if the coordinator was restored, the operator must run `fedrouter admin recover`"
+        raise ConflictError(
+            f"firm={caller.name!r} has ledger_sequence={stored} at the coordinator, but the request has "
+            f"expected_sequence={expected} and new_sequence={new}{advice if expected > stored else ''}",
+            "ledger_conflict",
+        )
+    changes = {"ledger_sequence": new, "ledger_digest": request.ledger_digest, "is_ledger_restored": False}
+    transaction.execute(update(members).where(match_member("firm", caller.name)).values(changes))
+
+
+@procedure("shared")
+def accept_upload(transaction: Transaction, upload: Upload) -> Receipt:
+    """Store an upload once, and return its receipt. Sealing takes the exclusive lock, so it cannot interleave."""
+    summary, state = upload.summary, transaction.state
+    member = _require_member(transaction.execute(_LOCK_MEMBER, {"digest": upload.caller.token_digest}).first())
+    key = {"round": summary.round_id, "firm": summary.firm_id}
+    subject = f"firm={summary.firm_id!r} in round_id={summary.round_id}"
+    participant = transaction.execute(_SELECT_PARTICIPANT, key).first()
+    if participant is not None and participant.upload_digest == upload.digest:
+        return _create_receipt(participant).sign(transaction.private_key)
+    if participant is not None and participant.upload_digest is not None:
+        raise ConflictError(f"{subject} already has upload_digest={participant.upload_digest}", "upload_conflict")
+    state.check_alarm()
+    latest = find_round(transaction)
+    if latest is None or (latest.round_id, latest.state) != (summary.round_id, "open"):
+        raise ConflictError(f"round_id={summary.round_id} is not open, so the upload is not counted", "round_closed")
+    if participant is None:
+        raise ConflictError(f"{subject} was enrolled after the opening; it joins the next round", "not_in_round")
+    _validate_summary(summary, state, latest)
+    if summary.ledger_sequence != member.ledger_sequence:
+        raise ConflictError(
+            f"summary has ledger_sequence={summary.ledger_sequence}, expected {member.ledger_sequence} for {subject}",
+            "ledger_conflict",
+        )
+    credit = compute_credit(participant.registered_weight, summary.summarized_weight)
+    transaction.execute(_UPDATE_PARTICIPANT, {**key, "upload_digest": upload.digest, "credited_weight": credit})
+    row = {"round_id": summary.round_id, "firm_id": summary.firm_id, "content": upload.content}
+    transaction.execute(_INSERT_CONTENT, row)
+    return Receipt(summary.round_id, summary.firm_id, upload.digest, credit).sign(transaction.private_key)
+
+
+def is_receipt_stored(transaction: Transaction, receipt: Receipt) -> bool:
+    row = transaction.execute(_SELECT_PARTICIPANT, {"round": receipt.round_id, "firm": receipt.firm_id}).first()
+    return row is not None and row.upload_digest == receipt.upload_digest
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def read_upload_contents(transaction: Transaction, round_id: int, firm_ids: list[str]) -> dict[str, bytes]:
+    columns = upload_contents.c
+    query = select(columns.firm_id, columns.content).where(columns.round_id == round_id, columns.firm_id.in_(firm_ids))
+    return {row.firm_id: row.content for row in transaction.execute(query)}
+
+
+@procedure("shared")
+def delete_expired_uploads(transaction: Transaction) -> int:
+    """Delete one batch of the uploads of finished rounds beyond `retained_round_count`. Return the batch's size."""
+    latest_expired_round = (
+        select(rounds.c.round_id)
+        .where(rounds.c.finished_ms.is_not(None))
+        .order_by(rounds.c.round_id.desc())
+        .offset(transaction.state.retained_round_count)
+        .limit(1)
+    )
+    key = upload_contents.c.round_id, upload_contents.c.firm_id
+    batch = select(*key).where(key[0] <= latest_expired_round.scalar_subquery()).limit(DELETION_BATCH_SIZE)
+    return transaction.execute(delete(upload_contents).where(tuple_(*key).in_(batch.correlate(None)))).rowcount
+
+
+def _validate_summary(summary: Summary, state: FederationState, row: RoundRow) -> None:
+    state.embedding_space.check_match(summary.embedding_space, "summary")
+    pool = get_model_names(row)
+    unknown_models = [name for name in summary.models if name not in pool]
+    if unknown_models:
+        raise InvalidSummaryError(f"summary has models={unknown_models} outside the round's pool {list(pool)}")
+    summary.validate(state.min_centroid_size, state.min_cell_size)
+
+
+def _require_member(row: Row[*tuple[Any, ...]] | None) -> Row[*tuple[Any, ...]]:
+    if row is None:
+        raise AuthenticationError("the token is revoked")
+    return row
+
+
+def _create_receipt(participant: Row[*tuple[Any, ...]]) -> Receipt:
+    return Receipt(participant.round_id, participant.firm_id, participant.upload_digest, participant.credited_weight)

@@ -1,0 +1,284 @@
+"""The admin API: its JSON messages, and the operations that the coordinator and `AdminClient` share."""
+
+from dataclasses import dataclass
+from typing import Annotated, Generic, Literal, TypeVar
+
+import msgspec
+
+from fedrouter.formats.federation import (
+    MIN_CELL_SIZE,
+    MIN_CENTROID_SIZE,
+    Digest,
+    EmbeddingSpace,
+    ModelName,
+    ModelSpec,
+    Name,
+    NonNegativeInteger,
+)
+
+RequestT = TypeVar("RequestT")
+ReplyT = TypeVar("ReplyT")
+
+DEFAULT_DEADLINE_SECONDS = 3600.0
+MAX_SAMPLE_WEIGHT = 10**11
+MAX_MEMBER_COUNT = 50_000
+
+SampleWeight = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_WEIGHT)]
+Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
+RoundState = Literal["open", "sealed", "published", "refused"]
+MemberRole = Literal["firm", "node"]
+
+
+class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A request without parameters."""
+
+
+class NewMember(Request, frozen=True):
+    """`token_digest` is the SHA-256 of a token that the caller generated. Only a firm has a `sample_weight`."""
+
+    role: MemberRole
+    name: Name
+    token_digest: Digest
+    sample_weight: SampleWeight | None = None
+
+
+class NewMembers(Request, frozen=True):
+    members: Annotated[tuple[NewMember, ...], msgspec.Meta(min_length=1, max_length=MAX_MEMBER_COUNT)]
+
+
+class MemberName(Request, frozen=True):
+    role: MemberRole
+    name: Name
+
+
+class WeightChange(Request, frozen=True):
+    name: Name
+    sample_weight: SampleWeight
+
+
+class ModelSelector(Request, frozen=True):
+    name: ModelName
+
+
+class NewModel(ModelSelector, frozen=True):
+    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)] | None = None
+
+
+class NewPrice(ModelSelector, frozen=True):
+    """`factor` is relative to the price at registration. `effective_time_ms` defaults to now."""
+
+    factor: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]
+    effective_time_ms: NonNegativeInteger | None = None
+
+
+class NewRound(Request, frozen=True):
+    deadline_seconds: Seconds = DEFAULT_DEADLINE_SECONDS
+
+
+class RoundSelector(Request, frozen=True):
+    """Without `round_id`, selects the latest round."""
+
+    round_id: NonNegativeInteger | None = None
+
+
+class TableSelector(Request, frozen=True):
+    version: NonNegativeInteger
+
+
+class Page(Request, frozen=True):
+    """Selects the latest `limit` entries."""
+
+    limit: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 50
+
+
+class Schedule(Request, frozen=True):
+    """Opens a round every `interval_seconds`, or as soon after that as the previous one has ended."""
+
+    interval_seconds: Seconds
+    deadline_seconds: Seconds
+
+
+class ScheduleChange(Request, frozen=True):
+    schedule: Schedule | None
+
+
+class SettingsChange(Request, frozen=True):
+    """A null field keeps its value."""
+
+    min_centroid_size: Annotated[int, msgspec.Meta(ge=MIN_CENTROID_SIZE, le=10**6)] | None = None
+    min_cell_size: Annotated[int, msgspec.Meta(ge=MIN_CELL_SIZE, le=10**6)] | None = None
+    retained_round_count: Annotated[int, msgspec.Meta(ge=0, le=10**6)] | None = None
+
+
+class Member(msgspec.Struct, frozen=True):
+    name: str
+    state: Literal["active", "revoked", "removed"]
+    sample_weight: int
+    latest_round_id: int | None
+
+
+class Enrolment(msgspec.Struct, frozen=True):
+    """`existing_count` members were already active with the same token. Only their weights were set."""
+
+    added_count: int
+    existing_count: int
+
+
+class PoolChange(msgspec.Struct, frozen=True):
+    """`table_version` is the table that carries the change, or null if no table exists yet."""
+
+    models: tuple[ModelSpec, ...]
+    table_version: int | None
+
+
+class Participant(msgspec.Struct, frozen=True):
+    """A firm that was registered when the round opened. `upload_digest` is null if it has not uploaded."""
+
+    firm_id: str
+    registered_weight: int
+    credited_weight: int
+    upload_digest: str | None
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The acknowledged uploads of a round. The round's table carries `manifest_digest`."""
+
+    round_id: int
+    manifest_digest: str
+    uploads: tuple[Participant, ...]
+
+
+class SizeCoverage(msgspec.Struct, frozen=True):
+    """Coverage within one quartile of the firms, ordered by registered weight."""
+
+    min_weight: int
+    max_weight: int
+    firm_count: int
+    upload_count: int
+    coverage: float
+
+
+class FirmWeight(msgspec.Struct, frozen=True):
+    name: str
+    registered_weight: int
+    credited_weight: int
+
+
+class FlaggedFirm(msgspec.Struct, frozen=True):
+    name: str
+    reason: str
+
+
+class RoundOverview(msgspec.Struct, frozen=True, kw_only=True):
+    """`coverage` is `credited_weight / registered_weight`."""
+
+    round_id: int
+    state: RoundState
+    coverage: float
+    upload_count: int
+    firm_count: int
+    credited_weight: int
+    registered_weight: int
+    table_version: int | None
+    refusal_reason: str | None
+    opened_ms: int
+    deadline_ms: int
+    sealed_ms: int | None
+    finished_ms: int | None
+
+    @property
+    def is_finished(self) -> bool:
+        return self.state in ("published", "refused")
+
+
+class RoundReport(RoundOverview, frozen=True, kw_only=True):
+    """`weight_deficit` is the further weight needed to publish. Firms are listed by uncredited weight."""
+
+    firm_coverage: float
+    weight_deficit: int
+    models: tuple[str, ...]
+    coverage_by_size: tuple[SizeCoverage, ...]
+    flagged_firms: tuple[FlaggedFirm, ...]
+    partly_credited_firms: tuple[FirmWeight, ...]
+    missing_firms: tuple[FirmWeight, ...]
+
+
+class TableRecord(msgspec.Struct, frozen=True):
+    """`round_id` is the round whose uploads the content comes from."""
+
+    version: int
+    published_ms: int
+    cause: str
+    round_id: int
+    model_count: int
+    region_count: int
+    size_bytes: int
+    digest: str
+
+
+class NodeRecord(msgspec.Struct, frozen=True):
+    """`member_name` names the credential that the node polls with. A silent node has not polled for 3 minutes."""
+
+    member_name: str
+    node_name: str
+    table_version: int | None
+    state: Literal["current", "lagging", "silent"]
+    table_age_seconds: float | None
+    poll_age_seconds: float
+
+
+class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
+    """`restore_alarm` gives the evidence of a restore. Nothing is published while it is set."""
+
+    restore_alarm: str | None
+    embedding_space: EmbeddingSpace
+    models: tuple[ModelSpec, ...]
+    min_centroid_size: int
+    min_cell_size: int
+    retained_round_count: int
+    schedule: Schedule | None
+    firm_count: int
+    latest_round: RoundOverview | None
+    latest_table: TableRecord | None
+
+
+class Recovery(msgspec.Struct, frozen=True):
+    cleared_alarm: str | None
+    refused_round_id: int | None
+    table_version: int | None
+
+
+@dataclass(frozen=True)
+class Operation(Generic[RequestT, ReplyT]):
+    """`POST /v1/admin/<name>` with a JSON body."""
+
+    name: str
+    request_type: type[RequestT]
+    reply_type: type[ReplyT]
+
+    @property
+    def path(self) -> str:
+        return f"/v1/admin/{self.name}"
+
+
+GET_STATUS = Operation("status", Request, FederationReport)
+CHANGE_SETTINGS = Operation("settings/change", SettingsChange, FederationReport)
+RECOVER = Operation("recover", Request, Recovery)
+ADD_MEMBERS = Operation("members/add", NewMembers, Enrolment)
+REVOKE_MEMBER = Operation("members/revoke", MemberName, Member)
+REMOVE_MEMBER = Operation("members/remove", MemberName, Member)
+LIST_FIRMS = Operation("firms/list", Request, list[Member])
+SET_WEIGHT = Operation("firms/set-weight", WeightChange, Member)
+ADD_MODEL = Operation("models/add", NewModel, PoolChange)
+RETIRE_MODEL = Operation("models/retire", ModelSelector, PoolChange)
+SET_PRICE = Operation("models/set-price", NewPrice, PoolChange)
+OPEN_ROUND = Operation("rounds/open", NewRound, RoundReport)
+SEAL_ROUND = Operation("rounds/seal", RoundSelector, RoundReport)
+CANCEL_ROUND = Operation("rounds/cancel", RoundSelector, RoundReport)
+GET_ROUND = Operation("rounds/get", RoundSelector, RoundReport)
+GET_MANIFEST = Operation("rounds/manifest", RoundSelector, Manifest)
+LIST_ROUNDS = Operation("rounds/list", Page, list[RoundOverview])
+SET_SCHEDULE = Operation("rounds/schedule", ScheduleChange, FederationReport)
+LIST_TABLES = Operation("tables/list", Page, list[TableRecord])
+REPUBLISH_TABLE = Operation("tables/republish", TableSelector, TableRecord)
+LIST_NODES = Operation("nodes/list", Request, list[NodeRecord])
