@@ -15,6 +15,8 @@ from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 
 MAX_TABLE_SIZE = 256 << 20
 MAX_REGION_COUNT = 16384
+# No decision overflows float32 on a table whose values are within this bound.
+MAX_MAGNITUDE = 1e9
 # A quality margin at or above this value marks a model without evidence.
 NO_EVIDENCE_MARGIN = 1024.0
 
@@ -126,6 +128,9 @@ def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
     )
     if arrays.slope_groups.min() < 0 or arrays.slope_groups.max() >= group_count:
         raise InvalidTableError(f"slope_groups has an index outside 0 to {group_count - 1}")
+    for name, array in arrays.get_mapping().items():
+        if array.dtype == np.float32 and np.abs(array).max(initial=0) > MAX_MAGNITUDE:
+            raise InvalidTableError(f"{name} has magnitude={np.abs(array).max():g}, expected <= {MAX_MAGNITUDE:g}")
     for name in ("quality_margins", "costs", "region_weights"):
         if getattr(arrays, name).min() < 0:
             raise InvalidTableError(f"{name} contains a negative value")

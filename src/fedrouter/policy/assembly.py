@@ -10,9 +10,9 @@ from scipy.special import expit, logit
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.effects import sum_cells
 from fedrouter.policy.evidence import Evidence
-from fedrouter.policy.regions import Regions
+from fedrouter.policy.regions import Metric, Regions
 from fedrouter.policy.regression import MIN_COST, Regression
-from fedrouter.policy.settings import MIN_TRUSTED_FIRM_COUNT, MIN_TRUSTED_SAMPLE_COUNT
+from fedrouter.policy.settings import is_evidence_thin
 from fedrouter.policy.shrinkage import Floats
 
 # A query is unfamiliar if its score is below this share of the mean score of its region's queries.
@@ -21,12 +21,12 @@ _FAMILIAR_SCORE_RATIO = 0.4
 _CENTERING_SHARE = 0.9
 
 
-def quantize_regions(regions: Regions) -> tuple[NDArray[np.int8], NDArray[np.float32]]:
+def quantize_regions(centers: NDArray[np.float32], metric: Metric) -> tuple[NDArray[np.int8], NDArray[np.float32]]:
     """Return the region vectors and the scores below which a query is unfamiliar."""
-    vectors = regions.metric.transform(regions.metric.compute_unit_points(regions.centers))
+    vectors = metric.transform(metric.compute_unit_points(centers))
     vectors -= _CENTERING_SHARE * vectors.mean(axis=0)
     vectors = np.rint(vectors * (127 / max(np.abs(vectors).max(), 1e-20)))
-    mean_scores = np.einsum("ij,ij->i", vectors, regions.centers)
+    mean_scores = np.einsum("ij,ij->i", vectors, centers)
     thresholds = mean_scores - (1 - _FAMILIAR_SCORE_RATIO) * np.abs(mean_scores)
     return vectors.astype(np.int8), thresholds.astype(np.float32)
 
@@ -47,11 +47,11 @@ def assemble_arrays(
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
     feature_vectors = np.rint(design.feature_directions * scales)
-    region_vectors, min_region_scores = quantize_regions(regions)
+    region_vectors, min_region_scores = quantize_regions(regions.centers, regions.metric)
 
     def convert_slopes(regression: Regression) -> NDArray[np.float32]:
         # The last group, without slopes, serves unfamiliar queries.
-        slopes = regression.slopes.slopes.transpose(0, 2, 1) * (design.feature_gains[:, None] / scales)
+        slopes = regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales
         return np.concatenate([slopes, np.zeros_like(slopes[:1])]).astype(np.float32)
 
     return TableArrays(
@@ -90,15 +90,12 @@ def _count_evidence(quality: Regression) -> tuple[Floats, Floats]:
 
 
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
-    """Return scores [K, M] averaged over the trees, and the standard deviation of each minus its region's mean."""
+    """Return scores [K, M] averaged over the trees, and their standard deviations."""
     effects = regression.regions
     posteriors = [
         effects.infer(index, effects.precisions, effects.weighted_sums) for index in range(len(regression.design.trees))
     ]
     covariances = np.mean([posterior.covariances for posterior in posteriors], axis=0)
-    # Uncertainty that all models share does not affect the choice between them.
-    shares = (effects.precisions + 1e-9) / (effects.precisions + 1e-9).sum(axis=1, keepdims=True)
-    projections = np.einsum("kij,kj->ki", covariances, shares)
     variances = np.einsum("kii->ki", covariances)
     return np.mean([posterior.means for posterior in posteriors], axis=0), np.sqrt(np.maximum(variances, 0))
 
@@ -109,13 +106,20 @@ def _compute_margins(
     """Return quality minus its lower bound [K, M]."""
     settings, effects = quality.settings, quality.regions
     deviations = np.sqrt(deviations**2 + quality.firms.variances[-1] / np.maximum(firm_counts[-1], 1))
-    bounds = scores
+    bounds = scores - settings.margin_deviations * deviations
+    is_thin = is_evidence_thin(sample_counts, firm_counts)
     if settings.has_thin_margin:
-        # Thin evidence may lower a bound but not raise it.
-        min_firm_counts = np.minimum(firm_counts[-1], MIN_TRUSTED_FIRM_COUNT)
-        is_thick = (firm_counts[:-1] >= min_firm_counts) & (sample_counts[:-1] >= MIN_TRUSTED_SAMPLE_COUNT)
-        bounds = np.minimum(
-            scores, effects.infer(0, effects.precisions * is_thick, effects.weighted_sums * is_thick).means
+        # Thin evidence may lower a bound, but raises it only as far as the other evidence finds plausible.
+        is_trusted = ~is_thin[:-1]
+        trusted = effects.infer(0, effects.precisions * is_trusted, effects.weighted_sums * is_trusted)
+        precisions = np.maximum(effects.precisions, 1e-9)
+        surprises = (effects.weighted_sums / precisions - trusted.means) / np.sqrt(
+            np.einsum("kii->ki", trusted.covariances) + 1 / precisions
         )
-        bounds = np.where(is_thick, scores, bounds)
-    return np.asarray(expit(scores) - expit(bounds - settings.margin_deviations * deviations))
+        is_doubted = is_thin[:-1] & (surprises > settings.max_surprise)
+        is_kept = ~is_doubted
+        reduced = effects.infer(0, effects.precisions * is_kept, effects.weighted_sums * is_kept).means
+        bounds -= np.maximum(effects.infer(0, effects.precisions, effects.weighted_sums).means - reduced, 0)
+        if not is_thin[-1].all():
+            bounds[:, is_thin[-1]] = -np.inf
+    return np.asarray(expit(scores) - expit(bounds))

@@ -13,6 +13,7 @@ from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.policy.assembly import assemble_arrays
+from fedrouter.policy.carry_over import carry_over_regions
 from fedrouter.policy.design import create_design
 from fedrouter.policy.evidence import stack_summaries
 from fedrouter.policy.regions import fit_regions
@@ -70,9 +71,10 @@ def build_table_data(
         regions = fit_regions(evidence, initial_centers, settings, executor)
         design = create_design(evidence, regions, settings)
         quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
-        for _ in range(settings.iteration_count):
-            list(executor.map(Regression.run_iteration, (quality, cost)))
+        list(executor.map(Regression.fit, (quality, cost)))
         arrays = assemble_arrays(evidence, regions, quality, cost, executor)
+        if previous:
+            arrays = carry_over_regions(arrays, previous, pool, evidence, regions.metric, settings, executor)
     header = TableHeader(
         version=version,
         models=tuple(pool),
@@ -81,4 +83,19 @@ def build_table_data(
         manifest_digest=manifest_digest,
         firm_count=len(evidence.firm_ids),
     )
-    return BuildResult(TableData(header, arrays), {})
+    return BuildResult(TableData(header, arrays), _describe_flags(evidence.firm_ids, pool, quality, cost))
+
+
+def _describe_flags(
+    firm_ids: Sequence[str], models: Sequence[ModelSpec], quality: QualityRegression, cost: CostRegression
+) -> dict[str, str]:
+    flags = {}
+    for firm_id, is_used, errors in zip(firm_ids, quality.is_firm_used, cost.cost_errors, strict=True):
+        reasons = [] if is_used else ["quality scores fall where the other firms' rise (inverted scale?); left out"]
+        if errors.any():
+            names = ", ".join(models[index].name for index in np.flatnonzero(errors))
+            ratio = np.exp(errors[np.abs(errors).argmax()])
+            reasons.append(f"costs of {names} are about {ratio:.3g} times the other firms' (wrong unit?); rescaled")
+        if reasons:
+            flags[firm_id] = ". Also, ".join(reasons)
+    return flags

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.policy import reference
-from fedrouter.policy.settings import MIN_TRUSTED_FIRM_COUNT, MIN_TRUSTED_SAMPLE_COUNT
+from fedrouter.policy.settings import is_evidence_thin
 from fedrouter.policy.table import DEFAULT_COST_WEIGHT, check_parameters
 
 FRONTIER_COST_WEIGHTS = (0.0, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1000.0)
@@ -37,7 +37,7 @@ class ModelDescription(msgspec.Struct, frozen=True):
 
 
 class TableDescription(msgspec.Struct, frozen=True):
-    """A region is thin if its chosen model has fewer than 30 samples or 3 firms there."""
+    """A region is thin if its chosen model has thin evidence there, as `is_evidence_thin` defines it."""
 
     version: int
     firm_count: int
@@ -117,9 +117,7 @@ def describe_table(data: TableData, cost_weight: float = DEFAULT_COST_WEIGHT) ->
             )
         )
     chosen = estimates.regions, choices
-    is_thin = (arrays.sample_counts[chosen] < MIN_TRUSTED_SAMPLE_COUNT) | (
-        arrays.firm_counts[chosen] < min(MIN_TRUSTED_FIRM_COUNT, data.header.firm_count)
-    )
+    is_thin = is_evidence_thin(arrays.sample_counts[chosen], arrays.firm_counts[chosen])
     return TableDescription(
         version=data.header.version,
         firm_count=data.header.firm_count,

@@ -27,6 +27,9 @@ class Design:
     region_groups: NDArray[np.intp]  # [K]
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
+    centroid_firms: NDArray[np.intp]  # [N]
+    centroid_regions: NDArray[np.intp]  # [N]
+    centroid_features: NDArray[np.float32]  # [N, F]
     block_starts: NDArray[np.intp]  # [G * M + 1]; the first cell of each group and model.
     features: NDArray[np.float32]  # [C, F]; relative to the region's center.
     mixture_distances: NDArray[np.float32]  # [C]; squared distance from the center that features and noise leave.
@@ -57,6 +60,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         residuals = evidence.centroids[rows] - regions.centers[regions.labels[rows]]
         features[rows] = residuals @ directions.T
         distances[rows] = compute_squared_norms(residuals) - compute_squared_norms(features[rows])
+    features /= deviations
     distances = np.maximum(distances - spreads / evidence.sizes, 0).astype(np.float32)
 
     blocks = region_groups[regions.labels[evidence.cell_centroids]] * model_count + evidence.cell_models
@@ -73,8 +77,11 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
+        centroid_firms=evidence.firms,
+        centroid_regions=regions.labels,
+        centroid_features=features,
         block_starts=np.searchsorted(blocks[order], np.arange((region_groups.max() + 1) * model_count + 1)),
-        features=(features / deviations)[centroids],
+        features=features[centroids],
         mixture_distances=distances[centroids],
         centroids=centroids,
         models=models,

@@ -3,8 +3,6 @@
 `update` refits a term to `residuals`, the working response minus all other terms, with `weights` as precisions.
 """
 
-from functools import reduce
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -23,6 +21,9 @@ from fedrouter.policy.shrinkage import (
 Cells = NDArray[np.float32]
 
 _ROOT_VARIANCE = 25.0
+_SELECTION_VARIANCE = 0.1
+# A stretch near -1 would cancel the scores that a firm helps to fit, and backfitting would diverge.
+_MAX_COEFFICIENT = 0.7
 # Degrees of freedom of the Student t prior on firm effects, under which one extreme firm does not move the others.
 _FIRM_FREEDOM = 5.0
 
@@ -39,7 +40,7 @@ class RegionEffects:
         self._design, self._settings, self._initial_scores = design, settings, initial_scores
         self._covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
         self.scores = np.tile(initial_scores, (design.region_count, 1))
-        self.precisions, self.weighted_sums = np.zeros_like(self.scores), np.zeros_like(self.scores)
+        self.variances, self.precisions, self.weighted_sums = np.zeros((3, *self.scores.shape))
         self.values: Cells = initial_scores.astype(np.float32)[design.models]
 
     def update(self, residuals: Cells, weights: Cells) -> None:
@@ -51,7 +52,7 @@ class RegionEffects:
             update_covariance(covariance, statistics, self._settings.covariance_prior_count)
             for covariance, statistics in zip(self._covariances, posterior.statistics[:-1], strict=True)
         ]
-        self.scores = posterior.means
+        self.scores, self.variances = posterior.means, np.einsum("kii->ki", posterior.covariances)
         self.values = self.scores.astype(np.float32).ravel()[design.region_models]
 
     def infer(self, tree_index: int, precisions: Floats, weighted_sums: Floats) -> TreePosterior:
@@ -67,11 +68,16 @@ class SlopeEffects:
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         self._design, self._settings = design, settings
         group_count, feature_count = int(design.region_groups.max()) + 1, design.features.shape[1]
-        self._covariances = [create_covariance(design.model_count, scale * 3e-4, scale * 1e-4) for scale in (0.3, 1)]
+        self._covariances = [
+            create_covariance(design.model_count, 3 * scale * settings.slope_variance, scale * settings.slope_variance)
+            for scale in (0.3, 1)
+        ]
         self._blocks = [
             slice(*bounds) for bounds in zip(design.block_starts[:-1], design.block_starts[1:], strict=True)
         ]
         self.slopes = np.zeros((group_count, design.model_count, feature_count))
+        self._global_slopes, self._reliabilities = np.zeros(self.slopes.shape[1:]), np.zeros(2)
+        self.parameter_count = 0.0
         self.values: Cells = np.zeros_like(design.counts)
 
     def update(self, residuals: Cells, weights: Cells) -> None:
@@ -90,15 +96,27 @@ class SlopeEffects:
             weighted_sums = moments[:, :, feature] - np.einsum("gmf,gmf->gm", grams[:, :, feature], self.slopes)
             posterior = infer_tree(tree, self._covariances, grams[:, :, feature, feature], weighted_sums)
             self.slopes[:, :, feature] = posterior.means
+            self._global_slopes[:, feature] = posterior.root_means
             statistics.append(posterior.statistics)
-        self._covariances = [
-            update_covariance(
-                covariance, CovarianceStatistics(*reduce(np.add, level)), self._settings.covariance_prior_count
-            )
-            for covariance, level in zip(self._covariances, zip(*statistics, strict=True), strict=True)
-        ]
+        self.parameter_count = 0.0
+        for level, covariance in enumerate(self._covariances):
+            total = CovarianceStatistics(*np.sum([entry[level] for entry in statistics], axis=0))
+            deviation_count = feature_count * (1 if level else group_count)
+            self.parameter_count += float(np.vdot(total.information, covariance))
+            explained = np.trace(covariance @ total.information @ covariance)
+            self._reliabilities[level] = explained / (deviation_count * np.trace(covariance))
+            self._covariances[level] = update_covariance(covariance, total, self._settings.covariance_prior_count)
         for slopes, block in zip(self.slopes.astype(np.float32).reshape(-1, feature_count), self._blocks, strict=True):
             self.values[block] = features[block] @ slopes
+
+    def compute_query_slopes(self) -> Floats:
+        """Return the slopes [G, M, F] for single queries, which lie several times farther out than centroids.
+
+        That extrapolation magnifies every error, so a level counts in full only if the data determine most of it.
+        """
+        group_gain, global_gain = np.minimum(self._reliabilities / self._settings.full_reliability, 1) ** 2
+        slopes = global_gain * self._global_slopes + group_gain * (self.slopes - self._global_slopes)
+        return np.asarray(slopes * self._design.feature_gains)
 
 
 class FirmEffects:
@@ -108,31 +126,35 @@ class FirmEffects:
         self._design, self._basis_count = design, basis_count
         self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 0.01), np.full(design.model_count, 0.01)])
         self._scales = np.ones((design.firm_count, len(self.variances)))
-        self.coefficients = np.zeros_like(self._scales)
+        self.coefficients, self.means = np.zeros_like(self._scales), np.zeros_like(self.variances)
+        self.parameter_count = 0.0
         self.values: Cells = np.zeros_like(design.counts)
 
-    def update(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> Cells:
-        """Refit jointly with effects that all firms share, and return the shared part per cell.
+    def update(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> None:
+        """Refit jointly with the means over firms of the per-model effects and of the first basis's coefficient.
 
-        A grader's offset is confounded with the models that the firm tried; alternating updates would crawl.
+        A grader's offset is confounded with the models that the firm tried, so alternating updates converge slowly.
+        The per-model means stay in the residuals for the regions to absorb.
         """
         design, basis_count = self._design, self._basis_count
         grams, moments = self._compute_normal_equations(residuals, weights, bases)
         prior_variances = self.variances * self._scales
         posteriors = np.linalg.inv(grams + np.eye(len(self.variances)) / prior_variances[:, None, :])
-        gains = posteriors @ grams
-        shared_gram = (gains / prior_variances[:, :, None]).sum(axis=0)[basis_count:, basis_count:]
-        own = np.einsum("fij,fj->fi", posteriors, moments)
-        shared_moments = (own / prior_variances).sum(axis=0)[basis_count:]
-        shared = np.linalg.solve(shared_gram + np.eye(design.model_count) / _ROOT_VARIANCE, shared_moments)
-        self.coefficients = own - gains[:, :, basis_count:] @ shared
+        gains, own = posteriors @ grams, np.einsum("fij,fj->fi", posteriors, moments)
+        mean_precisions = np.full(len(self.variances), 1 / _ROOT_VARIANCE)
+        mean_precisions[:basis_count] = 1e12
+        if bases:
+            mean_precisions[1] = 1 / _SELECTION_VARIANCE
+        mean_gram = (gains / prior_variances[:, :, None]).sum(axis=0) + np.diag(mean_precisions)
+        self.means = np.linalg.solve(mean_gram, (own / prior_variances).sum(axis=0))
+        self.coefficients = own - gains @ self.means
         self._update_variances(np.einsum("fii->fi", posteriors) / prior_variances)
         coefficients = self.coefficients.astype(np.float32)
         self.values = (coefficients[:, basis_count:] + coefficients[:, :1]).ravel()[design.firm_models]
         for index, basis in enumerate(bases, 1):
-            # A mean over firms other than 0 belongs to the regions' scores.
-            self.values += (coefficients[:, index] - coefficients[:, index].mean())[design.firms] * basis
-        return shared.astype(np.float32)[design.models]
+            # Any other mean over firms belongs to the regions' scores.
+            deviations = np.clip(coefficients[:, index], -_MAX_COEFFICIENT, _MAX_COEFFICIENT)
+            self.values += (deviations + np.float32(self.means[index] - deviations.mean()))[design.firms] * basis
 
     def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, Floats]:
         design, basis_count = self._design, self._basis_count
@@ -156,7 +178,7 @@ class FirmEffects:
         """`uncertainty_ratios` are posterior over prior variances; 1 minus each is an effective observation count."""
         squares = self.coefficients**2
         scatter, counts = (squares / self._scales).sum(axis=0), (1 - uncertainty_ratios).sum(axis=0)
-        models = slice(self._basis_count, None)
+        self.parameter_count, models = float(counts.sum()), slice(self._basis_count, None)
         scatter[models], counts[models] = scatter[models].sum(), counts[models].sum()
         self.variances = np.maximum((scatter + self.variances) / (counts + 1), 1e-5)
         expected_squares = squares / self.variances + uncertainty_ratios * self._scales

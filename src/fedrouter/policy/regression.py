@@ -1,24 +1,29 @@
 """Generalized linear mixed models of the cells' mean quality (logit link) and mean cost (log link)."""
 
-from typing import NamedTuple
+from abc import ABC, abstractmethod
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy.special import expit, logit
 
 from fedrouter.policy.design import Design
-from fedrouter.policy.effects import Cells, FirmEffects, RegionEffects, SlopeEffects, sum_cells
+from fedrouter.policy.effects import Cells, FirmEffects, RegionEffects, SlopeEffects
+from fedrouter.policy.screening import find_cost_errors, find_inverted_firms
+from fedrouter.policy.selection import compute_selection_shifts
 from fedrouter.policy.settings import PolicySettings
 from fedrouter.policy.shrinkage import Floats
 
 MIN_COST = 1e-9
-_MAX_STANDARD_RESIDUAL = 4.0
-# A firm's own residual variance counts once it has about this many cells.
+# The first iterations keep the initial noise variances, under which no firm outweighs the others by its size.
+_SCREENING_ITERATION = 2
+# A firm's own residual variance gets half the weight once it has this many cells.
 _DISPERSION_PRIOR_COUNT = 50
+_MIN_DISPERSION = 0.5
+_MAX_SQUARED_RESIDUAL = 25
+_MIN_NOISE_VARIANCES = (0.02, 1e-4, 0.0)
 
 
-class Regression:
-    """Iteratively reweighted backfitting. Subclasses define the link function."""
+class Regression(ABC):
+    """Iteratively reweighted backfitting of `score = region effect + slopes . features + firm effect`."""
 
     def __init__(self, design: Design, initial_scores: Floats, basis_count: int, settings: PolicySettings) -> None:
         self.design, self.settings = design, settings
@@ -28,91 +33,130 @@ class Regression:
         self.is_firm_used = np.ones(design.firm_count, bool)
         # Variance of a cell's score: per unit of sampling variance, constant, and per unit of mixture distance.
         self.noise_variances = np.array([0.5, 0.05, 0.5 * settings.has_mixture_variance])
-        self.dispersions = np.ones(design.firm_count, np.float32)
-        self.iteration_index = 0
+        self._leverages: Cells = np.zeros_like(design.counts)
+        self._iteration_index = 0
 
-    def linearize(self, scores: Cells) -> tuple[Cells, Cells]:
+    def fit(self) -> None:
+        for self._iteration_index in range(self.settings.iteration_count):  # noqa: B020
+            shared_scores = self.regions.values + self.slopes.values
+            if self._iteration_index == _SCREENING_ITERATION:
+                self._screen_firms(shared_scores)
+            self._update_effects(shared_scores)
+
+    @abstractmethod
+    def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         """Return each cell's residual on the scale of `scores`, and its sampling variance up to a constant."""
-        raise NotImplementedError
 
-    def compute_firm_bases(self, scores: Cells) -> list[Cells]:
-        return []
+    @abstractmethod
+    def _screen_firms(self, shared_scores: Cells) -> None:
+        """Find the firms that contradict `shared_scores`, and contain them."""
 
-    def run_iteration(self) -> None:
+    @abstractmethod
+    def _compute_firm_bases(self, shared_scores: Cells) -> list[Cells]:
+        """Return the covariates, other than the constant, on which each firm has a coefficient."""
+
+    def _update_effects(self, shared_scores: Cells) -> None:
         design, settings = self.design, self.settings
-        shared_scores = self.regions.values + self.slopes.values
-        residuals, sampling_variances = self.linearize(shared_scores + self.firms.values)
+        residuals, sampling_variances = self._linearize(shared_scores + self.firms.values)
         weights = self._compute_weights(residuals, sampling_variances)
         if settings.has_firm_effects:
             residuals += self.firms.values
-            bases = self.compute_firm_bases(shared_scores)
-            self.firms.update(residuals, weights, bases)
+            self.firms.update(residuals, weights, self._compute_firm_bases(shared_scores))
             residuals -= self.firms.values
         residuals += self.regions.values
         # A firm's cells in one region share an error, so their total weight is capped at its inverse variance.
         shared_variance = max(self.noise_variances[1], settings.min_firm_deviation**2)
         caps = (1 / (1 + shared_variance * np.bincount(design.contributions, weights))).astype(np.float32)
-        self.regions.update(residuals, weights * caps[design.contributions])
+        capped_weights = weights * caps[design.contributions]
+        self.regions.update(residuals, capped_weights)
         residuals += self.slopes.values - self.regions.values
         self.slopes.update(residuals, weights)
-        self.iteration_index += 1
+        if settings.has_leverage_correction:
+            self._leverages = capped_weights * self.regions.variances.astype(np.float32).ravel()[design.region_models]
+            self._leverages += (self.slopes.parameter_count + self.firms.parameter_count) / len(weights)
 
     def _compute_weights(self, residuals: Cells, sampling_variances: Cells) -> Cells:
+        """Refit the noise variances to the squared residuals, and return each cell's precision."""
         design = self.design
         components = np.stack([sampling_variances, np.ones_like(residuals), design.mixture_distances])
-        variances = self.noise_variances.astype(np.float32) @ components
-        is_used = self.is_firm_used[design.firms]
-        if self.iteration_index < 2:
-            return np.asarray(is_used / variances)
-        ratios = residuals**2 / variances
-        totals, cell_counts = (
-            np.bincount(design.firms, np.minimum(ratios, 1e3), design.firm_count),
-            np.bincount(design.firms, minlength=design.firm_count),
-        )
-        typical = max(float(np.median((totals / np.maximum(cell_counts, 1))[cell_counts > 0])), 1e-6)
-        dispersions = (totals / typical + _DISPERSION_PRIOR_COUNT) / (cell_counts + _DISPERSION_PRIOR_COUNT)
-        self.dispersions = np.maximum(dispersions, 0.3).astype(np.float32)
-        cell_dispersions = self.dispersions[design.firms]
-        ratios = np.minimum(ratios / cell_dispersions, 25 * typical)
-        scaled = components * (is_used / variances)
-        gram, moments = (scaled @ scaled.T).astype(np.float64), (scaled @ ratios).astype(np.float64)
-        # The initial values count as a few cells, and multiplicative updates keep the variances positive.
+        weights = self.is_firm_used[design.firms] / (self.noise_variances.astype(np.float32) @ components)
+        if self._iteration_index <= _SCREENING_ITERATION:
+            return np.asarray(weights)
+        # A residual is smaller than the noise by the share that the fit has absorbed.
+        shares = np.maximum(1 - self._leverages, np.float32(0.05))
+        ratios = residuals**2 * weights
+        totals, counts = (np.bincount(design.firms, values, design.firm_count) for values in (ratios, shares))
+        has_cells = (counts > 0) & self.is_firm_used
+        typical_ratio = max(float(np.median(totals[has_cells] / counts[has_cells])), 1e-6)
+        dispersions = (totals / typical_ratio + _DISPERSION_PRIOR_COUNT) / (counts + _DISPERSION_PRIOR_COUNT)
+        cell_dispersions = np.maximum(dispersions, _MIN_DISPERSION).astype(np.float32)[design.firms]
+        ratios = np.minimum(ratios / cell_dispersions, _MAX_SQUARED_RESIDUAL * typical_ratio)
+        scaled = components * weights
+        gram, moments = ((scaled * shares) @ scaled.T).astype(np.float64), scaled @ ratios
+        # Multiplicative updates solve the least-squares problem with nonnegative variances.
         for _ in range(50):
-            self.noise_variances *= (moments + 1e-9) / (gram @ self.noise_variances + 1e-9)
-        self.noise_variances[:2] = np.maximum(self.noise_variances[:2], [0.02, 1e-4])
+            self.noise_variances *= moments / (gram @ self.noise_variances + 1e-20)
+        self.noise_variances = np.maximum(self.noise_variances, _MIN_NOISE_VARIANCES)
         variances = (self.noise_variances.astype(np.float32) @ components) * cell_dispersions
-        return np.asarray(is_used / variances)
+        return np.asarray(self.is_firm_used[design.firms] / variances)
 
 
 class QualityRegression(Regression):
+    """A firm with inverted scores is left out: `is_firm_used` is false."""
+
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         totals = np.bincount(design.models, design.quality, design.model_count)
         means = (totals + 0.5) / (np.bincount(design.models, minlength=design.model_count) + 1)
-        super().__init__(design, logit(means), 3 if settings.has_grader_scale else 1, settings)
+        super().__init__(design, logit(means), 4, settings)
+        self._selection_shifts: Cells = np.zeros_like(design.counts)
 
-    def linearize(self, scores: Cells) -> tuple[Cells, Cells]:
+    def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         means = expit(scores)
-        derivatives = np.maximum(means * (1 - means), np.float32(0.01))
+        derivatives = np.maximum(means * (1 - means), np.float32(self.settings.min_derivative))
         return (self.design.quality - means) / derivatives, 1 / (self.design.counts * derivatives)
 
-    def compute_firm_bases(self, scores: Cells) -> list[Cells]:
+    def _screen_firms(self, shared_scores: Cells) -> None:
+        design = self.design
+        shares = np.bincount(design.models, minlength=design.model_count) / len(design.models)
+        region_scores = self.regions.scores @ shares
+        slopes = np.einsum("gmf,m->gf", self.slopes.slopes, shares).astype(np.float32)[design.region_groups]
+        common_scores = region_scores.astype(np.float32)[design.centroid_regions]
+        common_scores += np.einsum("nf,nf->n", design.centroid_features, slopes[design.centroid_regions])
+        self.is_firm_used = ~find_inverted_firms(design, expit(shared_scores), common_scores[design.centroids])
+        if self.settings.has_selection_term:
+            # Selection biases a model in proportion to how much its quality depends on difficulty.
+            centered = region_scores - region_scores.mean()
+            loadings = ((centered @ self.regions.scores + 1) / (centered @ centered + 1)).astype(np.float32)
+            self._selection_shifts = compute_selection_shifts(design, common_scores) * loadings[design.models]
+
+    def _compute_firm_bases(self, shared_scores: Cells) -> list[Cells]:
         """Besides shifting logits, a grader may stretch them, or shift qualities, which moves extreme logits most."""
-        if not self.settings.has_grader_scale:
-            return []
-        clipped = np.clip(scores, -3, 3)
-        return [clipped, np.cosh(clipped) / 2 - 0.5]
+        clipped = np.clip(shared_scores, -3, 3) * self.settings.has_grader_scale
+        return [self._selection_shifts, clipped, np.cosh(clipped) / 2 - 0.5]
 
 
 class CostRegression(Regression):
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
-        self._log_costs = np.log(np.maximum(design.costs, np.float32(MIN_COST)))
-        cell_counts = np.bincount(design.models, minlength=design.model_count)
-        means = np.bincount(design.models, self._log_costs, design.model_count) / np.maximum(cell_counts, 1)
-        super().__init__(design, np.where(cell_counts > 0, means, means[cell_counts > 0].max()), 1, settings)
+    """A firm's costs in another unit are rescaled: `cost_errors` [firm_count, M] are the log ratios removed."""
 
-    def linearize(self, scores: Cells) -> tuple[Cells, Cells]:
+    def __init__(self, design: Design, settings: PolicySettings) -> None:
+        medians = np.full(design.model_count, design.costs.max())
+        for model in np.unique(design.models):
+            medians[model] = np.median(design.costs[design.models == model])
+        medians = np.maximum(medians, MIN_COST)
+        self._log_costs = np.log(np.maximum(design.costs, (1e-3 * medians)[design.models]))
+        super().__init__(design, np.log(medians).astype(np.float64), 1, settings)
+        self.cost_errors = np.zeros((design.firm_count, design.model_count))
+
+    def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         residuals = self._log_costs - scores
-        if self.iteration_index >= 3:
-            # The mean of logarithms converges from any start but is biased; ratios then remove the bias.
+        if self._iteration_index > _SCREENING_ITERATION + 1:
+            # A mean of logarithms converges from any start but is too low; a mean of ratios then removes the bias.
             residuals = np.expm1(np.minimum(residuals, 2))
         return residuals, 1 / self.design.counts
+
+    def _screen_firms(self, shared_scores: Cells) -> None:
+        self.cost_errors = find_cost_errors(self.design, self._log_costs - shared_scores)
+        self._log_costs -= self.cost_errors.astype(np.float32).ravel()[self.design.firm_models]
+
+    def _compute_firm_bases(self, shared_scores: Cells) -> list[Cells]:
+        return []

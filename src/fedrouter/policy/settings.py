@@ -1,10 +1,10 @@
 """The fixed settings of the table builder. Every variance and covariance is fitted from the uploads instead."""
 
 from dataclasses import dataclass
+from typing import Any
 
-# A model's evidence in a region is thin below either count.
-MIN_TRUSTED_FIRM_COUNT = 3
-MIN_TRUSTED_SAMPLE_COUNT = 30
+import numpy as np
+from numpy.typing import NDArray
 
 
 @dataclass(frozen=True)
@@ -13,12 +13,12 @@ class PolicySettings:
     centroids_per_region: float = 4.0
     size_exponent: float = 0.5
     whitening_ratio: float = 3.0
-    merge_distance: float = 0.05
+    merge_distance: float = 0.12
     max_feature_count: int = 32
     slope_floor: float = 0.1
     tree_count: int = 4
     branching: float = 5.0
-    covariance_prior_count: float = 10.0
+    covariance_prior_count: float = 4.0
     iteration_count: int = 10
     min_firm_deviation: float = 0.03
     margin_deviations: float = 0.3
@@ -30,7 +30,17 @@ class PolicySettings:
     max_group_count: int = 48
     min_feature_gain: float = 0.3
     has_selection_term: bool = True
+    max_surprise: float = 1.0
+    has_leverage_correction: bool = True
+    min_derivative: float = 0.05
+    full_reliability: float = 0.6
+    slope_variance: float = 1e-5
     seed: int = 0
 
 
 DEFAULT_SETTINGS = PolicySettings()
+
+
+def is_evidence_thin(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> NDArray[np.bool_]:
+    """Evidence is thin below 30 samples from 3 or more firms, 45 from 2 firms, or 90 from 1 firm."""
+    return np.asarray(sample_counts * np.minimum(firm_counts, 3).astype(np.float64) < 90)

@@ -30,6 +30,7 @@ class CovarianceStatistics(NamedTuple):
 class TreePosterior(NamedTuple):
     means: Floats  # [K, M]
     covariances: Floats  # [K, M, M]
+    root_means: Floats  # [M]
     statistics: list[CovarianceStatistics]
 
 
@@ -68,7 +69,7 @@ def infer_tree(tree: Tree, covariances: Sequence[Floats], precisions: Floats, we
     root_precision = np.linalg.inv(covariances[-1])
     posteriors = np.linalg.inv(information + root_precision)
     means = np.einsum("kij,kj->ki", posteriors, potentials)
-    statistics = [compute_statistics(means, posteriors[0], root_precision)]
+    root_means, statistics = means[0], [compute_statistics(means, posteriors[0], root_precision)]
     for parents, (prior_precision, conditionals, gains, offsets) in zip(tree[::-1], messages[::-1], strict=True):
         parent_means, parent_posteriors = means[parents], posteriors[parents]
         means = np.einsum("kij,kj->ki", gains, parent_means) + offsets
@@ -77,7 +78,7 @@ def infer_tree(tree: Tree, covariances: Sequence[Floats], precisions: Floats, we
         cross_sum = cross.sum(axis=0)
         uncertainty = posteriors.sum(axis=0) + parent_posteriors.sum(axis=0) - cross_sum - cross_sum.T
         statistics.append(compute_statistics(means - parent_means, uncertainty, prior_precision))
-    return TreePosterior(means, posteriors, statistics[::-1])
+    return TreePosterior(means, posteriors, root_means, statistics[::-1])
 
 
 def compute_statistics(deviations: Floats, uncertainty: Floats, prior_precision: Floats) -> CovarianceStatistics:

@@ -1,0 +1,68 @@
+"""Detection of firms whose scores or costs contradict those of the other firms."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.policy.design import Design
+from fedrouter.policy.effects import Cells
+from fedrouter.policy.shrinkage import Floats
+
+# With fewer firms, there is no majority to contradict.
+MIN_SCREENED_FIRM_COUNT = 3
+MAX_COST_RATIO = 10.0
+_MAX_INVERTED_SLOPE = -0.3
+_MIN_STANDARD_SCORE = 4.0
+
+
+def find_inverted_firms(design: Design, predictions: Cells, common_scores: Cells) -> NDArray[np.bool_]:
+    """Return whether each firm's mean qualities fall where those of all firms rise.
+
+    The first test uses `common_scores`, the mean logit over all models, which a firm cannot shape by dominating a
+    rarely tried model. The second uses the predicted qualities and also works if all queries are equally hard. A firm
+    that only prefers other models still agrees on which queries are hard, and passes both.
+    """
+    weights = np.minimum(design.counts, 100)
+    _, difficulty_agreement = _regress_by_firm(design, common_scores, weights, design.firm_models)
+    slopes, overall_agreement = _regress_by_firm(design, predictions, weights, design.firms)
+    is_inverted = (difficulty_agreement < -_MIN_STANDARD_SCORE) | (
+        (slopes < _MAX_INVERTED_SLOPE) & (overall_agreement < -_MIN_STANDARD_SCORE) & (difficulty_agreement < 3)
+    )
+    firm_count = np.count_nonzero(np.bincount(design.firms))
+    return np.asarray(is_inverted & (firm_count >= max(MIN_SCREENED_FIRM_COUNT, 2 * is_inverted.sum() + 1)))
+
+
+def find_cost_errors(design: Design, log_ratios: Cells) -> Floats:
+    """Return [firm_count, M] log ratios of a firm's costs to the median firm's; 0 where within MAX_COST_RATIO.
+
+    `log_ratios` compare each cell's cost with a prediction that ignores the firm.
+    """
+    shape = design.firm_count, design.model_count
+    cell_counts = np.bincount(design.firm_models, minlength=shape[0] * shape[1]).reshape(shape)
+    means = np.bincount(design.firm_models, log_ratios, cell_counts.size).reshape(shape) / np.maximum(cell_counts, 1)
+    has_cells, errors = cell_counts > 0, np.zeros(shape)
+    if has_cells.any(axis=1).sum() < MIN_SCREENED_FIRM_COUNT:
+        return errors
+    for model in np.flatnonzero(has_cells.any(axis=0)):
+        firms = has_cells[:, model]
+        peers = means[firms, model] if firms.sum() >= MIN_SCREENED_FIRM_COUNT else means[has_cells]
+        errors[firms, model] = means[firms, model] - np.median(peers)
+    return np.where(np.abs(errors) > np.log(MAX_COST_RATIO), errors, 0)
+
+
+def _regress_by_firm(
+    design: Design, predictions: Cells, weights: Cells, groups: NDArray[np.intp]
+) -> tuple[Floats, Floats]:
+    """Return each firm's slope of quality on `predictions`, both centered within `groups`, and its t statistic."""
+    totals = np.maximum(np.bincount(groups, weights), 1e-9)
+    inputs, outputs = (
+        values - (np.bincount(groups, weights * values) / totals)[groups] for values in (predictions, design.quality)
+    )
+    input_squares, products, output_squares = (
+        np.bincount(design.firms, weights * values, design.firm_count)
+        for values in (inputs * inputs, inputs * outputs, outputs * outputs)
+    )
+    slopes = products / (input_squares + 1e-9)
+    freedom = np.maximum(np.bincount(design.firms, minlength=design.firm_count) - 2, 1)
+    # The floor is a tenth of the variance of a fair binary score.
+    residual_variances = np.maximum((output_squares - slopes * products) / freedom, 0.025)
+    return slopes, slopes * np.sqrt(input_squares / residual_variances)
