@@ -1,0 +1,126 @@
+"""Finds the requested fields among a file's columns."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedrouter.client.logs.report import Problem
+from fedrouter.errors import InvalidLogError
+
+
+@dataclass(frozen=True, repr=False)
+class RawBatch:
+    """Consecutive rows of one file: an Arrow array for each field that the file has."""
+
+    path: Path
+    row_numbers: NDArray[np.int64]
+    cells: dict[str, pa.Array]
+    unreadable_rows: dict[int, Problem] = field(default_factory=dict)
+
+    def get_cells(self, name: str) -> pa.Array:
+        """Return the cells of a field, all null if the file lacks it."""
+        return self.cells[name] if name in self.cells else pa.nulls(len(self.row_numbers), pa.string())
+
+
+def normalize_name(name: str) -> str:
+    """Make `traceId`, `trace_id` and `Trace ID` equal."""
+    return re.sub(r"[^\w.]|_", "", name.casefold())
+
+
+@dataclass(frozen=True)
+class FieldRequest:
+    """The fields to read, each with its candidate columns in order of preference.
+
+    A candidate `a.b` is the column of that name or else the key `b` inside the column `a`.
+    """
+
+    candidates: Mapping[str, Sequence[str]]
+    required_fields: Sequence[str]
+
+    def find_locations(self, column_names: Iterable[str]) -> dict[str, list[tuple[str, list[str]]]]:
+        """Return, for each field that the columns can hold, its (column name, nested keys) pairs."""
+        names_by_key: dict[str, list[str]] = {}
+        for name in column_names:
+            names_by_key.setdefault(normalize_name(name), []).append(name)
+        locations: dict[str, list[tuple[str, list[str]]]] = {}
+        for field_name, candidates in self.candidates.items():
+            for candidate in candidates:
+                parts = normalize_name(candidate).split(".")
+                for length in range(len(parts), 0, -1):
+                    names = names_by_key.get(".".join(parts[:length]), [])
+                    if names.count(candidate) == 1:
+                        names = [candidate]
+                    if len(names) > 1:
+                        raise InvalidLogError(f"{len(names)} columns are named like {candidate!r}, expected one")
+                    if names:
+                        locations.setdefault(field_name, []).append((names[0], parts[length:]))
+                        break
+        return locations
+
+    def select_columns(self, column_names: Iterable[str]) -> list[str]:
+        return sorted({name for pairs in self.find_locations(column_names).values() for name, _ in pairs})
+
+    def check_fields(self, found_fields: Iterable[str], subject: object) -> None:
+        """Raise InvalidLogError if a required field is not among `found_fields`."""
+        for name in self.required_fields:
+            if name not in found_fields:
+                remedy = _REMEDIES.get(name, "correct the column name")
+                raise InvalidLogError(f"{subject} has no column {' or '.join(self.candidates[name])!r}; {remedy}")
+
+    def extract_fields(self, columns: Mapping[str, pa.Array]) -> dict[str, pa.Array]:
+        """Return the cells of each field from the first of its candidates that has any value."""
+        cells = {}
+        for field_name, locations in self.find_locations(columns).items():
+            for name, keys in locations:
+                array = _extract_nested_values(columns[name], keys) if keys else columns[name]
+                if array.null_count < len(array):
+                    cells[field_name] = array
+                    break
+                if not keys:
+                    cells[field_name] = array
+        return cells
+
+
+_REMEDIES = {
+    "embedding": "name it in [columns], or set [embedder] or [embeddings], in the log config",
+    "quality": "name it in [columns], or set [scores], in the log config",
+} | dict.fromkeys(
+    ["model", "cost", "query", "query_id", "row_id", "timestamp"], "name it in [columns] of the log config"
+)
+
+
+def decode_json_cell(value: Any) -> Any:
+    """Return the object or array that a cell holds as JSON text, or else the cell itself."""
+    if isinstance(value, str) and value.lstrip()[:1] in ("{", "["):
+        try:
+            return msgspec.json.decode(value)
+        except (msgspec.DecodeError, RecursionError):
+            pass
+    return value
+
+
+def _extract_nested_values(array: pa.Array, keys: Sequence[str]) -> pa.Array:
+    matching_names: dict[tuple[str, str], bool] = {}
+
+    def get_member(value: Any, key: str) -> Any:
+        value = decode_json_cell(value)
+        if isinstance(value, dict):
+            for name, member in value.items():
+                if (name, key) not in matching_names:
+                    matching_names[name, key] = normalize_name(str(name)) == key
+                if matching_names[name, key]:
+                    return member
+        return None
+
+    values = array.to_pylist(maps_as_pydicts="lossy")
+    for key in keys:
+        values = [get_member(value, key) for value in values]
+    texts = [value if value is None or isinstance(value, str) else msgspec.json.encode(value) for value in values]
+    return pa.array(texts, pa.string())

@@ -1,0 +1,80 @@
+"""The log config: one TOML file with every import setting."""
+
+import math
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from fedrouter.embedders.settings import EmbedderSettings
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import Name
+from fedrouter.formats.files import PathLike
+
+MAX_COST_USD = 1000.0
+
+Role = Literal["embedding", "model", "quality", "cost", "query_id", "timestamp", "query", "row_id", "embedding_space"]
+CellValues = str | int | tuple[str | int, ...]
+
+
+class JoinSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A second file whose rows belong to the log rows where `log_key` equals `key`.
+
+    `path` is optional only for the scores of a Langfuse export. `name` selects one score of a file that has several.
+    """
+
+    path: Path | None = None
+    key: str | None = None
+    log_key: str | None = None
+    column: str | None = None
+    name: str | None = None
+
+
+class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """Import settings; docs/logs.md describes each. The defaults read the standard columns."""
+
+    format_version: Literal[1] = 1
+    preset: Literal["litellm", "langfuse"] | None = None
+    embedding_space: Name | None = None
+    score_range: tuple[float, float] = (0.0, 1.0)
+    cost_factor: Annotated[float, msgspec.Meta(ge=1e-12, le=1e6)] = 1.0
+    timestamp_format: str | None = None
+    encoding: str = "utf-8"
+    max_invalid_rows: Annotated[int, msgspec.Meta(ge=0)] = 0
+    feedback_paths: tuple[Path, ...] = ()
+    cache_directory: Path | None = None
+    columns: dict[Role, str] = {}
+    aliases: dict[str, str] = {}
+    default_costs: dict[str, Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_USD)]] = {}
+    exclude: dict[str, CellValues] = {}
+    scores: JoinSettings | None = None
+    embeddings: JoinSettings | None = None
+    embedder: EmbedderSettings | None = None
+
+    def __post_init__(self) -> None:
+        worst_score, best_score = self.score_range
+        if worst_score == best_score or not math.isfinite(best_score - worst_score):
+            raise ValueError(f"score_range={list(self.score_range)}, expected two different numbers [worst, best]")
+        if self.embeddings and self.embeddings.path is None:
+            raise ValueError("[embeddings] has no path")
+        if self.scores and self.scores.path is None and self.preset != "langfuse":
+            raise ValueError("[scores] has no path")
+        if self.embeddings and self.embedder:
+            raise ValueError("[embeddings] and [embedder] are both set, expected at most one")
+
+
+def load_log_config(path: PathLike) -> LogConfig:
+    """Read a log config. Relative paths in it are relative to its directory."""
+    directory = Path(path).absolute().parent
+
+    def resolve_path(_: type, value: Any) -> Path:
+        return directory / Path(value).expanduser()
+
+    try:
+        settings = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
+        return msgspec.convert(settings, LogConfig, strict=False, dec_hook=resolve_path)
+    except UnicodeError:
+        raise InvalidInputError(f"log config {str(path)!r} is not UTF-8 text") from None
+    except (OSError, tomllib.TOMLDecodeError, msgspec.ValidationError, RecursionError) as error:
+        raise InvalidInputError(f"cannot read log config {str(path)!r}: {error}") from error

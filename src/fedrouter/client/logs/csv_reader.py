@@ -1,0 +1,105 @@
+"""Reads delimited text in batches. Row numbers are those that a spreadsheet shows."""
+
+import csv
+import io
+import itertools
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from fedrouter.client.logs.columns import FieldRequest, RawBatch
+from fedrouter.client.logs.report import Problem
+from fedrouter.errors import InvalidLogError
+
+BLOCK_SIZE = 4 << 20
+MAX_TITLE_LINE_COUNT = 20
+_DELIMITERS = ",;\t|"
+_MAX_HEADER_LENGTH = 1 << 16
+
+
+def open_text(path: Path, encoding: str) -> io.TextIOWrapper:
+    """Open a file, decompressing it if its extension says so."""
+    stream = pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower()))
+    return io.TextIOWrapper(stream, "utf-8-sig" if encoding == "utf-8" else encoding)
+
+
+_COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".bz2": "bz2"}
+
+
+def read_csv(path: Path, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
+    """Yield functions that each return one batch."""
+    with open_text(path, encoding) as file:
+        lines = list(itertools.islice(iter(partial(file.readline, _MAX_HEADER_LENGTH), ""), MAX_TITLE_LINE_COUNT + 2))
+    if not any(line.strip() for line in lines):
+        return
+    header_index, delimiter, names = _find_header(path, lines, request)
+    if header_index + 1 == len(lines):
+        return
+    skipped_rows: dict[int, Problem] = {}
+
+    def skip_row(row: Any) -> str:
+        is_empty = not row.text.strip(f'{_DELIMITERS}" \r\n\x1a')
+        skipped_rows[row.number] = Problem.NONE if is_empty else Problem.MALFORMED_ROW
+        return "skip"
+
+    def create_batch(batch: pa.RecordBatch, numbers: NDArray[np.int64], unreadable: dict[int, Problem]) -> RawBatch:
+        is_filled = np.zeros(len(numbers), np.bool_)
+        for column in batch.columns:
+            is_filled |= column.is_valid().to_numpy(zero_copy_only=False)
+        if not is_filled.all():
+            batch, numbers = batch.filter(is_filled), numbers[is_filled]
+        columns = dict(zip(batch.column_names, batch.columns, strict=True))
+        return RawBatch(path, numbers, request.extract_fields(columns), unreadable)
+
+    selected_names = request.select_columns(names)
+    reader = pyarrow.csv.open_csv(
+        pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower())),
+        pyarrow.csv.ReadOptions(
+            use_threads=False, block_size=BLOCK_SIZE, skip_rows=header_index + 1, column_names=names, encoding=encoding
+        ),
+        pyarrow.csv.ParseOptions(
+            delimiter=delimiter, newlines_in_values=True, ignore_empty_lines=False, invalid_row_handler=skip_row
+        ),
+        pyarrow.csv.ConvertOptions(
+            include_columns=selected_names,
+            column_types=dict.fromkeys(selected_names, pa.string()),
+            null_values=[""],
+            strings_can_be_null=True,
+        ),
+    )
+    next_number = header_index + 2
+    with reader:
+        for batch in reader:
+            candidates = np.arange(next_number, next_number + batch.num_rows + len(skipped_rows))
+            numbers = candidates[~np.isin(candidates, list(skipped_rows))][: batch.num_rows]
+            next_number = int(numbers[-1]) + 1 if len(numbers) else next_number
+            passed_rows = {number: skipped_rows.pop(number) for number in list(skipped_rows) if number < next_number}
+            yield partial(create_batch, batch, numbers, {n: problem for n, problem in passed_rows.items() if problem})
+    empty_batch = pa.RecordBatch.from_pylist([], reader.schema)
+    yield partial(create_batch, empty_batch, np.arange(0), {n: p for n, p in skipped_rows.items() if p})
+
+
+def _find_header(path: Path, lines: list[str], request: FieldRequest) -> tuple[int, str, list[str]]:
+    """Return the line index, the delimiter and the cells of the line that names the most requested fields."""
+    best_count, best_header = 0, None
+    for (index, line), delimiter in itertools.product(enumerate(lines[:-1] or lines), _DELIMITERS):
+        names = next(csv.reader([line], delimiter=delimiter), [])
+        field_count = len(request.find_locations(set(names))) if len(names) < 2000 else 0
+        if field_count > best_count:
+            best_count, best_header = field_count, (index, delimiter, names)
+        if best_count and delimiter == _DELIMITERS[-1] and best_count >= len(request.required_fields):
+            break
+    if best_header is None:
+        expected_names = [request.candidates[name][0] for name in request.required_fields]
+        raise InvalidLogError(
+            f"{path} has no header with the columns {expected_names} in its first {MAX_TITLE_LINE_COUNT + 1} lines; "
+            "add one, or name the columns in [columns] of the log config"
+        )
+    request.check_fields(request.find_locations(best_header[2]), path)
+    return best_header

@@ -1,0 +1,178 @@
+"""Scores and embeddings that are stored apart from the log and matched to its rows by ID."""
+
+import tempfile
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.logs.columns import FieldRequest, RawBatch
+from fedrouter.client.logs.config import JoinSettings, LogConfig
+from fedrouter.client.logs.readers import find_files, map_batches
+from fedrouter.client.logs.report import Problem, mark_rows, select_printable_names
+from fedrouter.client.logs.scalars import (
+    encode_categories,
+    hash_identifiers,
+    match_labels,
+    parse_numbers,
+    parse_timestamps,
+)
+from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
+from fedrouter.errors import InvalidLogError
+
+KEY_COLUMNS = ("request_id", "id", "query_id")
+_SCORE_DTYPE = np.dtype([("key", "u8"), ("trace", "u8"), ("id", "u8"), ("time", "i8"), ("quality", "f8")])
+
+
+def parse_quality(cells: Any, score_range: tuple[float, float]) -> NDArray[np.float64]:
+    """Map scores to 0 to 1: NaN if missing, infinity if unreadable, and outside 0 to 1 if out of range."""
+    worst_score, best_score = score_range
+    scores = parse_numbers(cells, percent_scale=max(score_range))
+    return (scores - worst_score) / (best_score - worst_score)
+
+
+def find_keys(sorted_keys: NDArray[np.uint64], keys: NDArray[np.uint64]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the index of each key in `sorted_keys`, and whether it is there. The missing key 0 never is."""
+    indices = np.minimum(np.searchsorted(sorted_keys, keys), max(len(sorted_keys) - 1, 0))
+    return indices, (sorted_keys[indices] == keys) & (keys != 0) if len(sorted_keys) else np.zeros(len(keys), np.bool_)
+
+
+class _MeanScores:
+    """The mean score of each key. One invalid score makes the key's mean invalid."""
+
+    def __init__(self, keys: NDArray[np.uint64], quality: NDArray[np.float64]) -> None:
+        self._keys, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
+        self._means = np.bincount(indices, np.clip(quality, 0, 1), len(counts)) / counts
+        is_invalid = (quality < 0) | (quality > 1)
+        self._means[indices[is_invalid]] = quality[is_invalid]
+
+    def get_quality(self, keys: NDArray[np.uint64]) -> NDArray[np.float64]:
+        indices, is_found = find_keys(self._keys, keys)
+        quality = np.full(len(keys), np.nan)
+        quality[is_found] = self._means[indices[is_found]]
+        return quality
+
+
+class ScoreJoin:
+    """Scores by row ID. In a Langfuse export, a trace's score also applies to the trace's only generation."""
+
+    def __init__(self, path: Path, settings: JoinSettings, config: LogConfig, log_files: Iterable[Path]) -> None:
+        is_langfuse = config.preset == "langfuse"
+        candidates = {
+            "key": [settings.key] if settings.key else ["observation_id"] if is_langfuse else KEY_COLUMNS,
+            "score": [settings.column] if settings.column else ["quality", "score", "value"],
+        }
+        if is_langfuse or settings.name:
+            candidates |= {"name": ["name"]}
+        if is_langfuse:
+            candidates |= {"trace": ["trace_id"], "id": ["id"], "time": ["updated_at"], "type": ["data_type"]}
+        request = FieldRequest(candidates, ["trace" if is_langfuse else "key", "score"])
+        name_counts: Counter[str] = Counter()
+        parts = [np.empty(0, _SCORE_DTYPE)]
+        found_fields: set[str] = set()
+        for batch in map_batches(find_files(path), request, config.encoding, _require_readable_rows):
+            found_fields.update(batch.cells)
+            scores = np.zeros(len(batch.row_numbers), _SCORE_DTYPE)
+            for name in ("key", "trace", "id"):
+                scores[name] = hash_identifiers(batch.get_cells(name))
+            scores["time"] = parse_timestamps(batch.get_cells("time"))
+            scores["quality"] = np.where(
+                match_labels(batch.get_cells("type"), ["boolean"]),
+                parse_quality(batch.get_cells("score"), (0.0, 1.0)),
+                parse_quality(batch.get_cells("score"), config.score_range),
+            )
+            # The value of a categorical score is an index, and that of a text score is always 0.
+            is_used = match_labels(batch.get_cells("type"), ["", "numeric", "boolean"]) & ~np.isnan(scores["quality"])
+            names, indices = encode_categories(batch.get_cells("name"))
+            name_counts.update(names[index] for index in indices[is_used].tolist())
+            if settings.name:
+                is_used &= match_labels(batch.get_cells("name"), [settings.name])
+            parts.append(scores[is_used])
+        request.check_fields(found_fields, path)
+        scores = np.concatenate(parts)
+        if (len(name_counts) > 1 and not settings.name) or (name_counts and not len(scores)):
+            raise InvalidLogError(
+                f"{path} has scores of {len(name_counts)} names, such as {list(select_printable_names(name_counts))}; "
+                "set name in [scores] of the log config to the one that measures quality"
+            )
+        # An edited score is exported again, so only the latest version of each ID counts.
+        scores = scores[np.lexsort((scores["time"], scores["id"]))]
+        scores = scores[(scores["id"] == 0) | (scores["id"] != np.append(scores["id"][1:], np.uint64(0)))]
+        self._row_scores = _MeanScores(scores["key"], scores["quality"])
+        trace_scores = scores[scores["key"] == 0]
+        self._trace_scores = _MeanScores(trace_scores["trace"], trace_scores["quality"])
+        self._shared_traces = _find_shared_traces(log_files if is_langfuse and len(trace_scores) else [], config)
+
+    def get_quality(self, batch: RawBatch) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+        """Return the result of `parse_quality` for each row, and whether its score is ambiguous."""
+        quality = self._row_scores.get_quality(hash_identifiers(batch.get_cells("score_key")))
+        traces = hash_identifiers(batch.get_cells("trace_id"))
+        trace_quality, is_shared = self._trace_scores.get_quality(traces), find_keys(self._shared_traces, traces)[1]
+        is_ambiguous = np.isnan(quality) & ~np.isnan(trace_quality) & is_shared
+        return np.where(np.isnan(quality), trace_quality, quality), is_ambiguous
+
+
+def _find_shared_traces(files: Iterable[Path], config: LogConfig) -> NDArray[np.uint64]:
+    """Return the sorted traces that have several generations that did not fail."""
+
+    def read_generations(batch: RawBatch) -> NDArray[np.uint64]:
+        is_used = match_labels(batch.get_cells("type"), ["", "generation"])
+        is_used &= ~match_labels(batch.get_cells("level"), ["error"])
+        return np.stack([hash_identifiers(batch.get_cells(name))[is_used] for name in ("id", "trace_id")])
+
+    request = FieldRequest({name: [name] for name in ("id", "trace_id", "type", "level")}, ["id", "trace_id"])
+    parts = [np.empty((2, 0), np.uint64), *map_batches(files, request, config.encoding, read_generations)]
+    identifiers, traces = np.concatenate(parts, axis=1)
+    traces, generation_counts = np.unique(traces[np.unique(identifiers, return_index=True)[1]], return_counts=True)
+    return np.asarray(traces[generation_counts > 1], np.uint64)
+
+
+def _require_readable_rows(batch: RawBatch) -> RawBatch:
+    for number, problem in batch.unreadable_rows.items():
+        if problem == Problem.MALFORMED_ROW:
+            raise InvalidLogError(
+                f"{batch.path}:{number} is not a JSON object, or has another field count than its header"
+            )
+    return batch
+
+
+class EmbeddingJoin:
+    """Embeddings by row ID, held in an unnamed temporary file. The last row of an ID applies."""
+
+    def __init__(self, path: Path, settings: JoinSettings, config: LogConfig) -> None:
+        candidates = {
+            "key": [settings.key] if settings.key else KEY_COLUMNS,
+            "embedding": [settings.column or "embedding"],
+        }
+        request = FieldRequest(candidates, ["key", "embedding"])
+        batches = map_batches(find_files(path), request, config.encoding, _require_readable_rows)
+        dimension = next(filter(None, (find_dimension(batch.get_cells("embedding")) for batch in batches)), None)
+        if dimension is None:
+            raise InvalidLogError(f"{path} has no readable embedding in the column {candidates['embedding'][0]!r}")
+        self.dimension = dimension
+
+        def convert_batch(batch: RawBatch) -> tuple[NDArray[np.uint64], NDArray[np.float32], NDArray[np.uint8]]:
+            keys = hash_identifiers(_require_readable_rows(batch).get_cells("key"))
+            return keys, *parse_embeddings(batch.get_cells("embedding"), dimension)
+
+        key_parts, problem_parts = [], []
+        with tempfile.TemporaryFile(dir=config.cache_directory) as file:
+            for keys, values, problems in map_batches(find_files(path), request, config.encoding, convert_batch):
+                file.write(values.data)
+                key_parts.append(keys)
+                problem_parts.append(problems)
+            file.flush()
+            self._values = np.asarray(np.memmap(file, np.float32, "r")).reshape(-1, dimension)
+        self._problems = np.concatenate(problem_parts)
+        self._keys, reversed_rows = np.unique(np.concatenate(key_parts)[::-1], return_index=True)
+        self._rows = len(self._problems) - 1 - reversed_rows
+
+    def get_embeddings(self, batch: RawBatch) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
+        """Return the result of `parse_embeddings` for each row."""
+        indices, is_found = find_keys(self._keys, hash_identifiers(batch.get_cells("embedding_key")))
+        problems = np.where(is_found, self._problems[self._rows[indices]], 0).astype(np.uint8)
+        mark_rows(problems, ~is_found, Problem.MISSING_EMBEDDING)
+        return self._values[self._rows[indices]], problems

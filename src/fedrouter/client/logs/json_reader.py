@@ -1,0 +1,96 @@
+"""Reads JSON Lines in batches, and files that hold one JSON array of rows."""
+
+import json
+import re
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, normalize_name
+from fedrouter.client.logs.csv_reader import BLOCK_SIZE, open_text
+from fedrouter.client.logs.report import Problem
+from fedrouter.errors import InvalidLogError
+
+MAX_LINE_LENGTH = 64 << 20
+MAX_ARRAY_LENGTH = 256 << 20
+_ARRAY_BATCH_ROW_COUNT = 2048
+# Values stay undecoded: most are never needed, and `vectors.py` parses embeddings without the GIL.
+Row = dict[str, msgspec.Raw]
+_ROW_DECODER = msgspec.json.Decoder(Row)
+_DECODING_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
+
+
+def read_json(path: Path, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
+    """Yield functions that each decode one batch and can run on any thread."""
+    with open_text(path, encoding) as file:
+        first_number = 1
+        while block := file.read(BLOCK_SIZE):
+            if first_number == 1 and re.match(r"\s*\[", block):
+                yield from _read_array(path, request, block + file.read(MAX_ARRAY_LENGTH))
+                return
+            lines = block.split("\n")
+            lines[-1] += file.readline(MAX_LINE_LENGTH)
+            if len(lines[-1]) >= MAX_LINE_LENGTH:
+                raise InvalidLogError(
+                    f"{path}:{first_number + len(lines) - 1} is longer than {MAX_LINE_LENGTH >> 20} MiB"
+                )
+            yield partial(_decode_lines, path, request, lines, first_number)
+            first_number += len(lines)
+
+
+def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Callable[[], RawBatch]]:
+    if len(content) > MAX_ARRAY_LENGTH:
+        raise InvalidLogError(f"{path} is one JSON array of over {MAX_ARRAY_LENGTH >> 20} MiB; export JSON Lines")
+    try:
+        rows = msgspec.json.decode(content, type=list[Row])
+    except _DECODING_ERRORS:
+        rows = None
+    if rows is None:
+        raise InvalidLogError(f"{path} starts with '[' but is not one valid JSON array of objects")
+    for start in range(0, len(rows), _ARRAY_BATCH_ROW_COUNT):
+        numbered_rows = dict(enumerate(rows[start : start + _ARRAY_BATCH_ROW_COUNT], start + 1))
+        yield partial(_create_batch, path, request, numbered_rows, {})
+
+
+def _decode_lines(path: Path, request: FieldRequest, lines: list[str], first_number: int) -> RawBatch:
+    rows, unreadable_rows = {}, {}
+    for number, line in enumerate(lines, first_number):
+        try:
+            rows[number] = _ROW_DECODER.decode(line)
+        except _DECODING_ERRORS:
+            try:
+                # Python's json module writes NaN and unpaired surrogates, which are not valid JSON.
+                row = json.loads(line, parse_constant=lambda name: None if name == "NaN" else name)
+                rows[number] = _ROW_DECODER.decode(json.dumps(row, ensure_ascii=False).encode(errors="replace"))
+            except _DECODING_ERRORS:
+                if line.strip():
+                    is_unterminated = number == first_number + len(lines) - 1 and not line.endswith("\n")
+                    unreadable_rows[number] = Problem.INCOMPLETE_LINE if is_unterminated else Problem.MALFORMED_ROW
+    return _create_batch(path, request, rows, unreadable_rows)
+
+
+def _create_batch(path: Path, request: FieldRequest, rows: dict[int, Row], unreadable: dict[int, Problem]) -> RawBatch:
+    # Unlike columns, keys can be spelled differently from row to row.
+    spellings: dict[str, list[str]] = {}
+    for name in sorted(set().union(*rows.values())):
+        if request.select_columns([name]):
+            spellings.setdefault(normalize_name(name), []).append(name)
+    columns = {}
+    for names in spellings.values():
+        arrays = [pa.array([_convert_value(row.get(name)) for row in rows.values()], pa.string()) for name in names]
+        columns[names[0]] = pc.coalesce(*arrays) if len(arrays) > 1 else arrays[0]
+    return RawBatch(path, np.fromiter(rows, np.int64), request.extract_fields(columns), unreadable)
+
+
+def _convert_value(value: msgspec.Raw | None) -> str | bytes | None:
+    """Return a string's text, and the JSON text of any other value, as a CSV cell would hold them."""
+    if value is None or (content := bytes(value)) == b"null":
+        return None
+    if content[0] != ord('"'):
+        return content
+    return msgspec.json.decode(content, type=str) if b"\\" in content else content[1:-1]

@@ -1,0 +1,216 @@
+"""Decodes a Parquet column of equal-length float lists directly from its pages.
+
+PyArrow reconstructs such a column level by level on one thread per row group. When every list has the same length,
+a page's position in the matrix follows from the page headers, so pages decode independently at the speed of a
+copy. See journal/parquet-pages.md. Any other column is left to PyArrow.
+"""
+
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numba
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedrouter.errors import InvalidLogError
+
+TARGET_VALUE_COUNT = 1 << 21
+_MAX_VALUE_COUNT = 1 << 25
+_MAX_HEADER_SIZE = 512
+_VALUE_TYPES = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
+_CODECS = ("UNCOMPRESSED", "SNAPPY", "ZSTD", "GZIP", "BROTLI")
+# Enumerations and field numbers of parquet.thrift.
+_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
+_PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
+
+
+class Page(NamedTuple):
+    offset: int
+    compressed_size: int
+    uncompressed_size: int
+    value_count: int
+    is_plain: bool = True
+    # Sizes of the repetition and definition levels of a version 2 page, which are never compressed.
+    level_sizes: tuple[int, int] | None = None
+    is_compressed: bool = True
+
+
+@dataclass(frozen=True)
+class PageRun:
+    """Consecutive pages that hold whole rows."""
+
+    path: Path
+    pages: list[Page]
+    dictionary_page: Page | None
+    codec: str
+    value_type: np.dtype[Any]
+    max_definition_level: int
+    dimension: int
+
+    @property
+    def row_count(self) -> int:
+        return sum(page.value_count for page in self.pages) // self.dimension
+
+    def read_lists(self) -> pa.Array:
+        buffer = pa.allocate_buffer(4 * self.row_count * self.dimension)
+        values, start, dictionary = np.frombuffer(buffer, np.float32), 0, np.empty(0, self.value_type)
+        with self.path.open("rb", buffering=0) as file, np.errstate(over="ignore"):
+            if self.dictionary_page and not all(page.is_plain for page in self.pages):
+                dictionary = self._read_page(file.fileno(), self.dictionary_page).view(self.value_type)
+            for page in self.pages:
+                content = self._skip_levels(self._read_page(file.fileno(), page), page, start)
+                output = values[start : start + page.value_count]
+                if page.is_plain:
+                    output[:] = content[: len(output) * self.value_type.itemsize].view(self.value_type)
+                else:
+                    indices = _decode_runs(content[1:], int(content[0]), np.empty(len(output), np.uint32))
+                    output[:] = dictionary.take(indices)
+                start += page.value_count
+        return pa.FixedSizeListArray.from_arrays(
+            pa.Array.from_buffers(pa.float32(), start, [None, buffer]), self.dimension
+        )
+
+    def _read_page(self, descriptor: int, page: Page) -> NDArray[np.uint8]:
+        content = os.pread(descriptor, page.compressed_size, page.offset)
+        if self.codec != "UNCOMPRESSED" and page.is_compressed:
+            level_size = sum(page.level_sizes or ())
+            body = pa.decompress(memoryview(content)[level_size:], page.uncompressed_size - level_size, self.codec)
+            content = b"".join([content[:level_size], body]) if level_size else body
+        array = np.frombuffer(content, np.uint8)
+        array.flags.writeable = False
+        return array
+
+    def _skip_levels(self, content: NDArray[np.uint8], page: Page, start: int) -> NDArray[np.uint8]:
+        """Verify that the levels describe rows of `dimension` values without a null, and return the rest."""
+        levels = []
+        for index, bit_width in enumerate((1, self.max_definition_level.bit_length())):
+            if page.level_sizes:
+                size = page.level_sizes[index]
+            else:
+                size, content = int.from_bytes(content[:4].tobytes(), "little"), content[4:]
+            levels.append(_decode_runs(content[:size], bit_width, np.empty(page.value_count, np.uint8)))
+            content = content[size:]
+        repetition_levels, definition_levels = levels
+        row_starts = repetition_levels[-start % self.dimension :: self.dimension]
+        if (
+            row_starts.any()
+            or np.count_nonzero(repetition_levels) != page.value_count - len(row_starts)
+            or definition_levels.min() != self.max_definition_level
+        ):
+            raise InvalidLogError(f"{self.path} has embeddings of different dimensions, expected one dimension")
+        return content
+
+
+def plan_page_runs(path: Path, metadata: Any, row_group_index: int, column_index: int) -> list[PageRun] | None:
+    """Return the runs of one row group, or None unless its column holds float lists of one length and no null."""
+    row_group, schema = metadata.row_group(row_group_index), metadata.schema.column(column_index)
+    chunk = row_group.column(column_index)
+    dimension, remainder = divmod(chunk.num_values, max(row_group.num_rows, 1))
+    is_supported = chunk.physical_type in _VALUE_TYPES and chunk.compression in _CODECS
+    has_no_null = chunk.is_stats_set and chunk.statistics.has_null_count and chunk.statistics.null_count == 0
+    if not (is_supported and has_no_null and schema.max_repetition_level == 1) or remainder or dimension < 2:
+        return None
+    offset = min(chunk.data_page_offset, chunk.dictionary_page_offset or chunk.data_page_offset)
+    runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.num_values
+    for page_type, page in _read_page_headers(path, offset, offset + chunk.total_compressed_size):
+        if page is None or run_value_count + page.value_count > _MAX_VALUE_COUNT:
+            return None
+        if page_type == _DICTIONARY_PAGE:
+            dictionary_page = page
+            continue
+        pages.append(page)
+        run_value_count += page.value_count
+        remaining_count -= page.value_count
+        if run_value_count % dimension == 0 and (run_value_count >= TARGET_VALUE_COUNT or remaining_count == 0):
+            value_type, max_level = _VALUE_TYPES[chunk.physical_type], schema.max_definition_level
+            runs.append(PageRun(path, pages, dictionary_page, chunk.compression, value_type, max_level, dimension))
+            pages, run_value_count = [], 0
+    return None if remaining_count or pages else runs
+
+
+def _read_page_headers(path: Path, offset: int, end: int) -> Iterator[tuple[int, Page | None]]:
+    """Yield the type of each page and the page, or None for one that this module does not decode."""
+    with path.open("rb", buffering=0) as file:
+        while offset < end:
+            try:
+                header, size = _read_thrift_struct(os.pread(file.fileno(), _MAX_HEADER_SIZE, offset), 0)
+                page_type, page = header[1], _create_page(header, offset + size)
+            except (LookupError, TypeError, RecursionError):
+                page_type, page = -1, None
+            yield page_type, page
+            offset = page.offset + page.compressed_size if page else end
+
+
+def _create_page(header: dict[int, Any], offset: int) -> Page | None:
+    details = header[{_DATA_PAGE: 5, _DICTIONARY_PAGE: 7, _DATA_PAGE_V2: 8}[header[1]]]
+    encoding = details[4 if header[1] == _DATA_PAGE_V2 else 2]
+    page = Page(offset, header[3], header[2], details[1], encoding == _PLAIN)
+    if encoding not in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY) or min(page[1:4]) <= 0:
+        return None
+    if header[1] == _DATA_PAGE_V2:
+        return page._replace(level_sizes=(details[6], details[5]), is_compressed=details.get(7, True))
+    return page if header[1] == _DICTIONARY_PAGE or details[3] == details[4] == _RLE else None
+
+
+def _read_thrift_struct(content: bytes, position: int) -> tuple[dict[int, Any], int]:
+    """Decode the subset of Thrift's compact protocol that page headers use. Raise LookupError for the rest."""
+    fields: dict[int, Any] = {}
+    field_id = 0
+    while content[position]:
+        delta, field_type = divmod(content[position], 16)
+        field_id, position = field_id + delta, position + 1
+        if delta == 0 or field_type not in (1, 2, 4, 5, 6, 8, 12):
+            raise LookupError(f"unsupported field_type={field_type}")
+        if field_type <= 2:
+            fields[field_id] = field_type == 1
+        elif field_type == 12:
+            fields[field_id], position = _read_thrift_struct(content, position)
+        else:
+            number, position = _read_varint(content, position)
+            if field_type == 8:
+                position += number
+            else:
+                fields[field_id] = (number >> 1) ^ -(number & 1)
+    return fields, position + 1
+
+
+@numba.extending.register_jitable
+def _read_varint(content: Any, position: int) -> tuple[int, int]:
+    number = 0
+    for shift in range(0, 63, 7):
+        if position >= len(content):
+            break
+        byte = int(content[position])
+        number, position = number | (byte & 127) << shift, position + 1
+        if byte < 128:
+            return number, position
+    raise IndexError("truncated varint")
+
+
+@numba.njit(cache=True, nogil=True)
+def _decode_runs(content: NDArray[np.uint8], bit_width: int, output: NDArray[Any]) -> NDArray[Any]:
+    """Fill `output` from Parquet's hybrid of run-length and bit-packed runs."""
+    position, filled_count, mask = 0, 0, (1 << bit_width) - 1
+    while filled_count < len(output):
+        header, position = _read_varint(content, position)
+        is_packed, length = header & 1, min(header >> 1, len(output))
+        run = output[filled_count : filled_count + (8 * length if is_packed else length)]
+        size = ((len(run) if is_packed else 1) * bit_width + 7) // 8
+        if position + size > len(content) or bit_width > 32:
+            raise IndexError("truncated run")
+        bits, bit_count = 0, 0
+        for index in range(len(run) if is_packed else 1):
+            while bit_count < bit_width:
+                bits |= int(content[np.uint64(position)]) << bit_count
+                bit_count, position = bit_count + 8, position + 1
+            if is_packed:
+                run[index] = bits & mask
+                bits, bit_count = bits >> bit_width, bit_count - bit_width
+        if not is_packed:
+            run[:] = bits
+        filled_count += len(run)
+    return output

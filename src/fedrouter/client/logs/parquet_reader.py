@@ -1,0 +1,74 @@
+"""Reads a Parquet file in batches of bounded size."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedrouter.client.logs.columns import FieldRequest, RawBatch
+from fedrouter.client.logs.parquet_pages import TARGET_VALUE_COUNT, PageRun, plan_page_runs
+
+_MAX_BATCH_ROW_COUNT = 65536
+
+
+def read_parquet(path: Path, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
+    """Yield functions that each decode one batch and can run on any thread."""
+    metadata = pq.read_metadata(path)
+    all_names = metadata.schema.to_arrow_schema().names
+    locations = request.find_locations(all_names)
+    request.check_fields(locations, path)
+    names = request.select_columns(all_names)
+    leaf_paths = [metadata.schema.column(index).path for index in range(metadata.num_columns)]
+    leaves = {name: [i for i, leaf in enumerate(leaf_paths) if f"{leaf}.".startswith(f"{name}.")] for name in names}
+    vector_name = next((name for name, keys in locations.get("embedding", []) if not keys), "")
+    model_names = [name for name, _ in locations.get("model", []) if name in leaf_paths]
+
+    def create_batch(first_row: int, table: pa.Table, run: PageRun | None) -> RawBatch:
+        columns = {name: table[name].combine_chunks() for name in table.column_names}
+        if run:
+            columns[vector_name] = run.read_lists()
+        row_numbers = np.arange(run.row_count if run else table.num_rows) + first_row + 1
+        return RawBatch(path, row_numbers, request.extract_fields(columns))
+
+    # Without these options PyArrow holds a whole row group in memory: 1 GB for a file written by pandas.
+    options = {"pre_buffer": False, "buffer_size": 1 << 20, "read_dictionary": model_names}
+    first_row = 0
+    with pq.ParquetFile(path, metadata=metadata, **options) as file:
+        for group_index in range(metadata.num_row_groups):
+            group = metadata.row_group(group_index)
+            vector_leaves = leaves.get(vector_name, [])
+            runs = plan_page_runs(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
+            arrow_names = [name for name in names if not (runs and name == vector_name)]
+            size = sum(_estimate_decoded_size(group.column(index)) for name in arrow_names for index in leaves[name])
+            batch_size = min(max(4 * TARGET_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)
+            batches = file.iter_batches(batch_size, [group_index], arrow_names, use_threads=False)
+            for table, run in _align_batches(batches, runs):
+                yield partial(create_batch, first_row, table, run)
+                first_row += table.num_rows
+
+
+def _estimate_decoded_size(chunk: Any) -> int:
+    return int(max(chunk.total_uncompressed_size, 4 * chunk.num_values))
+
+
+def _align_batches(
+    batches: Iterator[pa.RecordBatch], runs: list[PageRun] | None
+) -> Iterator[tuple[pa.Table, PageRun | None]]:
+    """Pair each run of embedding pages with the same rows of the other columns."""
+    if not runs:
+        yield from ((pa.Table.from_batches([batch]), None) for batch in batches)
+        return
+    pending: list[pa.RecordBatch] = []
+    for run in runs:
+        while sum(batch.num_rows for batch in pending) < run.row_count:
+            batch = next(batches, None)
+            if batch is None:
+                raise EOFError("the columns of a row group have different lengths")
+            pending.append(batch)
+        table = pa.Table.from_batches(pending)
+        yield table.slice(0, run.row_count), run
+        pending = table.slice(run.row_count).to_batches()

@@ -1,0 +1,141 @@
+"""Why rows of a log are not used, counted and located by row number. Nothing here holds a query or an embedding."""
+
+import enum
+import re
+from collections import Counter
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.federation import MIN_CELL_SIZE
+
+MAX_EXAMPLE_COUNT = 5
+MAX_LISTED_NAME_COUNT = 100
+_IDENTIFIER_PATTERN = re.compile(r"[\w.:/@+-]{1,80}( [\w.:/@+()-]{1,20}){0,3}", re.ASCII)
+
+
+class Problem(enum.IntEnum):
+    """The first reason that applies to a row. From MALFORMED_ROW on, the row is invalid and not merely unusable."""
+
+    NONE = 0
+    EXCLUDED = enum.auto()
+    NOT_SELECTED = enum.auto()
+    INCOMPLETE_LINE = enum.auto()
+    NOT_A_COMPLETION = enum.auto()
+    FAILED_CALL = enum.auto()
+    CACHE_HIT = enum.auto()
+    MISSING_MODEL = enum.auto()
+    ROUTER_ALIAS = enum.auto()
+    MODEL_NOT_IN_POOL = enum.auto()
+    MISSING_QUALITY = enum.auto()
+    AMBIGUOUS_SCORE = enum.auto()
+    UNKNOWN_COST = enum.auto()
+    MISSING_EMBEDDING = enum.auto()
+    MISSING_TEXT = enum.auto()
+    REDACTED_TEXT = enum.auto()
+    TRUNCATED_TEXT = enum.auto()
+    DUPLICATE_ROW = enum.auto()
+    MALFORMED_ROW = enum.auto()
+    INVALID_QUALITY = enum.auto()
+    QUALITY_OUT_OF_RANGE = enum.auto()
+    INVALID_COST = enum.auto()
+    INVALID_TIMESTAMP = enum.auto()
+    INVALID_EMBEDDING = enum.auto()
+    ELIDED_EMBEDDING = enum.auto()
+    WRONG_DIMENSION = enum.auto()
+    NON_FINITE_EMBEDDING = enum.auto()
+    ZERO_EMBEDDING = enum.auto()
+
+
+DESCRIPTIONS = {
+    Problem.EXCLUDED: "the row matches [exclude] of the log config",
+    Problem.NOT_SELECTED: "the row does not match the selection",
+    Problem.INCOMPLETE_LINE: "the last line is incomplete; its writer may still be appending",
+    Problem.NOT_A_COMPLETION: "the row is not a completion call",
+    Problem.FAILED_CALL: "the call failed",
+    Problem.CACHE_HIT: "a cache answered the call",
+    Problem.MISSING_MODEL: "model is empty",
+    Problem.ROUTER_ALIAS: "model is 'auto', which names a router and not the model that answered",
+    Problem.MODEL_NOT_IN_POOL: "model is not in the pool; map other spellings in [aliases] of the log config",
+    Problem.MISSING_QUALITY: "the row has no score",
+    Problem.AMBIGUOUS_SCORE: "the only score covers a trace with several generations",
+    Problem.UNKNOWN_COST: "cost is empty or zero, which means unknown; see [default_costs] of the log config",
+    Problem.MISSING_EMBEDDING: "the row has no embedding",
+    Problem.MISSING_TEXT: "the row has no query text to embed",
+    Problem.REDACTED_TEXT: "the exporter redacted the query text",
+    Problem.TRUNCATED_TEXT: "the exporter removed the middle of the query text",
+    Problem.DUPLICATE_ROW: "an earlier row has the same row_id",
+    Problem.MALFORMED_ROW: "the row is not a JSON object, or its field count differs from the CSV header's",
+    Problem.INVALID_QUALITY: "quality is not a number",
+    Problem.QUALITY_OUT_OF_RANGE: "quality is outside score_range, 0 to 1 by default; set it in the log config",
+    Problem.INVALID_COST: "cost is negative, above 1000 USD, or not an unambiguous number in USD",
+    Problem.INVALID_TIMESTAMP: "timestamp is not an unambiguous date; set timestamp_format in the log config",
+    Problem.INVALID_EMBEDDING: "embedding is neither a list of numbers nor base64 of float32 values",
+    Problem.ELIDED_EMBEDDING: "embedding contains '...': NumPy omitted values when writing it; export lists instead",
+    Problem.WRONG_DIMENSION: "embedding has another dimension than the embedding space",
+    Problem.NON_FINITE_EMBEDDING: "embedding contains NaN, infinity or null",
+    Problem.ZERO_EMBEDDING: "embedding is the zero vector",
+}
+
+
+class ProblemSummary(msgspec.Struct):
+    """One problem, with the locations (`file:row`) of its first rows."""
+
+    code: str
+    is_invalid: bool
+    description: str
+    row_count: int = 0
+    first_rows: list[str] = []
+
+
+class LogReport:
+    """The outcome of one pass over a log."""
+
+    def __init__(self) -> None:
+        self.row_count = 0
+        self.usable_row_counts: Counter[str] = Counter()
+        self.unknown_model_counts: Counter[str] = Counter()
+        self.problems: dict[Problem, ProblemSummary] = {}
+
+    @property
+    def usable_row_count(self) -> int:
+        return self.usable_row_counts.total()
+
+    @property
+    def invalid_row_count(self) -> int:
+        return sum(summary.row_count for summary in self.problems.values() if summary.is_invalid)
+
+    def add_rows(self, path: Path, row_numbers: NDArray[np.int64], problems: NDArray[np.uint8]) -> None:
+        self.row_count += len(row_numbers)
+        for problem in map(Problem, np.unique(problems[problems != Problem.NONE]).tolist()):
+            numbers = row_numbers[problems == problem]
+            summary = self.problems.setdefault(
+                problem, ProblemSummary(problem.name.lower(), problem >= Problem.MALFORMED_ROW, DESCRIPTIONS[problem])
+            )
+            summary.row_count += len(numbers)
+            summary.first_rows += [f"{path}:{n}" for n in numbers[: MAX_EXAMPLE_COUNT - len(summary.first_rows)]]
+
+    def describe_problems(self) -> str:
+        """Return the counts in one line, for example `unknown_cost=74, cache_hit=3`."""
+        return ", ".join(f"{summary.code}={summary.row_count}" for summary in self.problems.values())
+
+
+def select_printable_names(row_counts: Mapping[str, int]) -> dict[str, int]:
+    """Return the most frequent names that are safe to print.
+
+    A wrong column mapping can put query text where a model name belongs, so a name must look like an identifier
+    and occur in several rows.
+    """
+    return {
+        name: row_count
+        for name, row_count in Counter(row_counts).most_common(MAX_LISTED_NAME_COUNT)
+        if row_count >= MIN_CELL_SIZE and _IDENTIFIER_PATTERN.fullmatch(name)
+    }
+
+
+def mark_rows(problems: NDArray[np.uint8], is_affected: NDArray[np.bool_], problem: Problem) -> None:
+    """Set `problem` on the affected rows that have none yet."""
+    problems[is_affected & (problems == Problem.NONE)] = problem

@@ -1,0 +1,180 @@
+"""Converts cells to numbers, times and identifiers. Results are arrays, so no error ever quotes a cell."""
+
+import re
+import warnings
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
+from typing import Any, TypeVar
+
+import dateutil.parser
+import numba
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
+from fedrouter.client.logs.columns import decode_json_cell
+
+ScalarT = TypeVar("ScalarT", bound=np.generic)
+
+INVALID_TIMESTAMP = -2
+_NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "n/a", "#N/A", "-")
+_BOOLEANS = {"true": 1.0, "t": 1.0, "yes": 1.0, "false": 0.0, "f": 0.0, "no": 0.0}
+_NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s*(\$|usd|%)?")
+# 1,234 is 1.234 in one locale and 1234 in another.
+_AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2},\d{3}")
+# Unix times from 1973 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
+_MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
+
+
+def convert_to_text(cells: pa.Array) -> pa.Array:
+    """Return trimmed strings, null for every spelling of a missing value."""
+    if isinstance(cells, pa.ExtensionArray) or pa.types.is_nested(cells.type):
+        cells = pa.array([None if value is None else str(value) for value in cells.to_pylist()], pa.string())
+    text = pc.utf8_trim_whitespace(cells.cast(pa.string()))
+    return pc.if_else(pc.is_in(text, pa.array(_NULL_SPELLINGS)), None, text)
+
+
+def encode_categories(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
+    """Return the distinct texts, with "" for a missing value, and each row's index into them."""
+    encoded = cells if pa.types.is_dictionary(cells.type) else convert_to_text(cells).dictionary_encode()
+    texts = convert_to_text(encoded.dictionary).fill_null("").to_pylist()
+    return [*texts, ""], encoded.indices.cast(pa.int32()).fill_null(len(texts)).to_numpy()
+
+
+def map_cells(cells: pa.Array, convert: Callable[[str], Any], dtype: type[ScalarT]) -> NDArray[ScalarT]:
+    """Apply `convert` once to each distinct text."""
+    texts, indices = encode_categories(cells)
+    return np.array([convert(text) for text in texts], dtype)[indices]
+
+
+def parse_numbers(cells: pa.Array, percent_scale: float = np.inf) -> NDArray[np.float64]:
+    """Return NaN for a missing value and infinity for an unreadable one. `85%` is `0.85 * percent_scale`."""
+    try:
+        numbers: NDArray[np.float64] = cells.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        return map_cells(cells, lambda text: _parse_number(text, percent_scale), np.float64)
+    return numbers
+
+
+def _parse_number(text: str, percent_scale: float) -> float:
+    text = text.casefold()
+    match = _NUMBER_PATTERN.fullmatch(text)
+    if match is None or _AMBIGUOUS_NUMBER_PATTERN.fullmatch(match[1]):
+        return _BOOLEANS.get(text, np.inf) if text else np.nan
+    try:
+        return float(match[1].replace(",", ".")) * (percent_scale / 100 if match[2] == "%" else 1)
+    except ValueError:
+        return np.inf
+
+
+def parse_timestamps(cells: pa.Array, timestamp_format: str | None = None) -> NDArray[np.int64]:
+    """Return Unix milliseconds, UNKNOWN_TIMESTAMP or INVALID_TIMESTAMP. A time without a zone is UTC."""
+    if pa.types.is_timestamp(cells.type) or pa.types.is_date(cells.type):
+        times = cells.cast(pa.timestamp("ms"), safe=False).cast(pa.int64()).fill_null(UNKNOWN_TIMESTAMP)
+        return np.asarray(np.maximum(times.to_numpy(), UNKNOWN_TIMESTAMP))
+    if pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type):
+        return _convert_epoch_times(parse_numbers(cells))
+    text = convert_to_text(cells)
+    for target_type in () if timestamp_format else (pa.float64(), pa.timestamp("ns", "UTC"), pa.timestamp("ns")):
+        try:
+            # A failing cast is slow, so one value decides whether the column is worth a try.
+            text.drop_null()[:1].cast(target_type)
+            return parse_timestamps(text.cast(target_type))
+        except pa.ArrowInvalid:
+            continue
+    return map_cells(text, lambda value: _parse_timestamp(value, timestamp_format), np.int64)
+
+
+def _convert_epoch_times(values: NDArray[np.float64]) -> NDArray[np.int64]:
+    times = np.where(np.isnan(values) | (values == 0), UNKNOWN_TIMESTAMP, INVALID_TIMESTAMP)
+    for units_per_second in (1, 1e3, 1e6, 1e9):
+        is_unit = (values >= _MIN_EPOCH_SECONDS * units_per_second) & (values < _MAX_EPOCH_SECONDS * units_per_second)
+        times[is_unit] = np.rint(values[is_unit] * (1e6 / units_per_second)) // 1000
+    return times
+
+
+def _parse_timestamp(text: str, timestamp_format: str | None) -> int:
+    if not text:
+        return UNKNOWN_TIMESTAMP
+    try:
+        if timestamp_format:
+            time = datetime.strptime(text, timestamp_format)
+        elif text.replace(".", "", 1).isdigit():
+            return int(_convert_epoch_times(np.array([float(text)]))[0])
+        else:
+            time = _parse_date(text)
+        return max(round(time.replace(tzinfo=time.tzinfo or UTC).timestamp() * 1e6) // 1000, UNKNOWN_TIMESTAMP)
+    except (ValueError, OverflowError, re.error):
+        return INVALID_TIMESTAMP
+
+
+def _parse_date(text: str) -> datetime:
+    """Raise ValueError unless `text` has a year, month and day that can be read in only one way."""
+    try:
+        return datetime.fromisoformat(text)
+    except ValueError:
+        is_year_first = bool(re.match(r"\d{4}\D", text))
+    with warnings.catch_warnings(action="ignore"):  # The warning about an unknown zone quotes the cell.
+        first = dateutil.parser.parse(text, default=datetime(2001, 1, 1))
+        second = dateutil.parser.parse(text, default=datetime(2004, 3, 3), dayfirst=not is_year_first)
+    if first != second:
+        raise ValueError("ambiguous date")
+    return first
+
+
+def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
+    """Return the offsets [n + 1] and the bytes of a string array, without a copy."""
+    _, offset_buffer, data_buffer = text.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int32)[text.offset : text.offset + len(text) + 1]
+    data = np.frombuffer(data_buffer or b"", np.uint8)
+    # Numba compiles once per combination of flags.
+    offsets.flags.writeable = data.flags.writeable = False
+    return offsets, data
+
+
+def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
+    """Return a hash that is equal for 7, 7.0 and "7", and 0 for a missing value. Ledgers store it: keep it stable."""
+    if pa.types.is_floating(cells.type) and pc.all(pc.equal(cells, pc.trunc(cells))).as_py():
+        cells = cells.cast(pa.int64(), safe=False)
+    return np.asarray(_hash_strings(*get_string_buffers(convert_to_text(cells).fill_null(""))))
+
+
+@numba.njit(cache=True, nogil=True)
+def _hash_strings(offsets: NDArray[np.int32], data: NDArray[np.uint8]) -> NDArray[np.uint64]:
+    hashes = np.zeros(len(offsets) - 1, np.uint64)
+    for row in range(len(hashes)):
+        start, end = offsets[row], offsets[row + 1]
+        if end - start > 2 and data[end - 2] == ord(".") and data[end - 1] == ord("0"):
+            end -= 2  # pandas writes an integer column that has a missing value as floats.
+        state = np.uint64(0x9E3779B97F4A7C15)
+        for position in range(start, end):
+            state = (state ^ np.uint64(data[position])) * np.uint64(0xBF58476D1CE4E5B9)
+            state ^= state >> np.uint64(29)
+        hashes[row] = max(state, np.uint64(1)) if end > start else np.uint64(0)
+    return hashes
+
+
+def normalize_label(value: object) -> str:
+    """Ignore what exports change in a client or matter label: case, spacing, leading zeros and a trailing `.0`."""
+    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", " ".join(str(value).casefold().split()))
+
+
+def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]:
+    """Return which cells equal one of `labels`, or are a list that contains one."""
+    expected_labels = set(map(normalize_label, labels))
+
+    def is_match(text: str) -> bool:
+        value = decode_json_cell(text)
+        if not isinstance(value, list):
+            # Lists as PostgreSQL and Python write them: {a,b} and ['a', 'b'].
+            is_list = text[:1] in ("[", "{", "(")
+            value = [
+                "".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text * is_list)
+            ]
+        return not expected_labels.isdisjoint(map(normalize_label, [text, *value]))
+
+    if pa.types.is_floating(cells.type):
+        cells = pa.array(cells.to_numpy(zero_copy_only=False).astype(str))  # Arrow would write 1e+10.
+    return map_cells(cells, is_match, np.bool_)
