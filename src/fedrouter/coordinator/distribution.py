@@ -62,7 +62,8 @@ class TableDistributor:
         if served is not None:
             await self._checked_proofs.get_result(served, partial(self._check_table_proof, served))
         if len(self._pending_polls) < MAX_PENDING_POLL_COUNT:
-            self._pending_polls[caller.name, poll.node_name] = (served and served.version, get_time_ms())
+            version = None if served is None else served.version
+            self._pending_polls[caller.name, poll.node_name] = (version, get_time_ms())
         self.waiting_poll_count += 1
         try:
             # A starting node takes the reply as proof that nothing newer exists, so an earlier read would not do.

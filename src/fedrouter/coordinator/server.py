@@ -15,6 +15,7 @@ from fedrouter.coordinator.api.application import create_application
 from fedrouter.coordinator.api.protocol import LimitedHttpProtocol
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.group_commit import UploadCommitter
 from fedrouter.coordinator.scheduler import RoundScheduler, enforce_retention
 from fedrouter.coordinator.settings import load_settings, open_store
 from fedrouter.errors import InvalidInputError
@@ -55,14 +56,14 @@ def serve_coordinator(
 async def _serve(directory: Path, host: str, port: int, tls_certificate: Path | None, tls_key: Path | None) -> None:
     settings = load_settings(directory)
     follower = StoreFollower(open_store(directory, settings))
-    distributor = TableDistributor(follower)
+    distributor, committer = TableDistributor(follower), UploadCommitter(follower)
     scheduler = RoundScheduler(follower, directory, settings.build_timeout_seconds)
 
     class HttpProtocol(LimitedHttpProtocol):
         header_timeout_seconds = settings.header_timeout_seconds
 
     config = uvicorn.Config(
-        create_application(follower, distributor, settings.body_timeout_seconds),
+        create_application(follower, distributor, committer, settings.body_timeout_seconds),
         http=HttpProtocol,
         ws="none",
         lifespan="off",
@@ -84,7 +85,7 @@ async def _serve(directory: Path, host: str, port: int, tls_certificate: Path | 
     logger.info("coordinator_listening", extra={"host": host, "port": listener.getsockname()[1]})
     gc.freeze()
     services = [_Server(config, follower).serve([listener])]
-    services += [follower.run(), distributor.run(), scheduler.run(), enforce_retention(follower)]
+    services += [follower.run(), distributor.run(), committer.run(), scheduler.run(), enforce_retention(follower)]
     tasks = [asyncio.create_task(service) for service in services]
     try:
         # A failed background task ends the process: a coordinator must not answer without following the store.

@@ -16,6 +16,7 @@ from fedrouter.coordinator.api.member_api import MemberApi
 from fedrouter.coordinator.api.requests import authenticate_token, create_json_response, get_bearer_token
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.group_commit import UploadCommitter
 from fedrouter.coordinator.metrics import CoordinatorMetrics
 from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.messages import ErrorDetail, ErrorReply
@@ -25,11 +26,13 @@ Handler = Callable[[Request], Awaitable[Response]]
 logger = logging.getLogger(__name__)
 
 
-def create_application(follower: StoreFollower, distributor: TableDistributor, body_timeout_seconds: float) -> FastAPI:
+def create_application(
+    follower: StoreFollower, distributor: TableDistributor, committer: UploadCommitter, body_timeout_seconds: float
+) -> FastAPI:
     # FastAPI's own documentation pages load scripts from other hosts, and its schema cannot describe msgspec types.
     application = FastAPI(openapi_url=None, exception_handlers={HTTPException: _handle_routing_error})
     metrics = CoordinatorMetrics(follower, distributor)
-    endpoints = MemberApi(follower, distributor, body_timeout_seconds).endpoints
+    endpoints = MemberApi(follower, distributor, committer, body_timeout_seconds).endpoints
     endpoints += create_admin_endpoints(follower, body_timeout_seconds)
     get_document = cache(lambda: create_openapi_document(endpoints))
 

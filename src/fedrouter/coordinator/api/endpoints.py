@@ -19,7 +19,7 @@ BINARY_MEDIA_TYPE = "application/octet-stream"
 
 @dataclass(frozen=True)
 class Endpoint:
-    """A body type is a message type, `bytes`, or None for no body. `description` defaults to the handler's docstring."""
+    """A body type is a message type, `bytes`, or None for no body. `description` defaults to the docstring."""
 
     method: str
     path: str

@@ -15,6 +15,7 @@ from fedrouter.coordinator.api.requests import (
 )
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.group_commit import UploadCommitter
 from fedrouter.coordinator.store import uploads
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import check_proof
@@ -33,11 +34,18 @@ logger = logging.getLogger(__name__)
 
 
 class MemberApi:
-    def __init__(self, follower: StoreFollower, distributor: TableDistributor, body_timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        follower: StoreFollower,
+        distributor: TableDistributor,
+        committer: UploadCommitter,
+        body_timeout_seconds: float,
+    ) -> None:
         self._follower = follower
         self._store = follower.store
         self._public_key = derive_public_key(follower.store.private_key)
         self._distributor = distributor
+        self._committer = committer
         self._body_timeout_seconds = body_timeout_seconds
         self._upload_counts: Counter[str] = Counter()
         self.endpoints = [
@@ -71,7 +79,8 @@ class MemberApi:
         self._upload_counts[caller.name] += 1
         try:
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
-            receipt = await self._follower.call(lambda: self._store_upload(caller, round_id, content))
+            upload = await self._follower.call(lambda: self._parse_upload(caller, round_id, content))
+            receipt = await self._committer.commit_upload(upload)
         finally:
             self._upload_counts[caller.name] -= 1
         fields = {"round_id": round_id, "firm": caller.name, "upload_digest": receipt.upload_digest}
@@ -89,10 +98,10 @@ class MemberApi:
         content = await self._distributor.download_table(get_path_integer(request, "version"))
         return Response(content, media_type=BINARY_MEDIA_TYPE)
 
-    def _store_upload(self, caller: Caller, round_id: int, content: bytes) -> Receipt:
+    def _parse_upload(self, caller: Caller, round_id: int, content: bytes) -> uploads.Upload:
         upload = uploads.parse_upload(caller, round_id, content)
         self._check_receipt(upload.summary.latest_receipt)
-        return self._store.run(uploads.accept_upload, upload)
+        return upload
 
     def _check_receipt(self, receipt: Receipt | None) -> None:
         if receipt is not None:

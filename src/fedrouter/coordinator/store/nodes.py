@@ -44,6 +44,7 @@ def delete_expired_nodes(transaction: Transaction) -> None:
 def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
     """List the routing nodes that polled in the last 7 days."""
     latest, now_ms = find_table_record(transaction), transaction.now_ms
+    latest_version = None if latest is None else latest.version
     query = select(nodes, routing_tables.c.published_ms).outerjoin(
         routing_tables, routing_tables.c.version == nodes.c.table_version
     )
@@ -52,7 +53,7 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
             member_name=row.member_name,
             node_name=row.node_name,
             table_version=row.table_version,
-            state=_classify_node(now_ms - row.last_poll_ms, row.table_version, latest and latest.version),
+            state=_classify_node(now_ms - row.last_poll_ms, row.table_version, latest_version),
             table_age_seconds=None if row.published_ms is None else (now_ms - row.published_ms) / 1000,
             poll_age_seconds=(now_ms - row.last_poll_ms) / 1000,
         )

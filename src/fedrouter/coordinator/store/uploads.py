@@ -1,33 +1,51 @@
 """What a firm does: read the federation's status, advance its ledger and upload. Also upload retention."""
 
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 from sqlalchemy import Row, bindparam, delete, insert, select, tuple_, update
+from sqlalchemy.exc import IntegrityError
 
 from fedrouter.coordinator.round_logic import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
 from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
 from fedrouter.coordinator.store.tables import find_table_record
-from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, FederationState, Transaction, procedure
-from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, InvalidSummaryError
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.coordinator.store.transactions import (
+    LONG_TIMEOUT_SECONDS,
+    FederationState,
+    Store,
+    Transaction,
+    procedure,
+)
+from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, FedRouterError, InvalidSummaryError
+from fedrouter.formats.admin_messages import Participant
+from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance, OpenRound
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 
+MemberT = TypeVar("MemberT")
+
 DELETION_BATCH_SIZE = 32
 
-# The statements of the upload path are built once, which halves its CPU time.
+# The statements of the upload path are built once.
 _SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
-# The row lock serializes the concurrent requests of one firm.
+# The row lock serializes the concurrent ledger advances of one firm.
 _LOCK_MEMBER = _SELECT_MEMBER.with_for_update()
 _IS_PARTICIPANT = (participants.c.round_id == bindparam("round")) & (participants.c.firm_id == bindparam("firm"))
 _SELECT_PARTICIPANT = select(participants).where(_IS_PARTICIPANT)
 _UPDATE_PARTICIPANT = update(participants).where(_IS_PARTICIPANT)
-_INSERT_CONTENT = insert(upload_contents)
+_SELECT_UPLOADERS = (
+    select(members.c.token_digest, members.c.ledger_sequence, participants)
+    .outerjoin(
+        participants, (participants.c.firm_id == members.c.name) & participants.c.round_id.in_(bindparam("rounds"))
+    )
+    .where(members.c.token_digest.in_(bindparam("digests")), members.c.state == "active")
+)
 _SELECT_LATEST_UPLOAD = (
     select(participants)
     .where(participants.c.firm_id == bindparam("firm"), participants.c.upload_digest.is_not(None))
@@ -104,35 +122,87 @@ def advance_ledger(transaction: Transaction, caller: Caller, request: LedgerAdva
     transaction.execute(update(members).where(match_member("firm", caller.name)).values(changes))
 
 
+def commit_uploads(store: Store, uploads: Sequence[Upload]) -> list[Receipt | FedRouterError]:
+    """Store each upload once, in one transaction. Return each one's signed receipt, or why it was rejected."""
+    # A key conflict means that another coordinator stored one of these uploads meanwhile. The next attempt sees it.
+    for _ in range(len(uploads) + 1):
+        with suppress(IntegrityError):
+            outcomes = store.run(_accept_uploads, uploads)
+            return [entry.sign(store.private_key) if isinstance(entry, Receipt) else entry for entry in outcomes]
+    raise FedRouterError("the store holds an upload that its round's manifest lacks", "store_damaged")
+
+
 @procedure("shared")
-def accept_upload(transaction: Transaction, upload: Upload) -> Receipt:
-    """Store an upload once, and return its receipt. Sealing takes the exclusive lock, so it cannot interleave."""
-    summary, state = upload.summary, transaction.state
-    member = _require_member(transaction.execute(_LOCK_MEMBER, {"digest": upload.caller.token_digest}).first())
-    key = {"round": summary.round_id, "firm": summary.firm_id}
+def _accept_uploads(transaction: Transaction, uploads: Sequence[Upload]) -> list[Receipt | FedRouterError]:
+    """Sealing takes the exclusive lock, so an upload is either in the manifest or rejected."""
+    parameters = {
+        "digests": [upload.caller.token_digest for upload in uploads],
+        "rounds": [upload.summary.round_id for upload in uploads],
+    }
+    rows = transaction.execute(_SELECT_UPLOADERS, parameters).all()
+    ledger_sequences = {row.token_digest: row.ledger_sequence for row in rows}
+    known = {
+        (row.round_id, row.firm_id): Participant(
+            row.firm_id, row.registered_weight, row.credited_weight, row.upload_digest
+        )
+        for row in rows
+    }
+    latest = find_round(transaction)
+    outcomes: list[Receipt | FedRouterError] = []
+    accepted: dict[tuple[int, str], Upload] = {}
+    for upload in uploads:
+        key = upload.summary.round_id, upload.summary.firm_id
+        try:
+            ledger_sequence = _require_member(ledger_sequences.get(upload.caller.token_digest))
+            participant = known.get(key)
+            if participant is None or participant.upload_digest != upload.digest:
+                participant = _credit_upload(upload, transaction.state, latest, participant, ledger_sequence)
+                known[key], accepted[key] = participant, upload
+            outcomes.append(Receipt(*key, upload.digest, participant.credited_weight))
+        except FedRouterError as error:
+            outcomes.append(error)
+    if keys := sorted(accepted):
+        # One statement, before any row lock: a coordinator that pauses while it sends these bytes blocks no upload.
+        # The primary key arbitrates between coordinators, and the sorted order prevents deadlocks.
+        transaction.execute(insert(upload_contents).values([(*key, accepted[key].content) for key in keys]))
+        changes = [
+            {
+                "round": key[0],
+                "firm": key[1],
+                "upload_digest": accepted[key].digest,
+                "credited_weight": known[key].credited_weight,
+            }
+            for key in keys
+        ]
+        transaction.execute(_UPDATE_PARTICIPANT, changes)
+    return outcomes
+
+
+def _credit_upload(
+    upload: Upload,
+    state: FederationState,
+    latest: RoundRow | None,
+    participant: Participant | None,
+    ledger_sequence: int,
+) -> Participant:
+    """Return the participant with a new upload counted, or raise why it cannot be."""
+    summary = upload.summary
     subject = f"firm={summary.firm_id!r} in round_id={summary.round_id}"
-    participant = transaction.execute(_SELECT_PARTICIPANT, key).first()
-    if participant is not None and participant.upload_digest == upload.digest:
-        return _create_receipt(participant).sign(transaction.private_key)
     if participant is not None and participant.upload_digest is not None:
         raise ConflictError(f"{subject} already has upload_digest={participant.upload_digest}", "upload_conflict")
     state.check_alarm()
-    latest = find_round(transaction)
     if latest is None or (latest.round_id, latest.state) != (summary.round_id, "open"):
         raise ConflictError(f"round_id={summary.round_id} is not open, so the upload is not counted", "round_closed")
     if participant is None:
         raise ConflictError(f"{subject} was enrolled after the opening; it joins the next round", "not_in_round")
     _validate_summary(summary, state, latest)
-    if summary.ledger_sequence != member.ledger_sequence:
+    if summary.ledger_sequence != ledger_sequence:
         raise ConflictError(
-            f"summary has ledger_sequence={summary.ledger_sequence}, expected {member.ledger_sequence} for {subject}",
+            f"summary has ledger_sequence={summary.ledger_sequence}, expected {ledger_sequence} for {subject}",
             "ledger_conflict",
         )
     credit = compute_credit(participant.registered_weight, summary.summarized_weight)
-    transaction.execute(_UPDATE_PARTICIPANT, {**key, "upload_digest": upload.digest, "credited_weight": credit})
-    row = {"round_id": summary.round_id, "firm_id": summary.firm_id, "content": upload.content}
-    transaction.execute(_INSERT_CONTENT, row)
-    return Receipt(summary.round_id, summary.firm_id, upload.digest, credit).sign(transaction.private_key)
+    return Participant(summary.firm_id, participant.registered_weight, credit, upload.digest)
 
 
 def is_receipt_stored(transaction: Transaction, receipt: Receipt) -> bool:
@@ -168,13 +238,15 @@ def _validate_summary(summary: Summary, state: FederationState, row: RoundRow) -
     unknown_models = [name for name in summary.models if name not in pool]
     if unknown_models:
         raise InvalidSummaryError(f"summary has models={unknown_models} outside the round's pool {list(pool)}")
-    summary.validate(state.min_centroid_size, state.min_cell_size)
+    # Decoding has checked the default floors.
+    if (state.min_centroid_size, state.min_cell_size) != (MIN_CENTROID_SIZE, MIN_CELL_SIZE):
+        summary.validate(state.min_centroid_size, state.min_cell_size)
 
 
-def _require_member(row: Row[*tuple[Any, ...]] | None) -> Row[*tuple[Any, ...]]:
-    if row is None:
+def _require_member(member: MemberT | None) -> MemberT:
+    if member is None:
         raise AuthenticationError("the token is revoked")
-    return row
+    return member
 
 
 def _create_receipt(participant: Row[*tuple[Any, ...]]) -> Receipt:

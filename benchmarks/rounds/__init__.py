@@ -1,0 +1,1 @@
+"""Benchmarks of rounds: uploads, builds, table distribution and failover."""

@@ -1,0 +1,127 @@
+"""Upload throughput, and the time from seal to publication while uploads and polls keep arriving.
+
+The first round builds from nothing and later ones start warm. In every second round, a fifth of the firms stall in
+the middle of their bodies. One more firm never uploads, so that the seal happens on command.
+"""
+
+import argparse
+import contextlib
+import os
+import socket
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+
+from benchmarks.rounds import workload
+from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.table import decode_table
+from fedrouter.transport import CoordinatorConnection
+
+SENDER_PROCESS_COUNT = 4
+SENDER_THREAD_COUNT = 8
+PROBE_INTERVAL_SECONDS = 0.02
+POLL_PATH = "/v1/tables/poll"
+
+
+def measure_disk_limit(contents):
+    """Return how many of `contents` per second one thread can append to a file, with an fsync after each."""
+    with tempfile.TemporaryFile(buffering=0) as file:
+        start_time = time.monotonic()
+        for content in contents:
+            file.write(content)
+            os.fsync(file.fileno())
+        return len(contents) / (time.monotonic() - start_time)
+
+
+def stall_upload(credentials, round_id, content):
+    url = httpx.URL(credentials.coordinator_urls[0])
+    connection = socket.create_connection((url.host, url.port))
+    head = f"PUT /v1/rounds/{round_id}/upload HTTP/1.1\r\nhost: {url.host}\r\ncontent-length: {len(content)}\r\n"
+    connection.sendall(
+        f"{head}authorization: Bearer {credentials.token}\r\n\r\n".encode() + content[: len(content) // 2]
+    )
+    return connection
+
+
+def probe_until(stop_event, send_request):
+    """Return open-loop latencies: each is measured from the request's scheduled time."""
+    latencies, scheduled_time = [], time.monotonic()
+    while not stop_event.wait(max(0.0, scheduled_time - time.monotonic())):
+        send_request()
+        latencies.append(time.monotonic() - scheduled_time)
+        scheduled_time += PROBE_INTERVAL_SECONDS
+    return latencies
+
+
+def measure_uploads(executor, round_id, uploads):
+    start_time = time.monotonic() + 2 + len(uploads) / 500
+    futures = [
+        executor.submit(
+            workload.send_uploads, round_id, uploads[index::SENDER_PROCESS_COUNT], SENDER_THREAD_COUNT, start_time
+        )
+        for index in range(SENDER_PROCESS_COUNT)
+    ]
+    results = [future.result() for future in futures]
+    rate = len(uploads) / (max(end_time for _, end_time in results) - start_time)
+    return rate, [duration for durations, _ in results for duration in durations]
+
+
+def measure_build(admin, round_id, upload):
+    credentials, content = upload
+    stop_event = threading.Event()
+    with CoordinatorConnection(credentials) as connection, ThreadPoolExecutor(2) as executor:
+        table = connection.send_request("POST", POLL_PATH, TablePoll("probe")).content
+        poll = TablePoll("probe", decode_table(table)[1] if table else None)
+        polls = executor.submit(probe_until, stop_event, lambda: connection.send_request("POST", POLL_PATH, poll))
+        repeats = executor.submit(probe_until, stop_event, lambda: workload.send_upload(connection, round_id, content))
+        try:
+            report = workload.require_published(admin.close_round(round_id))
+        finally:
+            stop_event.set()
+        return report, repeats.result(), polls.result()
+
+
+def run_round(executor, admin, credentials, summaries, stalled_count):
+    round_id = admin.open_round().round_id
+    uploads = [(credentials[entry.firm_id], workload.encode_upload(entry, round_id)) for entry in summaries]
+    disk_rate = measure_disk_limit([content for _, content in uploads[:400]])
+    stalled, sent = uploads[:stalled_count], uploads[stalled_count:]
+    with contextlib.ExitStack() as stack:
+        for firm_credentials, content in stalled:
+            stack.enter_context(stall_upload(firm_credentials, round_id, content))
+        rate, durations = measure_uploads(executor, round_id, sent)
+        report, repeat_latencies, poll_latencies = measure_build(admin, round_id, sent[0])
+    if report.upload_count != len(sent):
+        raise RuntimeError(f"upload_count={report.upload_count}, expected {len(sent)}")
+    print(
+        f"{len(sent)} sent, {stalled_count} stalled: {rate:.0f} uploads/s ({workload.format_latencies(durations)}); "
+        f"disk limit {disk_rate:.0f}/s\n"
+        f"  seal to published {(report.finished_ms - report.sealed_ms) / 1000:.2f} s; meanwhile uploads "
+        f"{workload.format_latencies(repeat_latencies)}; polls {workload.format_latencies(poll_latencies)}",
+        flush=True,
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--firms", type=int, default=400)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--cores", type=int, default=8, help="cores for the coordinators and the store")
+    parser.add_argument("--replicated", action="store_true")
+    arguments = parser.parse_args()
+    summaries, cpus = workload.load_summaries(arguments.firms), sorted(os.sched_getaffinity(0))
+    centroid_count = sum(len(summary.sizes) for summary in summaries)
+    print(f"{arguments.firms} firms, {centroid_count} centroids, {len(summaries[0].to_bytes())} bytes per upload")
+    federation = workload.run_federation(summaries, cpus[: arguments.cores], replicated=arguments.replicated)
+    with federation as (_, admin, credentials), workload.create_process_pool(SENDER_PROCESS_COUNT) as executor:
+        os.sched_setaffinity(0, cpus[arguments.cores :] or cpus)
+        admin.add_firm("absent", 1)
+        for round_index in range(arguments.rounds):
+            run_round(executor, admin, credentials, summaries, len(summaries) // 5 if round_index % 2 else 0)
+
+
+if __name__ == "__main__":
+    main()
