@@ -26,7 +26,7 @@ def create_private_directory(directory: PathLike) -> Path:
     return path
 
 
-def write_file_atomically(path: PathLike, content: bytes, mode: int = 0o600) -> None:
+def write_file_atomically(path: PathLike, content: bytes | memoryview, mode: int = 0o600) -> None:
     """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable."""
     target = Path(path)
     descriptor, temporary_path = tempfile.mkstemp(dir=target.parent, prefix=f".{target.name}.", suffix=".tmp")

@@ -1,0 +1,177 @@
+"""Embeddings in the three forms that the client computes with: fixed point, int8 and signature."""
+
+import hashlib
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
+from functools import cache
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from fedrouter.client.ledger import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT, Array
+from fedrouter.policy.kernels import QUERY_ZERO_POINT
+from fedrouter.policy.matrix_product import MatrixProduct, create_matrix_product, create_numpy_product
+
+TaskT = TypeVar("TaskT")
+
+SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
+# Subtracting the origin magnifies the angle between two copies of a query by at most 1 / (1 - _MAX_ORIGIN_NORM).
+_MAX_ORIGIN_NORM = 0.6
+_TILE_ROW_COUNT = 1024
+# Below this, building an ONNX Runtime session takes longer than the product itself.
+_MIN_SESSION_ROW_COUNT = 2048
+# A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
+_INDEX_BIT_COUNT = 9
+_SCORE_SCALE = 2.0**19
+
+
+class EncodedRows(NamedTuple):
+    """`quantized` times `scales` approximates each unit embedding minus the origin, which has `squared_norms`."""
+
+    embeddings: NDArray[np.int16]
+    quantized: NDArray[np.uint8]
+    scales: NDArray[np.float32]
+    squared_norms: NDArray[np.float32]
+    signatures: NDArray[np.uint64]
+
+
+def run_tasks(executor: Executor | None, function: Callable[[TaskT], None], tasks: Iterable[TaskT]) -> None:
+    list((executor.map if executor else map)(function, tasks))
+
+
+def compute_origin(parts: list[NDArray[np.float32]]) -> NDArray[np.int16]:
+    """Return the shortened mean direction of a sample. Without it, a large shared mean fixes most signature bits."""
+    starts = np.cumsum([0, *map(len, parts)])
+    step = 1 + starts[-1] // 1024
+    sample = np.concatenate([part[-start % step :: step] for part, start in zip(parts, starts, strict=False)])
+    sample = sample.astype(np.float64)
+    mean = (sample / np.linalg.norm(sample, axis=1, keepdims=True)).mean(axis=0)
+    mean *= _MAX_ORIGIN_NORM / max(float(np.linalg.norm(mean)), _MAX_ORIGIN_NORM)
+    return np.asarray(np.rint(mean * FIXED_POINT_SCALE), np.int16)
+
+
+class RowEncoder:
+    """Encodes rows into buffers that the next call reuses."""
+
+    def __init__(self, origin: NDArray[np.int16], max_row_count: int, executor: Executor | None) -> None:
+        self._origin, self._executor = origin, executor
+        shape = (max_row_count, len(origin))
+        self._buffers = EncodedRows(
+            np.empty(shape, np.int16),
+            np.empty(shape, np.uint8),
+            np.empty(max_row_count, np.float32),
+            np.empty(max_row_count, np.float32),
+            np.empty((max_row_count, SIGNATURE_WORD_COUNT), np.uint64),
+        )
+
+    def encode_rows(self, parts: list[NDArray[np.float32]]) -> EncodedRows:
+        project = _get_projection(len(self._origin))
+        tiles, row_count = [], 0
+        for part in parts:
+            starts = range(0, len(part), _TILE_ROW_COUNT)
+            tiles += [(row_count + start, part[start : start + _TILE_ROW_COUNT]) for start in starts]
+            row_count += len(part)
+
+        def encode_tile(tile: tuple[int, NDArray[np.float32]]) -> None:
+            # One array type for writable and read-only input, so that Numba compiles the kernel once.
+            start, source = tile[0], np.ascontiguousarray(tile[1], np.float32).view()
+            source.flags.writeable = False
+            *outputs, signatures = (buffer[start : start + len(source)] for buffer in self._buffers)
+            _quantize_rows(source, self._origin, *outputs)
+            signatures.view(np.uint8).reshape(-1)[:] = np.packbits(project(outputs[1]) < 0)
+
+        run_tasks(self._executor, encode_tile, tiles)
+        return EncodedRows(*(buffer[:row_count] for buffer in self._buffers))
+
+
+@cache
+def _get_projection(dimension: int) -> MatrixProduct:
+    """Return the product with random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
+    content = hashlib.shake_256(b"fedrouter signature hyperplanes 1").digest(4 * SIGNATURE_BIT_COUNT * dimension)
+    # A sum of four uniform variates is close to normal, so the directions are close to isotropic.
+    variates = np.frombuffer(content, np.uint8).reshape(SIGNATURE_BIT_COUNT, dimension, 4) % 63
+    return create_matrix_product((variates.sum(axis=2, dtype=np.int32) - 124).astype(np.int8))
+
+
+class CenterAssigner:
+    """Finds the nearest of at most 512 fixed centers through an int8 product."""
+
+    def __init__(self, centers: Array, origin: NDArray[np.int16], row_count: int, executor: Executor | None) -> None:
+        offsets = centers - origin / FIXED_POINT_SCALE
+        self._scale = max(float(np.abs(offsets).max()), 1e-12) / 127
+        matrix = np.rint(offsets / self._scale).astype(np.int8)
+        self._biases = (_SCORE_SCALE / 2 * ((matrix * self._scale) ** 2).sum(axis=1)).astype(np.float32)
+        create_product = create_matrix_product if row_count >= _MIN_SESSION_ROW_COUNT else create_numpy_product
+        self._multiply, self._executor = create_product(matrix), executor
+
+    def assign_rows(self, rows: EncodedRows, indices: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.float32]]:
+        """Return the nearest center of each row in the ascending `indices`, and the squared distance to it."""
+        keys = np.empty(len(indices), np.int32)
+        factors = rows.scales[indices] * np.float32(self._scale * _SCORE_SCALE)
+        is_complete = len(indices) == len(rows.quantized)
+
+        def assign_tile(start: int) -> None:
+            tile = slice(start, start + _TILE_ROW_COUNT)
+            quantized = rows.quantized[tile] if is_complete else rows.quantized.take(indices[tile], axis=0)
+            _find_best_keys(self._multiply(quantized), factors[tile], self._biases, keys[tile])
+
+        run_tasks(self._executor, assign_tile, range(0, len(indices), _TILE_ROW_COUNT))
+        scores = (keys >> _INDEX_BIT_COUNT).astype(np.float32) * np.float32(2 / _SCORE_SCALE)
+        return (keys & (2**_INDEX_BIT_COUNT - 1)).astype(np.intp), rows.squared_norms[indices] - scores
+
+
+@njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+def _quantize_rows(
+    source: Array, origin: Array, embeddings: Array, quantized: Array, scales: Array, squared_norms: Array
+) -> None:
+    dimension = source.shape[1]
+    offsets = np.empty(dimension, np.float32)
+    for row in range(len(source)):
+        # Float64, because the square of a finite float32 can overflow or underflow.
+        total = 0.0
+        for column in range(dimension):
+            total += np.float64(source[row, column]) * np.float64(source[row, column])
+        factor = FIXED_POINT_SCALE / np.sqrt(total)
+        for column in range(dimension):
+            embeddings[row, column] = np.int32(np.rint(source[row, column] * factor))
+        largest, squared_norm = np.int32(1), np.float32(0)
+        for column in range(dimension):
+            offset = np.int32(np.int32(embeddings[row, column]) - np.int32(origin[column]))
+            largest = max(largest, np.int32(abs(offset)))
+            offsets[column] = offset
+            squared_norm += np.float32(offset) * np.float32(offset)
+        step = np.float32(127 / largest)
+        for column in range(dimension):
+            quantized[row, column] = np.int32(np.rint(offsets[column] * step)) + QUERY_ZERO_POINT
+        scales[row] = largest / (127 * FIXED_POINT_SCALE)
+        squared_norms[row] = squared_norm / FIXED_POINT_SCALE**2
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def _find_best_keys(products: Array, factors: Array, biases: Array, keys: Array) -> None:
+    for row in range(len(products)):
+        best_key, factor = np.int32(-(2**31)), factors[row]
+        for center in range(products.shape[1]):
+            score = np.int32(np.float32(products[row, center]) * factor - biases[center])
+            best_key = max(best_key, np.int32(np.int32(score << _INDEX_BIT_COUNT) | np.int32(center)))
+        keys[row] = best_key
+
+
+@njit(cache=True, nogil=True)
+def _add_rows(sums: Array, embeddings: Array, indices: Array, labels: Array, weights: Array) -> None:
+    for position in range(len(indices)):
+        target, source, weight = sums[labels[position]], embeddings[indices[position]], weights[position]
+        for column in range(len(source)):
+            target[column] += weight * source[column]
+
+
+def sum_embeddings(
+    embeddings: NDArray[np.int16], indices: Array, labels: Array, label_count: int, weights: Array | None = None
+) -> NDArray[np.float64]:
+    """Return [label_count, dimension] sums of the fixed-point `embeddings[indices]`. The additions are exact."""
+    sums = np.zeros((label_count, embeddings.shape[1]))
+    factors = np.ones(len(indices)) if weights is None else weights.astype(np.float64)
+    _add_rows(sums, embeddings, indices, labels.astype(np.intp, copy=False), factors)
+    return sums / FIXED_POINT_SCALE

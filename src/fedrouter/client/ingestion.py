@@ -1,0 +1,284 @@
+"""One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import fields
+from functools import cache
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import xxhash
+from threadpoolctl import ThreadpoolController
+
+from fedrouter.client.clusters import ClusterSet
+from fedrouter.client.encoding import EncodedRows, RowEncoder, compute_origin
+from fedrouter.client.groups import freeze_groups
+from fedrouter.client.ledger import NO_INDEX, Array, GrowableArray, Ledger, Segment, get_bytes
+from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource
+from fedrouter.client.query_index import QueryIndex, register_rows
+from fedrouter.client.retirement import erase_frozen_sums
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
+
+# 32,768 rows at dimension 256. Windows do not depend on the reader's batches, so neither does the result.
+_WINDOW_VALUE_COUNT = 1 << 23
+_MIN_WINDOW_ROW_COUNT, _MAX_WINDOW_ROW_COUNT = 8192, 32768
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+class _Window(NamedTuple):
+    """Consecutive rows. `columns` holds the other fields of LogBatch, with a default for each missing value."""
+
+    embedding_parts: list[Array]
+    columns: dict[str, Array]
+
+
+def ingest_log(
+    ledger: Ledger,
+    source: LogSource,
+    pool: Sequence[ModelSpec],
+    settings: ReleaseSettings,
+    now_ms: int,
+    *,
+    bar_queries: bool = False,
+) -> int:
+    """Bring `ledger.rows` up to date with `source`, and return the number of rows read.
+
+    With `bar_queries`, new queries are only recorded, as never to be released.
+    """
+    header = ledger.header
+    assert header.embedding_space is not None
+    # Models that have left the pool are still read: otherwise their queries would seem to have left the log.
+    header.models += [model.name for model in pool if model.name not in header.models]
+    batches = _read_changed_segments(ledger, source, pool, header.embedding_space)
+    row_count_estimate = source.estimate_row_count()
+    thread_count = settings.get_thread_count()
+    with ExitStack() as stack:
+        stack.enter_context(_get_thread_pool_controller().limit(limits=1, user_api="blas"))
+        executor = stack.enter_context(ThreadPoolExecutor(thread_count)) if thread_count > 1 else None
+        ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, executor)
+        windows = _collect_windows(batches, ingestion.window_row_count)
+        if executor:
+            windows = _prefetch_windows(windows, stack.enter_context(ThreadPoolExecutor(1)))
+        kept_row_count = ledger.rows.count
+        for window in windows:
+            ingestion.add_window(window, bar_queries)
+            if settings.report_progress:
+                settings.report_progress(ledger.rows.count, row_count_estimate)
+        ingestion.finish_pass()
+    return ledger.rows.count - kept_row_count
+
+
+@cache
+def _get_thread_pool_controller() -> Any:
+    return ThreadpoolController()
+
+
+def _read_changed_segments(
+    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
+) -> Iterator[LogBatch]:
+    """Forget the rows of segments that have left the log now, and return the batches of the new segments."""
+    header = ledger.header
+    if not isinstance(source, SegmentedLogSource):
+        _keep_segments(ledger, set())
+        return source.read_batches(header.models, space)
+    prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
+    context = msgspec.json.encode((header.models, prices))
+    fingerprints = [xxhash.xxh3_128_digest(context + part) for part in source.list_segments(header.models, space)]
+    _keep_segments(ledger, set(fingerprints))
+    known_fingerprints = {segment.fingerprint for segment in header.segments}
+    # A second copy of a segment adds no information.
+    new_segments: dict[bytes, int] = {}
+    for index, fingerprint in enumerate(fingerprints):
+        if fingerprint not in known_fingerprints:
+            new_segments.setdefault(fingerprint, index)
+
+    def read_batches() -> Iterator[LogBatch]:
+        row_counts = dict.fromkeys(new_segments.values(), 0)
+        for index, batch in source.read_segments(header.models, space, list(row_counts)):
+            row_counts[index] += len(batch.quality)
+            yield batch
+        header.segments += [Segment(fingerprints[index], row_count) for index, row_count in row_counts.items()]
+
+    return read_batches()
+
+
+def _keep_segments(ledger: Ledger, fingerprints: set[bytes]) -> None:
+    rows, kept_segments, source_start, kept_count = ledger.rows.values, [], 0, 0
+    for segment in ledger.header.segments:
+        if segment.fingerprint in fingerprints:
+            if kept_count != source_start:
+                get_bytes(rows[kept_count:][: segment.row_count])[:] = get_bytes(
+                    rows[source_start:][: segment.row_count]
+                )
+            kept_segments.append(segment)
+            kept_count += segment.row_count
+        source_start += segment.row_count
+    if kept_count < len(rows):
+        # A waiting query without a kept row may have left the log. If not, this pass reads it again.
+        is_present = np.zeros(ledger.queries.count, np.bool_)
+        is_present[ledger.evaluations.values["query"][rows["evaluation"][:kept_count]]] = True
+        ledger.drop_waiting_queries(~is_present[ledger.waiting_queries.values])
+    ledger.header.segments, ledger.rows.count = kept_segments, kept_count
+
+
+def _collect_windows(batches: Iterable[LogBatch], window_row_count: int) -> Iterator[_Window]:
+    parts: list[tuple[LogBatch, slice]] = []
+    free_count = window_row_count
+    for batch in batches:
+        start = 0
+        while start < len(batch.quality):
+            end = min(start + free_count, len(batch.quality))
+            parts.append((batch, slice(start, end)))
+            free_count, start = free_count - (end - start), end
+            if free_count == 0:
+                yield _create_window(parts)
+                parts, free_count = [], window_row_count
+    if parts:
+        yield _create_window(parts)
+
+
+def _create_window(parts: list[tuple[LogBatch, slice]]) -> _Window:
+    columns = {}
+    for name in (field.name for field in fields(LogBatch) if field.name != "embeddings"):
+        default = np.int64(-1) if name == "timestamps_ms" else np.uint64(0)
+        columns[name] = np.concatenate(
+            [
+                np.full(rows.stop - rows.start, default) if (values := getattr(batch, name)) is None else values[rows]
+                for batch, rows in parts
+            ]
+        )
+    return _Window([batch.embeddings[rows] for batch, rows in parts], columns)
+
+
+def _prefetch_windows(windows: Iterator[_Window], executor: Executor) -> Iterator[_Window]:
+    """Read the next window while the caller processes the current one."""
+    future = executor.submit(next, windows, None)
+    while (window := future.result()) is not None:
+        future = executor.submit(next, windows, None)
+        yield window
+
+
+class _Ingestion:
+    def __init__(
+        self,
+        ledger: Ledger,
+        pool: Sequence[ModelSpec],
+        settings: ReleaseSettings,
+        now_ms: int,
+        total_row_count: int,
+        executor: Executor | None,
+    ) -> None:
+        self._ledger, self._pool, self._settings, self._now_ms = ledger, pool, settings, now_ms
+        self._executor = executor
+        dimension = ledger.group_means.buffer.shape[1]
+        self.window_row_count = min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
+        self._min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
+        self._encoder: RowEncoder | None = None
+        self._index = QueryIndex(ledger, total_row_count)
+        self._clusters = ClusterSet(ledger, settings, executor)
+        self._repeated_queries: list[Array] = []
+        self._erased_queries: list[Array] = []
+        self._erased_hashes = np.array(ledger.header.erased_hashes, np.uint64)
+        for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
+            array.reserve(total_row_count - array.count)
+        ledger.group_means.reserve(total_row_count // settings.min_centroid_size - ledger.group_means.count)
+        waiting_times = ledger.queries.values["time_seconds"][ledger.waiting_queries.values]
+        ledger.drop_waiting_queries(waiting_times < self._min_time_seconds)
+
+    def add_window(self, window: _Window, bar_queries: bool) -> None:
+        ledger, columns = self._ledger, window.columns
+        if not ledger.origin.count:
+            ledger.origin.replace(compute_origin(window.embedding_parts))
+        self._encoder = self._encoder or RowEncoder(ledger.origin.values, self.window_row_count, self._executor)
+        rows = self._encoder.encode_rows(window.embedding_parts)
+        query_indices = self._index.identify_rows(rows.signatures, columns["query_id_hashes"])
+        is_new = self._append_rows(columns, query_indices)
+        self._append_identifiers(columns, query_indices, is_new)
+        if bar_queries:
+            ledger.queries.values["is_barred"][query_indices] = True
+        self._group_queries(rows, query_indices, is_new)
+
+    def finish_pass(self) -> None:
+        ledger = self._ledger
+        if self._erased_queries:
+            erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
+        self._clusters.save_clusters()
+        no_rows = np.zeros(0, np.intp)
+        self._freeze_groups(ledger.waiting_embeddings.values[:0], no_rows, no_rows, is_final=True)
+        if self._repeated_queries:
+            is_repeated = np.zeros(ledger.queries.count, np.bool_)
+            is_repeated[np.concatenate(self._repeated_queries)] = True
+            for identifiers in (ledger.query_ids, ledger.clients_and_matters):
+                _remove_duplicate_identifiers(identifiers, is_repeated)
+
+    def _append_rows(self, columns: dict[str, Array], query_indices: Array) -> Array:
+        ledger, timestamps_ms = self._ledger, columns["timestamps_ms"]
+        model_indices = columns["model_indices"].astype(np.int32, copy=False)
+        times_ms = np.where(timestamps_ms < 0, self._now_ms, timestamps_ms)
+        evaluation_indices, is_new = register_rows(ledger, query_indices, model_indices, times_ms)
+        cost = columns["cost"]
+        for model in self._pool:
+            if model.price_changes:
+                selected = np.flatnonzero(model_indices == ledger.header.models.index(model.name))
+                # A row without a timestamp keeps the time at which the ledger first saw it.
+                first_times_ms = ledger.evaluations.values["time_ms"][evaluation_indices[selected]]
+                row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
+                change_times_ms = [change.effective_time_ms for change in model.price_changes]
+                factors = np.array([1.0, *(change.factor for change in model.price_changes)])
+                cost[selected] /= factors[np.searchsorted(change_times_ms, row_times_ms, side="right")]
+        records = ledger.rows.extend(len(query_indices))
+        records["evaluation"], records["quality"], records["cost"] = evaluation_indices, columns["quality"], cost
+        return is_new
+
+    def _append_identifiers(self, columns: dict[str, Array], query_indices: Array, is_new: Array) -> None:
+        ledger = self._ledger
+        for name, identifiers in (
+            ("query_id_hashes", ledger.query_ids),
+            ("client_hashes", ledger.clients_and_matters),
+            ("matter_hashes", ledger.clients_and_matters),
+        ):
+            hashes = columns[name]
+            if not (is_given := hashes != 0).any():
+                continue
+            records = identifiers.extend(int(is_given.sum()))
+            records["hash"], records["query"] = hashes[is_given], query_indices[is_given]
+            if (is_repeat := is_given & ~is_new).any():
+                self._repeated_queries.append(query_indices[is_repeat])
+            if len(self._erased_hashes):
+                erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
+                ledger.queries.values["is_barred"][erased_queries] = True
+                self._erased_queries.append(erased_queries)
+
+    def _group_queries(self, rows: EncodedRows, query_indices: Array, is_new: Array) -> None:
+        queries = self._ledger.queries.values
+        is_eligible = ~queries["is_barred"][query_indices] & (queries["group"][query_indices] == NO_INDEX)
+        row_indices = np.flatnonzero(is_eligible)
+        if not is_new[row_indices].all():
+            row_indices = np.sort(row_indices[np.unique(query_indices[row_indices], return_index=True)[1]])
+        members = query_indices[row_indices]
+        is_unclustered = queries["cluster"][members] == NO_INDEX
+        if is_unclustered.any():
+            clusters = self._clusters.assign_queries(rows, row_indices[is_unclustered])
+            queries["cluster"][members[is_unclustered]] = clusters
+        is_recent = queries["time_seconds"][members] >= self._min_time_seconds
+        if is_recent.any():
+            self._freeze_groups(rows.embeddings, row_indices[is_recent], members[is_recent], is_final=False)
+
+    def _freeze_groups(self, embeddings: Array, row_indices: Array, members: Array, *, is_final: bool) -> None:
+        min_size = self._settings.min_centroid_size
+        freeze_groups(
+            self._ledger, embeddings, row_indices, members, min_size, is_final=is_final, executor=self._executor
+        )
+
+
+def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:
+    records = identifiers.values
+    candidates = np.flatnonzero(is_repeated[records["query"]])
+    keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * _HASH_MULTIPLIER)
+    is_kept = np.ones(len(records), np.bool_)
+    is_kept[np.delete(candidates, np.unique(keys, return_index=True)[1])] = False
+    if not is_kept.all():
+        identifiers.replace(records[is_kept])

@@ -1,0 +1,229 @@
+"""Recognizes a query that the ledger already knows, whatever the format, order or numeric noise of the log.
+
+A signature holds the signs of 256 random projections, so two signatures differ in a fraction angle / pi of their
+bits. Each of its four words is a key of one hash table, which finds every signature within 3 bits and most within 6.
+A row is the oldest query found. Older queries never change, so reading a row again gives the same answer.
+"""
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array, Ledger
+from fedrouter.errors import InputTooLargeError
+
+# About cosine 0.997.
+MAX_DUPLICATE_DISTANCE = 6
+# About cosine 0.7. Beyond it an equal `query_id` is a reused one, such as a row number after a rotation.
+MAX_SAME_ID_DISTANCE = 64
+# Bounds the work per row in a dense cloud of near-duplicates.
+_MAX_CHAIN_LENGTH = 8
+# A table entry is a 36-bit key, then the query's index plus one. Zero is an empty slot.
+_INDEX_BIT_COUNT = 28
+MAX_QUERY_COUNT = 2**_INDEX_BIT_COUNT - 1
+_INDEX_MASK = np.uint64(MAX_QUERY_COUNT)
+_KEY_MASK = ~_INDEX_MASK
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_MAX_LOAD_FACTOR = 0.7
+_FILTER_BIT_COUNT = 23
+_MAX_FILTERED_WINDOW_COUNT = 8
+_PREFETCH_ROW_COUNT = 64
+
+
+class QueryIndex:
+    """The hash table, rebuilt from the ledger in each pass that reads rows."""
+
+    def __init__(self, ledger: Ledger, expected_row_count: int) -> None:
+        self._ledger, self._expected_row_count = ledger, expected_row_count
+        self._table = np.zeros(0, np.uint64)
+        self._entry_count = self._filtered_window_count = 0
+
+    def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64]) -> NDArray[np.int32]:
+        """Return each row's query index. A new query gets the next index, and its signature is appended."""
+        known = self._ledger.signatures
+        if known.count + len(signatures) > MAX_QUERY_COUNT:
+            raise InputTooLargeError(f"the ledger has query_count={known.count}, expected <= {MAX_QUERY_COUNT}")
+        keys_per_row = SIGNATURE_WORD_COUNT + bool(id_hashes.any())
+        key_count = keys_per_row * len(signatures)
+        # For a few new rows, scanning the ledger for their keys is ten times faster than indexing all of it.
+        is_filtered = (
+            not len(self._table)
+            and known.count > 4 * len(signatures)
+            and self._filtered_window_count < _MAX_FILTERED_WINDOW_COUNT
+        )
+        if is_filtered:
+            self._filtered_window_count += 1
+            table = self._build_table(_create_filter(signatures, id_hashes), key_count, key_count + known.count // 8)
+        else:
+            if self._entry_count + key_count > _MAX_LOAD_FACTOR * len(self._table):
+                stored_count = SIGNATURE_WORD_COUNT * known.count + self._ledger.query_ids.count
+                expected_count = max(keys_per_row * self._expected_row_count, stored_count + stored_count // 2)
+                self._table = np.zeros(0, np.uint64)
+                self._table = self._build_table(np.zeros(0, np.uint8), key_count, expected_count)
+            table = self._table
+        known.reserve(len(signatures))
+        query_indices = np.empty(len(signatures), np.int32)
+        known.count, added_count, _ = _identify_rows(
+            table, known.buffer, known.count, signatures, id_hashes, query_indices
+        )
+        self._entry_count += added_count
+        return query_indices
+
+    def _build_table(self, key_filter: NDArray[np.uint8], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
+        while True:
+            table = np.zeros(int((entry_capacity + spare_count) / _MAX_LOAD_FACTOR) + 2, np.uint64)
+            self._entry_count = _insert_known_queries(
+                table, self._ledger.signatures.values, self._ledger.query_ids.values, key_filter, entry_capacity
+            )
+            if self._entry_count <= entry_capacity:
+                return table
+            entry_capacity *= 2
+
+
+@njit(cache=True)
+def _compute_key(word: np.uint64, word_index: int) -> np.uint64:
+    return ((word ^ np.uint64(word_index)) * _HASH_MULTIPLIER) & _KEY_MASK
+
+
+@njit(cache=True)
+def _compute_slot(table_size: int, key: np.uint64) -> np.int64:
+    return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32))
+
+
+@njit(cache=True)
+def _count_bits(word: np.uint64) -> np.int64:
+    """LLVM compiles this loop to one popcount instruction."""
+    count = np.int64(0)
+    while word:
+        word &= word - np.uint64(1)
+        count += 1
+    return count
+
+
+@njit(cache=True, inline="always")
+def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
+    """Return the number of entries added: 0 if the entry exists or its chain is full."""
+    entry, slot, chain_length = key | np.uint64(query + 1), _compute_slot(len(table), key), 0
+    while table[slot] != 0:
+        chain_length += (table[slot] & _KEY_MASK) == key
+        if table[slot] == entry or chain_length == _MAX_CHAIN_LENGTH:
+            return 0
+        slot = slot + 1 if slot + 1 < len(table) else np.int64(0)
+    table[slot] = entry
+    return 1
+
+
+def _create_filter(signatures: Array, id_hashes: Array) -> NDArray[np.uint8]:
+    """Return a bitmap over the leading bits of the rows' keys."""
+    words = np.column_stack([signatures, id_hashes]) ^ np.arange(SIGNATURE_WORD_COUNT + 1, dtype=np.uint64)
+    is_set = np.zeros(2**_FILTER_BIT_COUNT, np.bool_)
+    is_set[(words * _HASH_MULTIPLIER) >> np.uint64(64 - _FILTER_BIT_COUNT)] = True
+    return np.packbits(is_set, bitorder="little")
+
+
+@njit(cache=True, nogil=True)
+def _insert_known_queries(table: Array, signatures: Array, query_ids: Array, key_filter: Array, capacity: int) -> int:
+    """Insert the keys that pass `key_filter`, or all if it is empty. Stop once their count exceeds `capacity`."""
+    words = signatures.reshape(-1)
+    count = 0
+    for position in range(len(words) + len(query_ids)):
+        if position < len(words):
+            key, query = _compute_key(words[position], position & 3), position >> 2
+        else:
+            record = query_ids[position - len(words)]
+            key, query = _compute_key(record["hash"], SIGNATURE_WORD_COUNT), record["query"]
+        bit = key >> np.uint64(64 - _FILTER_BIT_COUNT)
+        if len(key_filter) == 0 or (key_filter[bit >> np.uint64(3)] >> (bit & np.uint64(7))) & np.uint64(1):
+            count += _insert_entry(table, key, query)
+            if count > capacity:
+                break
+    return count
+
+
+@njit(cache=True, nogil=True)
+def _identify_rows(
+    table: Array, known: Array, known_count: int, signatures: Array, id_hashes: Array, query_indices: Array
+) -> tuple[int, int, np.uint64]:
+    """Return the new query count, the number of entries added, and a value that keeps the prefetch loop alive."""
+    added_count, prefetched, table_size = 0, np.uint64(0), len(table)
+    for row in range(len(signatures)):
+        if row % _PREFETCH_ROW_COUNT == 0:
+            # Independent loads overlap their cache misses, which the branching lookups below would take in turn.
+            for ahead in range(row, min(row + _PREFETCH_ROW_COUNT, len(signatures))):
+                for index in range(SIGNATURE_WORD_COUNT):
+                    prefetched ^= table[_compute_slot(table_size, _compute_key(signatures[ahead, index], index))]
+                prefetched ^= table[_compute_slot(table_size, _compute_key(id_hashes[ahead], SIGNATURE_WORD_COUNT))]
+        match, oldest, full_chain_count = known_count, known_count, 0
+        for index in range(SIGNATURE_WORD_COUNT + 1):
+            is_id = index == SIGNATURE_WORD_COUNT
+            if is_id and (id_hashes[row] == 0 or match < known_count):
+                break
+            key = _compute_key(id_hashes[row] if is_id else signatures[row, index], index)
+            slot, chain_length = _compute_slot(table_size, key), 0
+            while table[slot] != 0:
+                if (table[slot] & _KEY_MASK) == key:
+                    query, distance = int(np.int64(table[slot] & _INDEX_MASK) - 1), np.int64(0)
+                    for word in range(SIGNATURE_WORD_COUNT):
+                        distance += _count_bits(known[query, word] ^ signatures[row, word])
+                    if distance <= (MAX_SAME_ID_DISTANCE if is_id else MAX_DUPLICATE_DISTANCE):
+                        match = min(match, query)
+                    if not is_id:
+                        oldest, chain_length = min(oldest, query), chain_length + 1
+                slot = slot + 1 if slot + 1 < table_size else np.int64(0)
+            full_chain_count += chain_length >= _MAX_CHAIN_LENGTH
+        if match == known_count and full_chain_count == SIGNATURE_WORD_COUNT:
+            # No key could find this row again, and it shares every word with several queries.
+            match = oldest
+        if match == known_count:
+            for index in range(SIGNATURE_WORD_COUNT):
+                known[match, index] = signatures[row, index]
+                added_count += _insert_entry(table, _compute_key(signatures[row, index], index), match)
+            known_count += 1
+        if id_hashes[row] != 0:
+            added_count += _insert_entry(table, _compute_key(id_hashes[row], SIGNATURE_WORD_COUNT), match)
+        query_indices[row] = match
+    return known_count, added_count, prefetched
+
+
+def register_rows(
+    ledger: Ledger, query_indices: Array, model_indices: Array, times_ms: Array
+) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
+    """Append the new queries and evaluations. Return each row's evaluation, and whether it introduced its query."""
+    queries, evaluations = ledger.queries, ledger.evaluations
+    queries.reserve(len(query_indices))
+    evaluations.reserve(len(query_indices))
+    evaluation_indices, is_new = np.empty(len(query_indices), np.int32), np.empty(len(query_indices), np.bool_)
+    queries.count, evaluations.count = _register_rows(
+        (queries.buffer, queries.count, evaluations.buffer, evaluations.count),
+        (query_indices, model_indices, times_ms),
+        (evaluation_indices, is_new),
+    )
+    return evaluation_indices, is_new
+
+
+@njit(cache=True, nogil=True)
+def _register_rows(
+    state: tuple[Array, int, Array, int], rows: tuple[Array, Array, Array], outputs: tuple[Array, Array]
+) -> tuple[int, int]:
+    queries, query_count, evaluations, evaluation_count = state
+    query_indices, model_indices, times_ms = rows
+    evaluation_indices, is_new = outputs
+    for row in range(len(query_indices)):
+        query = queries[query_indices[row]]
+        is_new[row] = query_indices[row] == query_count
+        if is_new[row]:
+            query.cluster = query.group = query.last_evaluation = NO_INDEX
+            query.time_seconds, query.is_barred = min(times_ms[row] // 1000, 2**32 - 1), False
+            query_count += 1
+        index = query.last_evaluation
+        while index != NO_INDEX and evaluations[index].model != model_indices[row]:
+            index = evaluations[index].previous
+        if index == NO_INDEX:
+            index, evaluation = evaluation_count, evaluations[evaluation_count]
+            evaluation.query, evaluation.model = query_indices[row], model_indices[row]
+            evaluation.time_ms, evaluation.previous, evaluation.cell = times_ms[row], query.last_evaluation, NO_INDEX
+            evaluation.quality = evaluation.cost = evaluation.row_count = 0
+            query.last_evaluation = index
+            evaluation_count += 1
+        evaluation_indices[row] = index
+    return query_count, evaluation_count

@@ -1,0 +1,61 @@
+"""Settings of one pass over a log."""
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE
+
+_MAX_DEFAULT_THREAD_COUNT = 8
+_DAY_MS = 86_400_000
+
+# Called with the number of rows done and the estimated total, if known.
+ProgressCallback = Callable[[int, int | None], None]
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReleaseSettings:
+    """Floors, the age limit and resource limits.
+
+    `max_age_days` retires evidence by age, which follows drift sooner. It is off by default because rotating the log
+    has the same effect, and a default would silently drop an archive. Set it for a log that is never rotated. See
+    journal/release-ledger.md.
+
+    `thread_count` defaults to OMP_NUM_THREADS, or else to the available CPUs, at most 8. It does not affect results.
+    """
+
+    min_centroid_size: int = MIN_CENTROID_SIZE
+    min_cell_size: int = MIN_CELL_SIZE
+    max_centroid_count: int = MAX_CENTROID_COUNT
+    queries_per_centroid: int = 40
+    max_age_days: float | None = None
+    thread_count: int | None = None
+    report_progress: ProgressCallback | None = None
+
+    def __post_init__(self) -> None:
+        lower_bounds = {
+            "min_centroid_size": MIN_CENTROID_SIZE,
+            "min_cell_size": MIN_CELL_SIZE,
+            "max_centroid_count": 1,
+            "queries_per_centroid": 1,
+            "thread_count": 1,
+        }
+        for name, lower_bound in lower_bounds.items():
+            value = getattr(self, name)
+            if value is not None and value < lower_bound:
+                raise InvalidInputError(f"{name}={value}, expected >= {lower_bound}")
+        if self.max_centroid_count > MAX_CENTROID_COUNT:
+            raise InvalidInputError(f"max_centroid_count={self.max_centroid_count}, expected <= {MAX_CENTROID_COUNT}")
+        if self.max_age_days is not None and not 0 < self.max_age_days < 1e6:
+            raise InvalidInputError(f"max_age_days={self.max_age_days}, expected above 0 and below 1000000")
+
+    def get_min_time_ms(self, now_ms: int) -> int:
+        """Return the Unix time before which a row is too old to be released."""
+        return 0 if self.max_age_days is None else max(0, now_ms - round(self.max_age_days * _DAY_MS))
+
+    def get_thread_count(self) -> int:
+        requested = os.environ.get("OMP_NUM_THREADS", "")
+        cpu_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+        default = int(requested) if requested.isdecimal() else min(cpu_count, _MAX_DEFAULT_THREAD_COUNT)
+        return self.thread_count or max(default, 1)

@@ -1,0 +1,210 @@
+"""Turns a log into a summary that obeys every privacy rule."""
+
+import os
+import secrets
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
+from fedrouter.client.encoding import sum_embeddings
+from fedrouter.client.ingestion import ingest_log
+from fedrouter.client.ledger import Array, Ledger, LedgerHeader, Release
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.log_source import DescribedLogSource, LogSource
+from fedrouter.client.retirement import LiveEvidence, erase_frozen_sums, find_live_evidence, find_tagged_queries
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.errors import InvalidInputError, InvalidLogError
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
+from fedrouter.formats.files import PathLike
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+
+DEFAULT_SETTINGS = ReleaseSettings()
+
+
+class ReleaseStatistics(msgspec.Struct, frozen=True):
+    """How much of the log a summary covers. These counts stay inside the firm."""
+
+    row_count: int
+    read_row_count: int
+    distinct_query_count: int
+    released_query_count: int
+    evaluation_count: int
+    released_evaluation_count: int
+    centroid_count: int
+    retired_group_count: int
+    retired_cell_count: int
+
+
+def summarize_log(
+    log: PathLike | LogSource,
+    *,
+    firm_id: str,
+    models: Iterable[str | ModelSpec],
+    state_directory: PathLike,
+    embedding_space: EmbeddingSpace | None = None,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+) -> Summary:
+    """Summarize `log` and record the result as a release in the ledger in `state_directory`.
+
+    Without `embedding_space`, the space is the one that the log declares, or the default name at its dimension.
+    """
+    source, store = open_source(log, log_config), LedgerStore(state_directory)
+    with store.hold_lock():
+        ledger = store.load_ledger()
+        summary = summarize_with_ledger(
+            ledger, source, firm_id=firm_id, models=models, embedding_space=embedding_space, settings=settings
+        )
+        store.save_ledger(ledger)
+    return summary
+
+
+def summarize_with_ledger(
+    ledger: Ledger,
+    source: LogSource,
+    *,
+    firm_id: str,
+    models: Iterable[str | ModelSpec],
+    embedding_space: EmbeddingSpace | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+) -> Summary:
+    """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
+    if embedding_space is None and isinstance(source, DescribedLogSource):
+        embedding_space = source.detect_embedding_space()
+    space = embedding_space or getattr(source, "embedding_space", None) or EmbeddingSpace()
+    summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)[0]
+    record_release(ledger.header, source, compute_digest(summary.to_bytes()))
+    return summary
+
+
+def open_source(log: PathLike | LogSource, log_config: PathLike | None) -> LogSource:
+    if isinstance(log, str | os.PathLike):
+        # Imported on use: PyArrow adds to the start-up time of callers that bring their own source.
+        from fedrouter.client.logs import open_log
+
+        return open_log(Path(log), None if log_config is None else Path(log_config))
+    if not hasattr(log, "read_batches"):
+        raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
+    return log
+
+
+def get_excluded_hashes(source: LogSource) -> Sequence[int]:
+    return source.get_excluded_hashes() if isinstance(source, DescribedLogSource) else ()
+
+
+def compute_exclusion_digest(header: LedgerHeader, source: LogSource) -> str:
+    """Identify what is erased or excluded. Bytes prepared under another digest must not be sent."""
+    return compute_digest(msgspec.json.encode(sorted({*header.erased_hashes, *map(int, get_excluded_hashes(source))})))
+
+
+def record_release(header: LedgerHeader, source: LogSource, upload_digest: str | None, round_id: int = 0) -> Release:
+    release = Release(
+        sequence=header.sequence + 1,
+        ledger_digest=secrets.token_hex(32),
+        time_ms=get_time_ms(),
+        round_id=round_id,
+        upload_digest=upload_digest,
+        exclusion_digest=compute_exclusion_digest(header, source),
+    )
+    header.releases.append(release)
+    return release
+
+
+def create_summary(
+    ledger: Ledger,
+    source: LogSource,
+    firm_id: str,
+    pool: Sequence[ModelSpec],
+    embedding_space: EmbeddingSpace,
+    settings: ReleaseSettings,
+) -> tuple[Summary, ReleaseStatistics]:
+    """Update `ledger` in memory from the log, and return the content of its next release."""
+    try:
+        msgspec.convert(firm_id, Name)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"firm_id={firm_id!r}, expected 1 to 128 printable characters") from error
+    ledger.bind_identity(firm_id, embedding_space)
+    now_ms = get_time_ms()
+    min_time_ms = settings.get_min_time_ms(now_ms)
+    if excluded_hashes := get_excluded_hashes(source):
+        erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
+    read_row_count = ingest_log(ledger, source, pool, settings, now_ms)
+    values = compute_current_values(ledger)
+    edited_fields = apply_corrections(ledger, values, settings.min_cell_size)
+    freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
+    evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+    summary = _sum_live_evidence(ledger, evidence, [model.name for model in pool], settings)
+    if not summary.counts.any():
+        raise InvalidLogError(
+            f"the log has nothing to release: row_count={ledger.rows.count} usable rows of models="
+            f"{list(summary.models)}, distinct_query_count={evidence.distinct_query_count}. A centroid needs "
+            f"{settings.min_centroid_size} distinct queries that are not all alike, {settings.min_cell_size} of them "
+            "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count",
+            "too_few_queries",
+        )
+    summary.validate(settings.min_centroid_size, settings.min_cell_size)
+    statistics = ReleaseStatistics(
+        row_count=ledger.rows.count,
+        read_row_count=read_row_count,
+        distinct_query_count=evidence.distinct_query_count,
+        released_query_count=int(summary.sizes.sum()),
+        evaluation_count=evidence.evaluation_count,
+        released_evaluation_count=int(summary.counts.sum()),
+        centroid_count=len(summary.sizes),
+        retired_group_count=int(np.count_nonzero(~evidence.is_group_live)),
+        retired_cell_count=int(np.count_nonzero(~evidence.is_cell_live)),
+    )
+    return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
+
+
+def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str], settings: ReleaseSettings) -> Summary:
+    """Add up whole groups and cells per cluster, and mark those that the result holds as released."""
+    header, groups, cells = ledger.header, ledger.groups.values, ledger.cells.values
+    assert header.firm_id is not None and header.embedding_space is not None
+    cluster_indices, cluster_count = ledger.cluster_indices.values, ledger.cluster_masses.count
+    live_groups = np.flatnonzero(evidence.is_group_live)
+    group_labels = cluster_indices[groups["cluster"]]
+    labels, group_sizes = group_labels[live_groups], groups["size"][live_groups]
+    sizes = np.bincount(labels, group_sizes, cluster_count)
+    sums = sum_embeddings(ledger.group_means.values, live_groups, labels, cluster_count, group_sizes)
+    is_released = (sizes >= settings.min_centroid_size) & sums.any(axis=1)
+    centroids = (sums[is_released] / sizes[is_released, None]).astype(np.float32)
+    # Retired evidence stops holding a cluster in place. A cluster without any is merged in the next pass.
+    waiting_labels = cluster_indices[ledger.queries.values["cluster"][ledger.waiting_queries.values]]
+    ledger.cluster_masses.replace(np.maximum(sizes + np.bincount(waiting_labels, minlength=cluster_count), 1))
+    header.cluster_mass_at_fit = min(header.cluster_mass_at_fit, float(ledger.cluster_masses.values.sum()))
+
+    shape = (cluster_count, len(header.models))
+    buckets = cluster_indices[cells["cluster"]].astype(np.intp) * shape[1] + cells["model"]
+    counts, quality_sums, cost_sums = (
+        np.bincount(buckets, values * evidence.is_cell_live, shape[0] * shape[1]).reshape(shape)
+        for values in (cells["size"], evidence.quality_sums, evidence.cost_sums)
+    )
+    columns = [header.models.index(name) for name in models]
+    is_sent = (counts >= settings.min_cell_size) & is_released[:, None] & np.isin(range(shape[1]), columns)
+    _mark_released(groups, evidence.is_group_live & is_released[group_labels], header.sequence + 1)
+    _mark_released(cells, evidence.is_cell_live & is_sent.reshape(-1)[buckets], header.sequence + 1)
+    selection = np.ix_(np.flatnonzero(is_released), columns)
+    return Summary(
+        firm_id=header.firm_id,
+        models=tuple(models),
+        embedding_space=header.embedding_space,
+        centroids=centroids,
+        sizes=sizes[is_released].astype(np.int64),
+        counts=(counts * is_sent)[selection].astype(np.int64),
+        quality_sums=(quality_sums * is_sent)[selection].astype(np.float64),
+        cost_sums=(cost_sums * is_sent)[selection].astype(np.float64),
+    )
+
+
+def _mark_released(records: Array, is_sent: Array, sequence: int) -> None:
+    first_sequences, end_sequences = records["first_sequence"], records["end_sequence"]
+    was_released, has_ended = first_sequences > 0, end_sequences > 0
+    first_sequences[is_sent & ~was_released] = sequence
+    end_sequences[is_sent & has_ended] = 0
+    end_sequences[~is_sent & was_released & ~has_ended] = sequence
