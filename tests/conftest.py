@@ -22,3 +22,19 @@ def create_cluster(tmp_path):
 def cluster(create_cluster):
     """A running cluster with one coordinator, one routing node and DEFAULT_MODELS."""
     return create_cluster()
+
+
+@pytest.fixture(scope="session")
+def postgres_server(tmp_path_factory):
+    """One PostgreSQL server for the session. Tests that use it carry the mark `replicated`."""
+    # Imported here, so that other tests do not load psycopg.
+    from tests.support.postgres import run_postgres_server
+
+    with run_postgres_server(tmp_path_factory.mktemp("postgres")) as server:
+        yield server
+
+
+@pytest.fixture
+def postgres_database_url(postgres_server):
+    """The URL of a new, empty database."""
+    return postgres_server.create_database()

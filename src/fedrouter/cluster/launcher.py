@@ -32,6 +32,7 @@ from fedrouter.cluster.processes import (
     wait_until_listening,
 )
 from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, load_node_configuration, read_database_url
+from fedrouter.cluster.store.service import check_installation
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import (
@@ -128,6 +129,8 @@ def _create_settings(directory: Path, given_settings: dict[str, Any]) -> Cluster
         "embedding_space": DEFAULT_EMBEDDING_SPACE_NAME,
     }
     settings = ClusterSettings(**(defaults | given_settings))
+    if settings.replicated:
+        check_installation()
     for name, minimum in (("router_count", 0), ("worker_count", 1), ("coordinator_count", 1)):
         if not minimum <= getattr(settings, name) <= MAX_PROCESS_COUNT:
             raise InvalidInputError(f"{name}={getattr(settings, name)}, expected {minimum} to {MAX_PROCESS_COUNT}")
@@ -182,7 +185,7 @@ def _start_missing_processes(cluster: ClusterInfo) -> None:
 def start_store(cluster: ClusterInfo) -> None:
     """Start the etcd and postgres processes that are down. Return when the store tolerates the loss of a node."""
     # Imported here, because psycopg would slow down the start of every cluster.
-    from fedrouter.cluster.store.status import is_store_healthy
+    from fedrouter.cluster.store.status import fetch_store_status
 
     leaders = _spawn_missing_processes(cluster, cluster.get_processes("etcd", "postgres"))
     if not leaders:
@@ -193,7 +196,7 @@ def start_store(cluster: ClusterInfo) -> None:
         for name, leader in leaders.items():
             if not is_alive(leader):
                 raise create_start_error(cluster.get_process(name), "exited during start-up")
-        return is_store_healthy(configuration)
+        return fetch_store_status(configuration).is_healthy
 
     if not poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3):
         reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"

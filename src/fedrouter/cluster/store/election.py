@@ -1,0 +1,84 @@
+"""The rules that decide which node may become the primary. No I/O."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, NodeAddress
+
+QUORUM_SIZE = STORE_NODE_COUNT // 2 + 1
+
+
+class WalPosition(NamedTuple):
+    """Ordered like Raft's (term, index): a later timeline holds every acknowledged commit of the earlier ones."""
+
+    timeline: int
+    lsn: int
+
+
+NO_DATA = WalPosition(0, 0)
+
+
+class DiskState(msgspec.Struct, frozen=True):
+    """The data directory of a stopped server. `position` is the start of its last WAL record."""
+
+    position: WalPosition
+    was_primary: bool
+
+
+class ServerState(msgspec.Struct, frozen=True, kw_only=True):
+    """A running server. `position` is the end of its durable WAL.
+
+    `upstreams` holds `HOST:PORT` of each server that it streams from or is configured to. `has_vote` means that it
+    has caught up with a current primary since `start_time`, so it holds every commit that it ever acknowledged.
+    """
+
+    position: WalPosition
+    is_primary: bool
+    has_vote: bool
+    upstreams: frozenset[str]
+    start_time: str
+
+
+class Promotion(msgspec.Struct, frozen=True):
+    """The node that was last allowed to become primary, and on which timeline.
+
+    `is_pending` marks the winner of an election among stopped nodes, until it uses that permission.
+    """
+
+    name: str
+    timeline: int
+    is_pending: bool = False
+
+
+def select_most_advanced(disks: Mapping[str, DiskState]) -> str:
+    """Return the name of the node to start first. A tie goes to a former primary, which otherwise needs a copy."""
+    return max(sorted(disks), key=lambda name: (disks[name].position, disks[name].was_primary))
+
+
+def find_promotion_obstacle(
+    candidate: NodeAddress, servers: Mapping[str, ServerState], last_promotion: Promotion | None
+) -> str | None:
+    """Return why `candidate` must not be promoted now, or None. `servers` holds the reachable ones, by name."""
+    if candidate.name not in servers:
+        return "the local server does not answer"
+    position = servers[candidate.name].position
+    if last_promotion and last_promotion.name == candidate.name:
+        if last_promotion.is_pending:
+            return None
+    elif last_promotion and last_promotion.timeline > position.timeline:
+        # A second promotion would give two different histories the same timeline number.
+        return f"{last_promotion.name} may have started timeline={last_promotion.timeline}"
+    # Any two nodes include one that holds each acknowledged commit. A peer that still follows the previous primary
+    # could acknowledge more of its commits. The candidate may, because promotion replays all that it received.
+    own_endpoint = f"{candidate.host}:{candidate.postgres_port}"
+    voters = [
+        name
+        for name, server in servers.items()
+        if server.has_vote
+        and not server.is_primary
+        and server.position <= position
+        and (name == candidate.name or server.upstreams <= {own_endpoint})
+    ]
+    return None if len(voters) >= QUORUM_SIZE else f"voters={sorted(voters)}, expected at least {QUORUM_SIZE}"

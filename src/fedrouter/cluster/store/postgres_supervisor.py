@@ -1,0 +1,146 @@
+"""Runs Patroni on a data directory that may be current, outdated or empty."""
+
+import contextlib
+import logging
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.cluster.store.configuration import NodeConfiguration
+from fedrouter.cluster.store.coordination import Coordination, SharedState
+from fedrouter.cluster.store.data_directory import DataDirectory
+from fedrouter.cluster.store.election import NO_DATA, DiskState, ServerState, select_most_advanced
+from fedrouter.cluster.store.patroni_settings import create_patroni_settings
+from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
+from fedrouter.cluster.store.programs import create_postgres_environment, run_child
+from fedrouter.cluster.store.server_monitor import ServerMonitor
+from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason
+from fedrouter.errors import RetryLaterError
+
+POLL_INTERVAL_SECONDS = 0.5
+_MAX_UNANSWERED_POLLS = 60
+_MAX_COPY_FAILED_POLLS = 5
+_SHUTDOWN_TIMEOUT_SECONDS = 15.0
+
+logger = logging.getLogger(__name__)
+
+
+class PostgresSupervisor:
+    def __init__(
+        self, configuration: NodeConfiguration, data_directory: Path, listen_host: str, required_peer_count: int
+    ) -> None:
+        self._configuration = configuration
+        self._name = configuration.name
+        self._data = DataDirectory(data_directory)
+        self._listen_host = listen_host
+        self._required_peer_count = required_peer_count
+        self._coordination = Coordination(configuration)
+        self._monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
+        self._needs_copy = False
+        self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
+
+    def run_server(self) -> None:
+        """Wait until this node may start, and run Patroni until there is a reason to stop it."""
+        stop_server(self._data.path)
+        self._data.restore_interrupted_replacement()
+        self._prepare_start()
+        # It names a process of an earlier boot or of another machine.
+        (self._data.path / "postmaster.pid").unlink(missing_ok=True)
+        settings = create_patroni_settings(self._configuration, self._data.path, self._listen_host)
+        environment = create_postgres_environment({"PATRONI_CONFIGURATION": msgspec.json.encode(settings).decode()})
+        with contextlib.ExitStack() as outer_stack:
+            command = [sys.executable, "-P", "-m", "patroni"]
+            with run_child(command, environment, _SHUTDOWN_TIMEOUT_SECONDS) as patroni:
+                # On the outer stack, so that Patroni's graceful shutdown comes first.
+                outer_stack.enter_context(stop_server_on_exit(self._data.path, patroni.pid))
+                reason = self._watch_server(patroni)
+                logger.warning("postgres_stopping", extra={"reason": reason})
+                patroni.kill()
+        self._needs_copy = reason is StopReason.CANNOT_FOLLOW
+        if self._needs_copy:
+            # A large copy may need more time to become consistent.
+            self._max_unanswered_polls *= 2
+        elif reason is StopReason.PATRONI_EXITED:
+            raise RetryLaterError(f"Patroni exited with exit_status={patroni.returncode}")
+
+    def _fetch_primary(self, shared: SharedState) -> ServerState | None:
+        server = self._monitors[shared.primary_name].fetch_state() if shared.primary_name else None
+        return server if server and server.is_primary else None
+
+    def _prepare_start(self) -> None:
+        """Return when another node is the primary and this disk can follow it, or when this node is elected."""
+        logger.info("postgres_waiting_for_primary_or_all_nodes")
+        disk: DiskState | None = None
+        first_revision: int | None = None
+        while True:
+            with contextlib.suppress(RetryLaterError):
+                shared = self._coordination.read_state()
+                first_revision = min(shared.revision, first_revision or shared.revision)
+                if not self._coordination.is_ready_for_patroni():
+                    logger.info("postgres_waiting_for_etcd_version")
+                elif shared.leader_name == self._name:
+                    # Patroni would promote this node because of the lock that its previous run acquired.
+                    self._coordination.release_leader_lock(self._name)
+                elif self._fetch_primary(shared):
+                    self._coordination.announce_disk(None)
+                    break
+                else:
+                    disk = disk or self._data.measure_disk()
+                    self._coordination.announce_disk(disk)
+                    self._coordination.expire_leader_lock(shared)
+                    if self._win_election(shared.get_disks(first_revision)):
+                        if disk.position == NO_DATA:
+                            self._data.initialize(self._configuration)
+                        return
+            time.sleep(POLL_INTERVAL_SECONDS / 2)
+        # A former primary may hold WAL that no other node received, and its crash recovery would write more.
+        if self._needs_copy or not self._data.is_standby():
+            self._copy_primary(shared)
+
+    def _win_election(self, announced_disks: dict[str, DiskState | None]) -> bool:
+        disks = {name: disk for name, disk in announced_disks.items() if disk}
+        if len(disks) < len(announced_disks) or len(disks) <= self._required_peer_count:
+            return False
+        if select_most_advanced(disks) != self._name or not self._coordination.record_election(disks):
+            return False
+        logger.info("postgres_elected", extra={"disks": disks})
+        return True
+
+    def _copy_primary(self, shared: SharedState) -> None:
+        promotion, failed_poll_count = shared.promotion, 0
+        assert promotion is not None
+
+        def is_still_primary() -> bool:
+            nonlocal failed_poll_count
+            current = self._coordination.read_state()
+            failed_poll_count = 0 if self._fetch_primary(current) else failed_poll_count + 1
+            return current.promotion == promotion and failed_poll_count < _MAX_COPY_FAILED_POLLS
+
+        logger.info("postgres_copying_primary", extra={"primary": promotion.name})
+        primary = self._configuration.get_address(promotion.name)
+        self._data.copy_from_primary(self._configuration, primary, is_still_primary)
+        self._needs_copy = False
+
+    def _watch_server(self, patroni: "subprocess.Popen[bytes]") -> StopReason:
+        tracker = ServerTracker(self._name, self._required_peer_count, self._max_unanswered_polls)
+        monitor = self._monitors[self._name]
+        while patroni.poll() is None:
+            time.sleep(POLL_INTERVAL_SECONDS)
+            local = monitor.fetch_state()
+            if local and local.start_time == tracker.voting_start_time and not local.has_vote:
+                logger.info("postgres_has_vote", extra={"position": local.position})
+                monitor.grant_vote()
+                self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
+            with contextlib.suppress(RetryLaterError):
+                shared = self._coordination.read_state()
+                if self._coordination.expire_leader_lock(shared):
+                    logger.warning("leader_lock_expired", extra={"leader": shared.leader_name})
+                primary = self._fetch_primary(shared)
+                if reason := tracker.record_poll(local, shared, primary):
+                    return reason
+                if primary is None:
+                    self._coordination.announce_disk(None)
+        return StopReason.PATRONI_EXITED

@@ -1,0 +1,105 @@
+"""Reads the replication state of running PostgreSQL servers."""
+
+import re
+import select
+import time
+
+import psycopg
+from psycopg.pq import ExecStatus
+
+from fedrouter.cluster.store.configuration import SUPERUSER_NAME, NodeAddress, NodeConfiguration
+from fedrouter.cluster.store.election import ServerState, WalPosition
+
+TIMEOUT_SECONDS = 2
+# A server has a vote while its supervisor holds a session with this name. The vote thus ends with either process.
+_VOTER_SESSION_NAME = "fedrouter-voter"
+_STATE_QUERY = f"""
+SELECT pg_is_in_recovery(),
+       EXISTS (SELECT FROM pg_stat_activity
+               WHERE application_name = '{_VOTER_SESSION_NAME}' AND usename = '{SUPERUSER_NAME}'),
+       current_setting('primary_conninfo'),
+       (SELECT sender_host || ':' || sender_port FROM pg_stat_wal_receiver),
+       extract(epoch FROM pg_postmaster_start_time())
+"""
+
+
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def create_connection_string(configuration: NodeConfiguration, address: NodeAddress, user_name: str) -> str:
+    """Return libpq parameters without a password."""
+    return psycopg.conninfo.make_conninfo(
+        host=address.host,
+        port=address.postgres_port,
+        user=user_name,
+        sslmode="verify-full",
+        sslrootcert=configuration.ca_path,
+        sslcert=configuration.certificate_path,
+        sslkey=configuration.key_path,
+        connect_timeout=TIMEOUT_SECONDS,
+    )
+
+
+class ServerMonitor:
+    """Keeps one connection to the server at `address`. No call blocks on a paused or unreachable server."""
+
+    def __init__(self, configuration: NodeConfiguration, address: NodeAddress) -> None:
+        self._connection_string = create_connection_string(configuration, address, SUPERUSER_NAME)
+        self._password = configuration.superuser_password
+        self._connection: psycopg.Connection | None = None
+
+    def fetch_state(self) -> ServerState | None:
+        """Return None if the server does not answer."""
+        try:
+            if self._connection is None:
+                # A replication session runs SQL too, and only it reports a standby's timeline.
+                self._connection = psycopg.connect(
+                    self._connection_string, password=self._password, dbname="postgres", replication="database"
+                )
+            # Upstreams first: a position is final only if it was read after the server had left its primary.
+            is_in_recovery, has_vote, conninfo, sender, start_time = self._fetch_row(_STATE_QUERY)
+            _, timeline, lsn, _ = self._fetch_row("IDENTIFY_SYSTEM")
+        except (psycopg.Error, OSError):
+            self.close()
+            return None
+        configured_upstream = ":".join(re.findall(r"\b(?:host|port)=(\S+)", conninfo))
+        return ServerState(
+            position=WalPosition(int(timeline), parse_lsn(lsn)),
+            is_primary=is_in_recovery == "f",
+            has_vote=has_vote == "t",
+            upstreams=frozenset({sender, configured_upstream} - {""}),
+            start_time=start_time,
+        )
+
+    def grant_vote(self) -> None:
+        """Give the vote to the server that answered the last `fetch_state`, and to no later one."""
+        try:
+            self._fetch_row(f"SELECT set_config('application_name', '{_VOTER_SESSION_NAME}', false)")
+        except (psycopg.Error, OSError):
+            self.close()
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def _fetch_row(self, query: str) -> list[str]:
+        """Return the only row as text, with "" for NULL. psycopg's own `execute` has no timeout."""
+        if self._connection is None:
+            raise ConnectionError("the server did not answer the last query")
+        session, deadline = self._connection.pgconn, time.monotonic() + TIMEOUT_SECONDS
+        session.send_query(query.encode())
+        row = None
+        while True:
+            while session.is_busy():
+                if not select.select([session.socket], [], [], max(0.0, deadline - time.monotonic()))[0]:
+                    raise TimeoutError
+                session.consume_input()
+            result = session.get_result()
+            if result is None and row is not None:
+                return row
+            if result is None or result.status != ExecStatus.TUPLES_OK:
+                raise ConnectionError("the server returned no row")
+            row = [(result.get_value(0, column) or b"").decode() for column in range(result.nfields)]

@@ -1,0 +1,73 @@
+"""Decides from successive observations when the local server has a vote, and when it has to stop. No I/O."""
+
+import enum
+from collections import deque
+
+from fedrouter.cluster.store.coordination import SharedState
+from fedrouter.cluster.store.election import ServerState, WalPosition
+
+# The limits count polls, not seconds, so that a paused machine does not exceed them all when it resumes.
+MAX_STALLED_POLLS = 20
+MAX_POLLS_WITHOUT_PRIMARY = 24
+# The winner of an election may first have to replay max_wal_size of WAL.
+_MAX_POLLS_BEFORE_PROMOTION = 1200
+_PRESENCE_WINDOW_POLLS = 6
+
+
+class StopReason(enum.StrEnum):
+    PATRONI_EXITED = "patroni_exited"
+    DEPOSED = "deposed"
+    CANNOT_FOLLOW = "cannot_follow"
+    NO_PRIMARY = "no_primary"
+
+
+class ServerTracker:
+    def __init__(self, name: str, required_peer_count: int, max_unanswered_polls: int) -> None:
+        self._name = name
+        self._required_peer_count = required_peer_count
+        self._max_unanswered_polls = max_unanswered_polls
+        self._start_time: str | None = None
+        self._catch_up_target: WalPosition | None = None
+        self._last_position: WalPosition | None = None
+        self._stalled_poll_count = 0
+        self._poll_count_without_primary = 0
+        self._recent_revisions: deque[int] = deque(maxlen=_PRESENCE_WINDOW_POLLS)
+        # The `start_time` of the server process that has caught up.
+        self.voting_start_time: str | None = None
+
+    def record_poll(
+        self, local: ServerState | None, shared: SharedState, primary: ServerState | None
+    ) -> StopReason | None:
+        """The arguments were read in this order. `primary` is the server of `shared.primary_name`, if it is one."""
+        if local and local.start_time != self._start_time:
+            # The disk may have been replaced while Patroni restarted the server.
+            self._start_time, self._catch_up_target = local.start_time, None
+        if local and local.is_primary and shared.promotion and shared.promotion.name != self._name:
+            return StopReason.DEPOSED
+        if primary is None:
+            return self._record_missing_primary(shared)
+        self._poll_count_without_primary = 0
+        if local is None:
+            self._stalled_poll_count += 1
+            return StopReason.CANNOT_FOLLOW if self._stalled_poll_count > self._max_unanswered_polls else None
+        if self._catch_up_target is None or self._catch_up_target.timeline != primary.position.timeline:
+            self._catch_up_target = primary.position
+        if local.position >= self._catch_up_target:
+            self.voting_start_time = local.start_time
+        # A standby stalls if its history has diverged, or if the primary no longer has the WAL that it needs.
+        is_stalled = local.position < primary.position and local.position == self._last_position
+        self._stalled_poll_count = self._stalled_poll_count + 1 if is_stalled else 0
+        self._last_position = local.position
+        return StopReason.CANNOT_FOLLOW if self._stalled_poll_count > MAX_STALLED_POLLS else None
+
+    def _record_missing_primary(self, shared: SharedState) -> StopReason | None:
+        self._stalled_poll_count = 0
+        self._poll_count_without_primary += 1
+        self._recent_revisions.append(shared.revision)
+        is_elected = shared.promotion is not None and shared.promotion.is_pending
+        max_poll_count = _MAX_POLLS_BEFORE_PROMOTION if is_elected else MAX_POLLS_WITHOUT_PRIMARY
+        present_peers = shared.get_disks(self._recent_revisions[0]).keys() - {self._name}
+        # Stopping costs the vote, so it helps only if an election among all nodes can follow.
+        if self._poll_count_without_primary > max_poll_count and len(present_peers) >= self._required_peer_count:
+            return StopReason.NO_PRIMARY
+        return None

@@ -1,0 +1,61 @@
+"""The health of a replicated store, as seen from one of its machines."""
+
+from typing import Literal
+
+import msgspec
+
+from fedrouter.cluster.store.configuration import NodeConfiguration
+from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
+from fedrouter.cluster.store.promotion import fetch_server_states
+from fedrouter.cluster.store.server_monitor import ServerMonitor
+
+
+class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """`has_vote`: the server has caught up since it started, so it may take part in a failover."""
+
+    name: str
+    host: str
+    etcd_has_quorum: bool
+    role: Literal["primary", "standby", "down"]
+    has_vote: bool
+    timeline: int | None
+    lsn: int | None
+
+
+class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """`is_healthy`: one primary accepts commits, and losing any one node needs no operator."""
+
+    is_healthy: bool
+    nodes: list[NodeStatus]
+
+    @property
+    def primary_indexes(self) -> list[int]:
+        return [index for index, node in enumerate(self.nodes) if node.role == "primary"]
+
+
+def fetch_store_status(configuration: NodeConfiguration) -> StoreStatus:
+    monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
+    servers = fetch_server_states(monitors)
+    for monitor in monitors.values():
+        monitor.close()
+    nodes = []
+    with create_http_client(configuration) as http_client:
+        for address in configuration.nodes:
+            server = servers.get(address.name)
+            nodes.append(
+                NodeStatus(
+                    name=address.name,
+                    host=address.host,
+                    etcd_has_quorum=EtcdClient(http_client, [address]).has_quorum(),
+                    role="down" if server is None else "primary" if server.is_primary else "standby",
+                    has_vote=server is not None and server.has_vote,
+                    timeline=server.position.timeline if server else None,
+                    lsn=server.position.lsn if server else None,
+                )
+            )
+    is_healthy = (
+        all(node.etcd_has_quorum and node.has_vote for node in nodes)
+        and [node.role for node in nodes].count("primary") == 1
+        and len({node.timeline for node in nodes}) == 1
+    )
+    return StoreStatus(is_healthy=is_healthy, nodes=nodes)

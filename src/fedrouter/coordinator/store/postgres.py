@@ -1,0 +1,167 @@
+"""The store on PostgreSQL: one server, a managed service, or the replicated cluster.
+
+A transaction that returns has been replicated together with everything that it read. See
+journal/postgres-transactions.md for the failure that each step prevents.
+"""
+
+import contextlib
+import random
+import threading
+from collections.abc import Iterator
+from typing import Any, cast
+
+import psycopg
+import sqlalchemy
+from sqlalchemy.exc import DBAPIError, InterfaceError, InternalError, OperationalError
+from sqlalchemy.pool import ConnectionPoolEntry
+
+from fedrouter.coordinator.store.database import LockMode, StoreUnavailableError
+from fedrouter.coordinator.store.postgres_connections import Deadline, PrimaryConnector
+from fedrouter.coordinator.store.schema import BARRIER_SLOT_COUNT
+
+POOL_SIZE = 16
+_ROUND_LOCK_KEY = int.from_bytes(b"fedround")
+_LOCK_STATEMENTS = {
+    "read": "",
+    "shared": f"SELECT pg_advisory_xact_lock_shared({_ROUND_LOCK_KEY})",
+    "exclusive": f"SELECT pg_advisory_xact_lock({_ROUND_LOCK_KEY})",
+}
+_BARRIER_STATEMENT = "UPDATE commit_barriers SET counter = counter + 1 WHERE slot = %s"
+# The idle timeout misses a client that is paused in the middle of a large parameter or result.
+_EVICTION_STATEMENT = """
+SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+WHERE usename = current_user AND datname = current_database() AND wait_event_type = 'Client'
+  AND xact_start + substring(application_name FROM '^fedrouter timeout=([0-9]+ms)$')::interval < clock_timestamp()
+"""
+# InternalError includes a read-only server and a session that the idle timeout has ended.
+_OUTAGE_ERRORS = (OperationalError, InterfaceError, InternalError, psycopg.OperationalError)
+
+
+def _create_begin_statement(lock: LockMode, timeout_seconds: float) -> str:
+    """Return the settings and the lock as one round trip. SET LOCAL also works behind a connection pooler."""
+    timeout_ms = round(1000 * timeout_seconds)
+    settings = {
+        "application_name": f"fedrouter timeout={timeout_ms}ms",
+        "synchronous_commit": "on",
+        "client_min_messages": "warning",
+        # Before the client's deadline, so that the connection survives and leaves the lock's queue.
+        "lock_timeout": f"{timeout_ms * 3 // 4}ms",
+        # Releases the locks of a coordinator that is paused or cut off.
+        "idle_in_transaction_session_timeout": f"{timeout_ms // 3}ms",
+    }
+    return "".join(f"SET LOCAL {name} = '{value}'; " for name, value in settings.items()) + _LOCK_STATEMENTS[lock]
+
+
+def _get_driver_connection(connection: sqlalchemy.Connection) -> psycopg.Connection[Any]:
+    return cast(psycopg.Connection[Any], connection.connection.driver_connection)
+
+
+def _write_barrier(connection: sqlalchemy.Connection) -> None:
+    """Make COMMIT wait for a standby. Without a write it would not, although it may have read unreplicated rows."""
+    slot = random.randrange(BARRIER_SLOT_COUNT)
+    if connection.exec_driver_sql(_BARRIER_STATEMENT, (slot,)).rowcount != 1:
+        raise StoreUnavailableError(f"the table commit_barriers has no row with slot={slot}")
+
+
+def _commit_transaction(connection: sqlalchemy.Connection) -> None:
+    """PostgreSQL reports success, with only a warning, if the wait for a standby is cancelled."""
+    driver_connection, warnings = _get_driver_connection(connection), []
+
+    def record_warning(notice: psycopg.errors.Diagnostic) -> None:
+        warnings.append(notice.message_primary)
+
+    driver_connection.add_notice_handler(record_warning)
+    try:
+        connection.commit()
+    finally:
+        driver_connection.remove_notice_handler(record_warning)
+    if warnings:
+        raise StoreUnavailableError(f"the commit may not be replicated: {warnings[0]}")
+
+
+class PostgresDatabase:
+    """`url` is a libpq URL, which may list several hosts. The first transaction connects."""
+
+    def __init__(self, url: str) -> None:
+        self._connector = PrimaryConnector(url)
+        self._thread_state = threading.local()
+        self._engine = sqlalchemy.create_engine(
+            "postgresql+psycopg://",
+            isolation_level="READ COMMITTED",
+            pool_size=POOL_SIZE,
+            # The number of threads bounds the connections, so no caller waits for the pool.
+            max_overflow=-1,
+            hide_parameters=True,
+            use_native_hstore=False,
+        )
+        sqlalchemy.event.listen(self._engine, "do_connect", self._open_connection)
+
+    @contextlib.contextmanager
+    def begin_transaction(self, lock: LockMode, timeout_seconds: float) -> Iterator[sqlalchemy.Connection]:
+        """Raise StoreUnavailableError, with the outcome unknown, unless the commit is confirmed in time."""
+        deadline = self._thread_state.deadline = Deadline(timeout_seconds)
+        self._thread_state.endpoint = None
+        try:
+            with self._engine.connect() as connection:
+                try:
+                    self._start_transaction(connection, _create_begin_statement(lock, timeout_seconds), deadline)
+                    yield connection
+                    _write_barrier(connection)
+                    _commit_transaction(connection)
+                except DBAPIError as error:
+                    if isinstance(error.orig, psycopg.errors.LockNotAvailable):
+                        connection.rollback()
+                        connection.exec_driver_sql(_EVICTION_STATEMENT)
+                    raise
+                finally:
+                    self._release_connection(connection, deadline)
+        except _OUTAGE_ERRORS as error:
+            cause = error.orig if isinstance(error, DBAPIError) else error
+            if not isinstance(cause, psycopg.errors.LockNotAvailable):
+                self._abandon_server()
+            # Only the first line: a DETAIL line can quote a row.
+            reason = f"timeout_seconds={timeout_seconds:g} passed" if deadline.has_expired else str(cause)
+            raise StoreUnavailableError(f"PostgreSQL is unavailable: {reason.partition(chr(10))[0]}") from None
+        finally:
+            deadline.cancel()
+
+    def close(self) -> None:
+        self._engine.dispose()
+
+    def _open_connection(
+        self, dialect: object, record: ConnectionPoolEntry, arguments: object, parameters: object
+    ) -> psycopg.Connection[Any]:
+        deadline: Deadline = self._thread_state.deadline
+        connection, endpoint = self._connector.open_connection(deadline.get_remaining_seconds())
+        record.info["endpoint"] = self._thread_state.endpoint = endpoint
+        # SQLAlchemy runs queries of its own on a new connection.
+        deadline.watch_connection(connection)
+        return connection
+
+    def _start_transaction(self, connection: sqlalchemy.Connection, statement: str, deadline: Deadline) -> None:
+        for is_last_attempt in (False, True):
+            deadline.watch_connection(_get_driver_connection(connection))
+            self._thread_state.endpoint = connection.info["endpoint"]
+            try:
+                connection.exec_driver_sql(statement)
+                return
+            except DBAPIError as error:
+                # The server may have closed a pooled connection long ago. SQLAlchemy reconnects after the rollback.
+                if is_last_attempt or not error.connection_invalidated or deadline.has_expired:
+                    raise
+                connection.rollback()
+
+    @staticmethod
+    def _release_connection(connection: sqlalchemy.Connection, deadline: Deadline) -> None:
+        """Roll back under the deadline, then keep the timer away from the connection's next user."""
+        with contextlib.suppress(DBAPIError):
+            connection.rollback()
+        deadline.cancel()
+        if deadline.has_expired:
+            connection.invalidate()
+
+    def _abandon_server(self) -> None:
+        """Each pooled connection to a paused or deposed primary would cost another timeout."""
+        if self._thread_state.endpoint is not None:
+            self._connector.record_failure(self._thread_state.endpoint)
+            self._engine.dispose()

@@ -1,0 +1,111 @@
+"""Connections to the primary among several PostgreSQL hosts, under a deadline that a paused server cannot exceed."""
+
+import contextlib
+import os
+import socket
+import threading
+import time
+from concurrent.futures import Future
+from typing import Any
+
+import psycopg
+from psycopg.conninfo import conninfo_to_dict
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.transport import is_loopback_host
+
+Endpoint = tuple[str, str]
+
+
+class Deadline:
+    """Shuts down the socket of a connection at a fixed time, which interrupts any call that is blocked on it.
+
+    No libpq or server setting does: a paused server runs no timer, and its kernel still acknowledges packets.
+    """
+
+    def __init__(self, timeout_seconds: float) -> None:
+        self._end_time = time.monotonic() + timeout_seconds
+        self._lock = threading.Lock()
+        self._socket: socket.socket | None = None
+        self._timer = threading.Timer(timeout_seconds, self._shut_down_socket)
+        self._timer.daemon = True
+        self.has_expired = False
+        self._timer.start()
+
+    def get_remaining_seconds(self) -> float:
+        return max(0.0, self._end_time - time.monotonic())
+
+    def watch_connection(self, connection: psycopg.Connection[Any] | None) -> None:
+        """Replace the watched connection."""
+        with self._lock:
+            if self._socket is not None:
+                self._socket.close()
+                self._socket = None
+            if connection is not None:
+                # A duplicate, because libpq may close its descriptor and another thread may then reuse the number.
+                self._socket = socket.socket(fileno=os.dup(connection.fileno()))
+        if connection is not None and self.get_remaining_seconds() == 0:
+            self._shut_down_socket()
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+        self.watch_connection(None)
+
+    def _shut_down_socket(self) -> None:
+        with self._lock, contextlib.suppress(OSError):
+            self.has_expired = True
+            if self._socket is not None:
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+
+class PrimaryConnector:
+    """Tries the hosts of a libpq URL in turn, the one that failed most recently last.
+
+    A deposed primary still accepts connections as read-write, so a fixed order could select it every time.
+    """
+
+    def __init__(self, url: str) -> None:
+        try:
+            parameters = {name: str(value) for name, value in conninfo_to_dict(url).items()}
+        except psycopg.Error:
+            # libpq's message quotes the URL, password included.
+            raise InvalidInputError("database_url is not of the form postgresql://USER:PASSWORD@HOST/NAME") from None
+        hosts, ports = parameters.pop("host", "").split(","), parameters.pop("port", "").split(",")
+        if len(ports) not in (1, len(hosts)):
+            raise InvalidInputError(f"database_url has host_count={len(hosts)} but port_count={len(ports)}")
+        self._endpoints: list[Endpoint] = list(zip(hosts, ports * (len(hosts) // len(ports)), strict=True))
+        self._lock = threading.Lock()
+        # 2 s is libpq's minimum.
+        defaults = {"connect_timeout": "2", "target_session_attrs": "read-write"}
+        if any(host and not host.startswith("/") and not is_loopback_host(host) for host in hosts):
+            # libpq's default falls back to plain text, and never verifies the server.
+            defaults["sslmode"] = os.environ.get("PGSSLMODE", "verify-full")
+        self._parameters: dict[str, Any] = defaults | parameters
+
+    def open_connection(self, timeout_seconds: float) -> tuple[psycopg.Connection[Any], Endpoint]:
+        """Raise psycopg.OperationalError unless a primary accepts within `timeout_seconds`."""
+        future: Future[tuple[psycopg.Connection[Any], Endpoint]] = Future()
+        threading.Thread(target=self._try_endpoints, args=(future,), name="postgres-connect", daemon=True).start()
+        try:
+            return future.result(timeout_seconds)
+        except TimeoutError:
+            # The attempt goes on, so that the order of the hosts improves for the next one.
+            future.add_done_callback(lambda _: future.exception() or future.result()[0].close())
+            raise psycopg.OperationalError("no primary accepted a connection in time") from None
+
+    def record_failure(self, endpoint: Endpoint) -> None:
+        with self._lock:
+            self._endpoints = sorted(self._endpoints, key=endpoint.__eq__)
+
+    def _try_endpoints(self, future: Future[tuple[psycopg.Connection[Any], Endpoint]]) -> None:
+        failures = []
+        for endpoint in self._endpoints:
+            try:
+                connection = psycopg.connect(host=endpoint[0], port=endpoint[1], **self._parameters)
+            except psycopg.Error as error:
+                failures.append(" ".join(str(error).split()))
+                self.record_failure(endpoint)
+            else:
+                future.set_result((connection, endpoint))
+                return
+        future.set_exception(psycopg.OperationalError("; ".join(failures)))

@@ -1,0 +1,192 @@
+"""What a transaction on PostgreSQL must not report, and how long it may block."""
+
+import contextlib
+import signal
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import psycopg
+import pytest
+import sqlalchemy
+
+from fedrouter.cluster.processes import poll_until, send_signal
+from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.coordinator.store.database import StoreUnavailableError
+from fedrouter.coordinator.store.postgres import PostgresDatabase
+from fedrouter.coordinator.store.postgres_connections import PrimaryConnector
+from tests.support.cluster import wait_until
+from tests.support.postgres import create_test_tables, run_postgres_server
+
+# A call without a working deadline blocks until this timeout fails the test.
+pytestmark = [pytest.mark.replicated, pytest.mark.timeout(120)]
+
+LONG_TIMEOUT_SECONDS = 60.0
+WAITING_BACKENDS = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    """Not the session's server, because these tests pause it and change its settings."""
+    with run_postgres_server(tmp_path_factory.mktemp("postgres")) as server:
+        yield server
+
+
+@pytest.fixture
+def url(server):
+    url = server.create_database()
+    with contextlib.closing(PostgresDatabase(url)) as database:
+        create_test_tables(database)
+    return url
+
+
+@pytest.fixture
+def database(url):
+    with contextlib.closing(PostgresDatabase(url)) as database:
+        yield database
+
+
+def run_statement(database, statement, lock="read", timeout_seconds=LONG_TIMEOUT_SECONDS):
+    with database.begin_transaction(lock, timeout_seconds) as connection:
+        result = connection.exec_driver_sql(statement)
+        return result.scalars().all() if result.returns_rows else None
+
+
+@contextlib.contextmanager
+def require_absent_standby(server, url):
+    """Put the server in the state of a primary that is deposed, or cut off from both standbys."""
+
+    def is_commit_blocked():
+        with contextlib.closing(psycopg.connect(url)) as connection:
+            connection.pgconn.send_query(b"UPDATE commit_barriers SET counter = 1 WHERE slot = 0")
+            return poll_until(lambda: server.execute_statement(f"SELECT pg_cancel_backend(pid) {WAITING_BACKENDS}"), 1)
+
+    server.execute_statement("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+    server.execute_statement("SELECT pg_reload_conf()")
+    try:
+        wait_until(is_commit_blocked)
+        wait_until(lambda: not server.execute_statement(f"SELECT 1 {WAITING_BACKENDS}"))
+        yield
+    finally:
+        server.execute_statement("ALTER SYSTEM RESET synchronous_standby_names")
+        server.execute_statement("SELECT pg_reload_conf()")
+
+
+@contextlib.contextmanager
+def pause_processes(processes):
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(processes, signal.SIGCONT)
+
+
+def test_read_of_an_unreplicated_row_is_not_reported(server, url, database):
+    with require_absent_standby(server, url):
+        server.execute_statement("INSERT INTO records VALUES (1)", url.rpartition("/")[2])
+        with pytest.raises(StoreUnavailableError, match="timeout_seconds=1 passed"):
+            run_statement(database, "SELECT record_id FROM records", timeout_seconds=1)
+    assert run_statement(database, "SELECT record_id FROM records") == [1]
+
+
+def test_cancelled_replication_wait_is_not_a_success(server, url):
+    # The URL's own options must not silence the warning or skip the wait.
+    database = PostgresDatabase(url + "?options=-cclient_min_messages%3Derror%20-csynchronous_commit%3Doff")
+    with contextlib.closing(database), ThreadPoolExecutor() as executor, require_absent_standby(server, url):
+        future = executor.submit(run_statement, database, "INSERT INTO records VALUES (1)")
+        wait_until(lambda: server.execute_statement(f"SELECT pg_cancel_backend(pid) {WAITING_BACKENDS}"), 20)
+        with pytest.raises(StoreUnavailableError, match="may not be replicated"):
+            future.result()
+
+
+def test_deadline_ends_a_transaction_on_a_paused_server(server, database):
+    run_statement(database, "SELECT 1")
+    with pause_processes(find_server_processes(server.data_path)), pytest.raises(StoreUnavailableError):
+        run_statement(database, "SELECT 1", timeout_seconds=0.5)
+    assert run_statement(database, "SELECT 1") == [1]
+
+
+def test_deadline_covers_connecting(server, url):
+    database = PostgresDatabase(url + "?connect_timeout=0")
+    with pause_processes(find_server_processes(server.data_path)), pytest.raises(StoreUnavailableError):
+        run_statement(database, "SELECT 1", timeout_seconds=0.5)
+
+
+def test_deadline_covers_the_first_queries_on_a_new_connection(database, monkeypatch):
+    open_connection = PrimaryConnector.open_connection
+    with contextlib.ExitStack() as stack:
+
+        def open_and_pause(connector, timeout_seconds):
+            connection, endpoint = open_connection(connector, LONG_TIMEOUT_SECONDS)
+            stack.enter_context(pause_processes([psutil.Process(connection.info.backend_pid)]))
+            return connection, endpoint
+
+        monkeypatch.setattr(PrimaryConnector, "open_connection", open_and_pause)
+        with pytest.raises(StoreUnavailableError):
+            run_statement(database, "SELECT 1", timeout_seconds=1)
+
+
+def test_unresponsive_host_is_skipped(server, url):
+    with socket.create_server(("127.0.0.1", 0)) as silent_socket:
+        database = PostgresDatabase(url.replace("@", f"@127.0.0.1:{silent_socket.getsockname()[1]},"))
+        assert run_statement(database, "SELECT inet_server_port()") == [server.port]
+        database.close()
+
+
+def test_deposed_primary_is_tried_last_after_a_timeout(server, url, postgres_server):
+    database_name = url.rpartition("/")[2]
+    postgres_server.execute_statement(f"CREATE DATABASE {database_name} OWNER fedrouter")
+    with contextlib.closing(PostgresDatabase(url.replace(f":{server.port}", f":{postgres_server.port}"))) as successor:
+        create_test_tables(successor)
+    database = PostgresDatabase(url.replace(f":{server.port}", f":{server.port},127.0.0.1:{postgres_server.port}"))
+    assert run_statement(database, "SELECT inet_server_port()") == [server.port]
+    with contextlib.closing(database), require_absent_standby(server, url):
+        with pytest.raises(StoreUnavailableError):
+            run_statement(database, "SELECT inet_server_port()", timeout_seconds=1)
+        assert run_statement(database, "SELECT inet_server_port()") == [postgres_server.port]
+
+
+def try_exclusive_lock(database):
+    with contextlib.suppress(StoreUnavailableError):
+        return run_statement(database, "SELECT count(*) FROM records", "exclusive", timeout_seconds=1)
+
+
+@pytest.mark.parametrize("is_reading_result", [False, True], ids=["idle", "reading_result"])
+def test_paused_coordinator_loses_its_lock_and_its_transaction(url, database, monkeypatch, is_reading_result):
+    # The deadline's thread is paused together with the rest of the coordinator.
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Timer, "start", lambda timer: None)
+        transaction = database.begin_transaction("shared", timeout_seconds=3)
+        connection = transaction.__enter__()
+    connection.exec_driver_sql("INSERT INTO records VALUES (1)")
+    session = connection.connection.driver_connection.pgconn
+    if is_reading_result:
+        session.send_query(b"SELECT repeat('x', 1000000) FROM generate_series(1, 100)")
+    with contextlib.closing(PostgresDatabase(url)) as other_database:
+        assert wait_until(lambda: try_exclusive_lock(other_database), 30) == [0]
+    with pytest.raises(StoreUnavailableError):
+        transaction.__exit__(None, None, None)
+    assert run_statement(database, "SELECT count(*) FROM records") == [0]
+
+
+def test_lock_holder_within_its_deadline_is_not_evicted(url, database):
+    with contextlib.closing(PostgresDatabase(url)) as other_database:
+        with database.begin_transaction("shared", LONG_TIMEOUT_SECONDS) as connection:
+            connection.exec_driver_sql("INSERT INTO records VALUES (1)")
+            assert try_exclusive_lock(other_database) is None
+            run_statement(other_database, "INSERT INTO records VALUES (2)", "shared")
+        assert run_statement(other_database, "SELECT count(*) FROM records", "exclusive") == [2]
+
+
+def test_closed_pooled_connection_is_replaced_without_an_error(server, database):
+    [backend_pid] = run_statement(database, "SELECT pg_backend_pid()")
+    server.execute_statement(f"SELECT pg_terminate_backend({backend_pid}, 30000)")
+    assert run_statement(database, "SELECT pg_backend_pid()") != [backend_pid]
+
+
+def test_error_in_the_body_rolls_back_and_passes_through(database):
+    with pytest.raises(sqlalchemy.exc.IntegrityError), database.begin_transaction("shared", 60) as connection:
+        connection.exec_driver_sql("INSERT INTO records VALUES (1)")
+        connection.exec_driver_sql("INSERT INTO records VALUES (1)")
+    assert run_statement(database, "SELECT count(*) FROM records") == [0]
