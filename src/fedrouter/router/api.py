@@ -1,39 +1,51 @@
 """The HTTP API of one worker of a routing node."""
 
+import time
+from collections.abc import Callable
+
 import msgspec
 
 from fedrouter.errors import NotFoundError, RetryLaterError
+from fedrouter.policy.table import RoutingTable
 from fedrouter.router import metrics
-from fedrouter.router.counters import ERROR_STATUSES, FIRST_ERROR_COUNT, Array
+from fedrouter.router.counters import RequestCounters
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.feedback import FeedbackLog
 from fedrouter.router.http.connection import Endpoint, HttpConnection
 from fedrouter.router.http.listeners import check_token
 from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
-from fedrouter.router.query_queue import QueryQueue
-from fedrouter.router.request_decoding import decode_json_batch, decode_query_options, decode_raw_batch
-from fedrouter.router.shared_state import SharedState
+from fedrouter.router.messages import Feedback
+from fedrouter.router.openapi import create_openapi_document
+from fedrouter.router.query_queue import OVERLOAD_REPLY, QueryQueue
+from fedrouter.router.request_decoding import decode_json, decode_json_batch, decode_query_options, decode_raw_batch
 
 MAX_ROUTE_BODY_SIZE = 256 << 10
 MAX_BATCH_BODY_SIZE = 128 << 20
+MAX_FEEDBACK_BODY_SIZE = 4 << 10
+# For load shedding, this many bytes of a batch count as one single query.
+_BATCH_BYTES_PER_QUERY = 16 << 10
 
 
 class RouterApi:
     """Implements `http.connection.Application`."""
 
-    def __init__(self, engine: DecisionEngine, state: SharedState, token: bytes, counters: Array, index: int) -> None:
-        self._engine = engine
-        self._state = state
-        self._token = token
-        self._all_counters, self._counters = counters, counters[index]
-        queue = QueryQueue(engine, self.count_error)
-        self.flush_replies = queue.flush_replies
+    def __init__(
+        self, engine: DecisionEngine, feedback_log: FeedbackLog, token: bytes, counters: RequestCounters,
+        render_metrics: Callable[[RoutingTable | None], bytes],
+    ) -> None:  # fmt: skip
+        self._engine, self._feedback_log, self._token = engine, feedback_log, token
+        self._counters, self._render_metrics = counters, render_metrics
+        self._queue = queue = QueryQueue(engine, counters)
+        self.flush_replies, self.count_error = queue.flush_replies, counters.count_error
         self._endpoints = {
             b"/v1/route": (b"POST", Endpoint(queue.add_request, MAX_ROUTE_BODY_SIZE)),
             b"/v1/route/batch": (b"POST", Endpoint(self._route_batch, MAX_BATCH_BODY_SIZE)),
+            b"/v1/feedback": (b"POST", Endpoint(self._record_feedback, MAX_FEEDBACK_BODY_SIZE)),
             b"/v1/table": (b"GET", Endpoint(self._describe_table)),
             b"/healthz": (b"GET", Endpoint(self._report_health)),
             b"/readyz": (b"GET", Endpoint(self._report_readiness)),
             b"/metrics": (b"GET", Endpoint(self._report_metrics)),
+            b"/openapi.json": (b"GET", Endpoint(self._describe_api)),
         }
 
     def resolve_endpoint(self, head: RequestHead) -> Endpoint:
@@ -46,11 +58,13 @@ class RouterApi:
             raise HttpError(405, "method_not_allowed", f"expected {method.decode()}", b"Allow: %b\r\n" % method)
         return endpoint
 
-    def count_error(self, http_status: int) -> None:
-        self._counters[FIRST_ERROR_COUNT + ERROR_STATUSES.index(http_status)] += 1
-
     def _route_batch(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         self.flush_replies()
+        if not self._queue.admit_load(1 + len(body) // _BATCH_BYTES_PER_QUERY):
+            self._counters.count_shed_requests(1)
+            connection.write(OVERLOAD_REPLY)
+            return
+        start_time_ns = time.perf_counter_ns()
         table = self._engine.get_table()
         dimension = table.embedding_space.dimension
         if head.headers.get(b"content-type", b"").lower().startswith(b"application/octet-stream"):
@@ -58,6 +72,16 @@ class RouterApi:
         else:
             embeddings, options = decode_json_batch(body, dimension)
         _send_json(connection, self._engine.route_batch(table, embeddings, options))
+        self._counters.count_duration(start_time_ns, 1)
+
+    def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
+        feedback = decode_json(body, Feedback)
+        connection.reply_from_thread(
+            lambda: encode_reply(200, msgspec.json.encode(self._feedback_log.record_feedback(feedback)))
+        )
+
+    def _describe_api(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
+        _send_json(connection, create_openapi_document())
 
     def _describe_table(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         _send_json(connection, self._engine.describe_table())
@@ -73,8 +97,7 @@ class RouterApi:
             table = self._engine.get_table()
         except RetryLaterError:
             table = None
-        content = metrics.render_metrics(self._all_counters, self._state, table)
-        connection.send_reply(encode_reply(200, content, metrics.CONTENT_TYPE))
+        connection.send_reply(encode_reply(200, self._render_metrics(table), metrics.CONTENT_TYPE))
 
 
 def _send_json(connection: HttpConnection, value: object) -> None:

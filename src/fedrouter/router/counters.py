@@ -2,6 +2,7 @@
 
 import hashlib
 import mmap
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -13,13 +14,13 @@ from fedrouter.policy.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, STATUS_OK
 
 Array = NDArray[Any]
 
-ERROR_STATUSES = (400, 401, 404, 405, 408, 413, 417, 422, 431, 500, 503)
+ERROR_STATUSES = (400, 401, 404, 405, 408, 409, 413, 417, 422, 431, 500, 503)
 # Bucket i counts requests answered in under 2**(i + 4) microseconds. The last bucket has no limit.
 DURATION_BUCKET_COUNT = 18
 _MODEL_SLOT_COUNT = 512
 
 DECISION_COUNT, UNFAMILIAR_COUNT, EXPLORATION_COUNT, AUDIT_FAILURE_COUNT = range(4)
-SHED_COUNT, START_COUNT, CONNECTION_COUNT, DURATION_SUM_US, FIRST_ERROR_COUNT = range(4, 9)
+SHED_COUNT, START_COUNT, DURATION_SUM_US, FIRST_ERROR_COUNT = range(4, 8)
 FIRST_DURATION_BUCKET = FIRST_ERROR_COUNT + len(ERROR_STATUSES)
 # A slot is a hash of a model's name, then its decision count, so counts survive changes of the model pool.
 _FIRST_MODEL_SLOT = FIRST_DURATION_BUCKET + DURATION_BUCKET_COUNT
@@ -29,6 +30,27 @@ _ROW_SIZE = _FIRST_MODEL_SLOT + 2 * _MODEL_SLOT_COUNT
 def create_counters(worker_count: int) -> NDArray[np.int64]:
     """Return zeroed rows in memory that forked children share."""
     return np.frombuffer(mmap.mmap(-1, 8 * worker_count * _ROW_SIZE), np.int64).reshape(worker_count, _ROW_SIZE)
+
+
+class RequestCounters:
+    """Updates one worker's row. A memoryview is several times faster than NumPy for single elements."""
+
+    def __init__(self, row: Array) -> None:
+        self._values = row.data
+
+    def count_error(self, http_status: int, request_count: int = 1) -> None:
+        status_index = ERROR_STATUSES.index(http_status if http_status in ERROR_STATUSES else 500)
+        self._values[FIRST_ERROR_COUNT + status_index] += request_count
+
+    def count_shed_requests(self, request_count: int) -> None:
+        self._values[SHED_COUNT] += request_count
+        self.count_error(503, request_count)
+
+    def count_duration(self, start_time_ns: int, request_count: int) -> None:
+        duration_us = (time.perf_counter_ns() - start_time_ns) // 1000
+        bucket_index = min((duration_us >> 4).bit_length(), DURATION_BUCKET_COUNT - 1)
+        self._values[FIRST_DURATION_BUCKET + bucket_index] += request_count
+        self._values[DURATION_SUM_US] += duration_us * request_count
 
 
 def assign_model_counters(row: Array, models: Sequence[str]) -> NDArray[np.int64]:

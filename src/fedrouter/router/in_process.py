@@ -17,6 +17,8 @@ from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decisi
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router.counters import create_counters
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.feedback import FeedbackLog
+from fedrouter.router.messages import FeedbackReceipt, create_feedback
 from fedrouter.router.options import RouteKeywords, create_options
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
@@ -76,9 +78,9 @@ class Router:
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
         on_audit_failure: AuditFailurePolicy = "drop",
     ) -> None:
-        is_loaded = isinstance(credentials_path, Credentials)
+        source = credentials_path
         self._settings = NodeSettings(
-            credentials=credentials_path if is_loaded else load_credentials(credentials_path),  # type: ignore[arg-type]
+            credentials=source if isinstance(source, Credentials) else load_credentials(source),
             data_directory=create_private_directory(data_directory),
             name=name or get_default_name(),
             floor_directory=None if floor_directory is None else Path(floor_directory),
@@ -90,6 +92,7 @@ class Router:
             on_audit_failure=on_audit_failure,
         )
         self._loader = TableLoader(self._settings)
+        self._feedback_log = FeedbackLog(self._settings)
         self._mutex = threading.Lock()
         self._is_closed = False
         self._member: _NodeMember | None = None
@@ -130,6 +133,12 @@ class Router:
             engine = (self._member or self._join_node()).engine
             table = engine.get_table()
             return engine.route_batch(table, table.convert_embeddings(embeddings, axis_count=2), options)
+
+    def record_feedback(
+        self, decision_id: str | None, quality: float, cost: float, model: str | None = None
+    ) -> FeedbackReceipt:
+        """Add an evaluation to the log in `data_directory/feedback`. This waits for the disk."""
+        return self._feedback_log.record_feedback(create_feedback(decision_id, quality, cost, model))
 
     def close(self) -> None:
         with self._mutex:
@@ -175,7 +184,7 @@ def _wait_for_table(member: _NodeMember, timeout_seconds: float) -> None:
 def _detach_routers() -> None:
     """A forked child has none of the parent's threads, so it joins the node anew on first use."""
     for router in _routers:
-        router._mutex = threading.Lock()
+        router._mutex, router._feedback_log = threading.Lock(), FeedbackLog(router._settings)
         router._leave_node()
 
 

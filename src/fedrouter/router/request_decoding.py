@@ -67,7 +67,7 @@ def decode_embedding(value: msgspec.Raw, dimension: int, subject: str = "embeddi
 def decode_json_batch(body: bytes, dimension: int) -> tuple[NDArray[np.float32], RouteOptions]:
     """`embeddings` is an array of embeddings, or one base64 string of all rows."""
     request = decode_json(body, BatchRequest)
-    if memoryview(request.embeddings)[:1] == b'"':
+    if bytes(memoryview(request.embeddings)[:1]) == b'"':
         try:
             content = pybase64.b64decode(decode_json(request.embeddings, str), validate=True)
         except ValueError:

@@ -13,13 +13,15 @@ import uvloop
 from fedrouter.errors import ConflictError
 from fedrouter.formats.files import create_private_directory
 from fedrouter.router.api import RouterApi
-from fedrouter.router.counters import START_COUNT, create_counters
+from fedrouter.router.counters import START_COUNT, RequestCounters, create_counters
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.feedback import FeedbackLog
 from fedrouter.router.http.connection import HttpLimits, ServerState
 from fedrouter.router.http.listeners import bind_listeners, load_token
 from fedrouter.router.http.server import serve_http
 from fedrouter.router.http.supervisor import supervise_workers
 from fedrouter.router.locks import open_private_file, try_lock_file
+from fedrouter.router.metrics import render_metrics
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_state import SharedState
 from fedrouter.router.table_loader import TableLoader
@@ -76,7 +78,10 @@ class RouterServer:
         engine = DecisionEngine(self._settings, self._state, self._loader, self._counters[index])
 
         async def serve() -> None:
-            api = RouterApi(engine, self._state, self._token, self._counters, index)
+            api = RouterApi(
+                engine, FeedbackLog(self._settings), self._token, RequestCounters(self._counters[index]),
+                functools.partial(render_metrics, self._counters, self._state),
+            )  # fmt: skip
             await serve_http(ServerState(api, HttpLimits()), listener, self._tls_context)
 
         with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
@@ -84,5 +89,6 @@ class RouterServer:
         engine.audit_writer.close()
 
     def _close_inherited_files(self) -> None:
-        for resource in (self._lock_file, *self._listeners):
-            resource.close()
+        self._lock_file.close()
+        for listener in self._listeners:
+            listener.close()

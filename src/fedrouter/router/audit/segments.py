@@ -16,11 +16,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import MAX_DIMENSION
 from fedrouter.router.locks import try_lock_file
 
 _MAGIC = b"FRAUDIT\0"
 _FORMAT_VERSION = 1
-_HEADER = struct.Struct("<8sHHIQQQ64s44s20x")
+_HEADER = struct.Struct("<8sHHIQQQ64s24x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
 
 HEADER_SIZE = _HEADER.size
@@ -41,10 +42,9 @@ class SegmentHeader(NamedTuple):
     first_sequence: int
     end_sequence: int
     blend_digest: str
-    public_key: str
 
     def to_bytes(self) -> bytes:
-        return _HEADER.pack(_MAGIC, _FORMAT_VERSION, *self[:5], self.blend_digest.encode(), self.public_key.encode())
+        return _HEADER.pack(_MAGIC, _FORMAT_VERSION, *self[:5], self.blend_digest.encode())
 
 
 class Segment(NamedTuple):
@@ -62,14 +62,15 @@ def read_header(file: FileIO) -> SegmentHeader:
     content = os.pread(file.fileno(), HEADER_SIZE, 0)
     if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
         raise InvalidInputError(f"audit segment {file.name} has a damaged header", "invalid_audit_log")
-    _, format_version, state, dimension, version, first_sequence, end_sequence, *texts = _HEADER.unpack(content)
+    _, format_version, state, dimension, version, first_sequence, end_sequence, digest = _HEADER.unpack(content)
     if format_version != _FORMAT_VERSION:
         raise InvalidInputError(
             f"audit segment {file.name} has format_version={format_version}; this release reads {_FORMAT_VERSION}",
             "invalid_audit_log",
         )
-    blend_digest, public_key = (text.rstrip(b"\0").decode("latin-1") for text in texts)
-    return SegmentHeader(state, dimension, version, first_sequence, end_sequence, blend_digest, public_key)
+    if not 2 <= dimension <= MAX_DIMENSION or not re.fullmatch(b"[0-9a-f]{64}|\0{64}", digest):
+        raise InvalidInputError(f"audit segment {file.name} has a damaged header", "invalid_audit_log")
+    return SegmentHeader(state, dimension, version, first_sequence, end_sequence, digest.rstrip(b"\0").decode())
 
 
 def has_writer(file: FileIO) -> bool:

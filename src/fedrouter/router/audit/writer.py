@@ -80,7 +80,7 @@ class AuditWriter:
         sequence = self.next_sequence
         header = SegmentHeader(
             SegmentState.OPEN, table.embedding_space.dimension, table.version, sequence, sequence,
-            table.blend_digest or "", self._settings.credentials.public_key,
+            table.blend_digest or "",
         )  # fmt: skip
         path = Segment(self.stream_id, sequence, table.version).get_path(self._settings.data_directory)
         path.parent.mkdir(mode=0o700, exist_ok=True)

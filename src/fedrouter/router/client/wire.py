@@ -16,9 +16,8 @@ from fedrouter.router.options import RouteKeywords, create_options
 
 ReplyT = TypeVar("ReplyT")
 
-_DECODERS = {
-    reply_type: msgspec.json.Decoder(reply_type) for reply_type in (Decision, BatchDecision, TableInfo, FeedbackReceipt)
-}
+_DECISION_DECODER = msgspec.json.Decoder(Decision)
+_BATCH_DECODER = msgspec.json.Decoder(BatchDecision)
 
 
 class Request(NamedTuple, Generic[ReplyT]):
@@ -35,7 +34,7 @@ class Request(NamedTuple, Generic[ReplyT]):
 def create_route_request(embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
     options = msgspec.json.encode(create_options(cost_weight, keywords))
     body = b'{"embedding":"%b",%b' % (pybase64.b64encode(_convert_embeddings(embedding, 1).data), options[1:])
-    return Request(b"POST", b"/v1/route", b"application/json", body, _get_decoder(Decision))
+    return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER)
 
 
 def create_batch_request(embeddings: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[BatchDecision]:
@@ -47,18 +46,18 @@ def create_batch_request(embeddings: ArrayLike, cost_weight: float, keywords: Ro
     if len(array):
         fields["dimension"] = array.shape[1]
     target = b"/v1/route/batch?" + urlencode(fields).encode()
-    return Request(b"POST", target, b"application/octet-stream", array.tobytes(), _get_decoder(BatchDecision))
+    return Request(b"POST", target, b"application/octet-stream", array.tobytes(), _BATCH_DECODER)
 
 
 def create_table_request() -> Request[TableInfo]:
-    return Request(b"GET", b"/v1/table", b"application/json", b"", _get_decoder(TableInfo))
+    return Request(b"GET", b"/v1/table", b"application/json", b"", msgspec.json.Decoder(TableInfo))
 
 
 def create_feedback_request(
     decision_id: str | None, quality: float, cost: float, model: str | None
 ) -> Request[FeedbackReceipt]:
     body = msgspec.json.encode(create_feedback(decision_id, quality, cost, model))
-    return Request(b"POST", b"/v1/feedback", b"application/json", body, _get_decoder(FeedbackReceipt), True)
+    return Request(b"POST", b"/v1/feedback", b"application/json", body, msgspec.json.Decoder(FeedbackReceipt), True)
 
 
 class ReplyParser:
@@ -86,10 +85,6 @@ class ReplyParser:
         self._reply = self._parser.get_status_code(), b"".join(self._parts)
         self._parts = []
         self.is_keep_alive = self._parser.should_keep_alive()
-
-
-def _get_decoder(reply_type: type[ReplyT]) -> "msgspec.json.Decoder[ReplyT]":
-    return _DECODERS[reply_type]
 
 
 def _convert_embeddings(values: ArrayLike, axis_count: int) -> NDArray[np.float32]:

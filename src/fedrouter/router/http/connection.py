@@ -5,20 +5,16 @@ cached by their exact bytes, so the repeated head of a keep-alive client is pars
 """
 
 import asyncio
-import logging
-import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
 from fedrouter.errors import FedRouterError, InputTooLargeError, RetryLaterError
-from fedrouter.router.http.messages import HttpError, RequestHead, RequestParser, encode_error_reply
+from fedrouter.router.http.messages import HttpError, RequestHead, RequestParser, convert_exception, encode_error_reply
 
 _MAX_CACHED_HEAD_COUNT = 2048
 _MAX_CACHED_HEAD_SIZE = 2048
 _LINGER_SECONDS = 2
-
-_logger = logging.getLogger(__name__)
 
 Handler = Callable[["HttpConnection", RequestHead, bytes], None]
 
@@ -67,12 +63,7 @@ class ServerState:
 
 
 class HttpConnection(asyncio.Protocol):
-    """Handlers use `write` and `send_reply`."""
-
-    __slots__ = (
-        "_body_parts", "_buffer", "_chunk_parser", "_deadline", "_endpoint", "_head", "_is_closing", "_is_idle",
-        "_received_size", "_state", "_transport", "write",
-    )  # fmt: skip
+    """Handlers use `write`, `send_reply` or `reply_from_thread`."""
 
     _transport: asyncio.Transport
     write: Callable[[bytes], None]
@@ -81,6 +72,9 @@ class HttpConnection(asyncio.Protocol):
         self._state = state
         self._deadline = state.seconds + state.limits.head_timeout_seconds
         self._is_idle = True  # Between requests, with nothing buffered.
+        self._is_waiting = False  # For a thread to produce a reply.
+        self._is_write_paused = False
+        self._is_last_request = False
         self._is_closing = False
         self._buffer = b""  # Input that is not part of a body.
         self._head: RequestHead | None = None  # Set while a body is incomplete.
@@ -120,18 +114,27 @@ class HttpConnection(asyncio.Protocol):
         self.write = _discard_output
 
     def pause_writing(self) -> None:
-        self._transport.pause_reading()
+        self._is_write_paused = True
+        self._update_reading()
 
     def resume_writing(self) -> None:
-        self._transport.resume_reading()
+        self._is_write_paused = False
+        self._update_reading()
 
     def send_reply(self, reply: bytes) -> None:
         """Write a whole reply now, after the deferred replies to earlier requests."""
         self._state.application.flush_replies()
         self.write(reply)
 
+    def reply_from_thread(self, create_reply: Callable[[], bytes]) -> None:
+        """Run blocking work outside the event loop. Later requests of this connection wait for its reply."""
+        self._state.application.flush_replies()
+        self._is_waiting, self._is_idle = True, False
+        self._update_reading()
+        asyncio.get_running_loop().run_in_executor(None, create_reply).add_done_callback(self._finish_thread)
+
     def check_deadline(self) -> None:
-        if self._state.seconds <= self._deadline:
+        if self._state.seconds <= self._deadline or self._is_waiting:
             return
         if self._is_closing or self._transport.get_write_buffer_size():
             self._transport.abort()
@@ -153,7 +156,7 @@ class HttpConnection(asyncio.Protocol):
             self._deadline = state.seconds + state.limits.head_timeout_seconds
         data, offset = self._buffer + data, 0
         try:
-            while offset < len(data) and not self._is_closing:
+            while offset < len(data) and not self._is_closing and not self._is_waiting:
                 new_offset = self._read_head(data, offset) if self._head is None else self._read_body(data, offset)
                 if new_offset == offset:
                     break
@@ -163,7 +166,7 @@ class HttpConnection(asyncio.Protocol):
         if self._is_closing:
             return
         self._buffer = data[offset:]
-        self._is_idle = not self._buffer and self._head is None
+        self._is_idle = not self._buffer and self._head is None and not self._is_waiting
         if self._is_idle:
             self._deadline = state.seconds + state.limits.idle_timeout_seconds
 
@@ -236,12 +239,12 @@ class HttpConnection(asyncio.Protocol):
         head, state = self._head, self._state
         self._release_body()
         self._deadline = state.seconds + state.limits.head_timeout_seconds
-        is_reply_final = state.is_stopping or not head.is_keep_alive
-        if is_reply_final:
+        self._is_last_request = state.is_stopping or not head.is_keep_alive
+        if self._is_last_request:
             state.application.flush_replies()
             self.write = self._write_final_reply
         self._call_handler(self._endpoint.handle, head, body)
-        if is_reply_final:
+        if self._is_last_request and not self._is_waiting:
             self._close()
 
     def _write_final_reply(self, content: bytes) -> None:
@@ -254,14 +257,31 @@ class HttpConnection(asyncio.Protocol):
         except Exception as error:
             self._report_failure(error)
 
-    def _report_failure(self, error: BaseException) -> None:
-        if not isinstance(error, FedRouterError):
-            # The message of an unexpected exception could quote the request.
-            stack = "".join(traceback.format_tb(error.__traceback__))
-            _logger.error("request handler failed", extra={"error_type": type(error).__name__, "stack": stack})
-            error = FedRouterError(f"internal error: {type(error).__name__}", "internal_error")
+    def _report_failure(self, cause: BaseException) -> None:
+        error = convert_exception(cause)
         self._state.application.count_error(error.http_status)
         self.send_reply(encode_error_reply(error))
+
+    def _finish_thread(self, future: "asyncio.Future[bytes]") -> None:
+        self._is_waiting = False
+        if (error := future.exception()) is not None:
+            self._report_failure(error)
+        else:
+            self.write(future.result())
+        if self._is_closing:
+            return
+        if self._is_last_request:
+            self._close()
+            return
+        self._deadline = self._state.seconds + self._state.limits.head_timeout_seconds
+        self._consume_input(b"")
+        self._update_reading()
+
+    def _update_reading(self) -> None:
+        if self._is_waiting or self._is_write_paused:
+            self._transport.pause_reading()
+        else:
+            self._transport.resume_reading()
 
     def _refuse_request(self, error: FedRouterError) -> None:
         """Reply and stop reading requests. Closing with unread input would reset the connection and could destroy

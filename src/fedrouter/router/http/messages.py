@@ -1,5 +1,7 @@
 """Request heads, and the bytes of replies."""
 
+import logging
+import traceback
 from http import HTTPStatus
 
 import httptools
@@ -9,6 +11,8 @@ from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.messages import ErrorDetail, ErrorReply
 
 _SINGLETON_HEADERS = (b"authorization", b"content-length", b"content-type", b"host", b"transfer-encoding")
+
+_logger = logging.getLogger(__name__)
 
 
 class HttpError(FedRouterError):
@@ -104,6 +108,15 @@ def encode_reply(status: int, body: bytes, content_type: bytes = b"application/j
     return b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\n%bContent-Length: %d\r\n\r\n%b" % (
         status, HTTPStatus(status).phrase.encode(), content_type, headers, len(body), body,
     )  # fmt: skip
+
+
+def convert_exception(error: BaseException) -> FedRouterError:
+    """Log an unexpected exception without its message, which could quote the request."""
+    if isinstance(error, FedRouterError):
+        return error
+    stack = "".join(traceback.format_tb(error.__traceback__))
+    _logger.error("request handler failed", extra={"error_type": type(error).__name__, "stack": stack})
+    return FedRouterError(f"internal error: {type(error).__name__}", "internal_error")
 
 
 def encode_error_reply(error: FedRouterError) -> bytes:

@@ -1,0 +1,118 @@
+"""`audit replay`: recomputes every recorded decision from the signed tables, and finds the gaps of the log."""
+
+import itertools
+from collections.abc import Callable, Iterable
+from io import FileIO
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from fedrouter.errors import FedRouterError
+from fedrouter.policy import kernels
+from fedrouter.policy.table import RoutingTable
+from fedrouter.router.audit.reader import get_queries, read_records
+from fedrouter.router.audit.segments import (
+    Segment,
+    SegmentHeader,
+    SegmentState,
+    has_writer,
+    list_segments,
+    read_header,
+)
+
+_CHUNK_RECORD_COUNT = 4096
+_MAX_LISTED_ID_COUNT = 20
+
+# Table version and blend digest ("" for none) -> the table as it was served.
+TableSource = Callable[[int, str], RoutingTable]
+
+
+class Gap(msgspec.Struct, frozen=True):
+    """Decisions without a record, from `first_sequence` on. `count` is None if it cannot be known.
+
+    `rotated`: older than the log's size limit keeps. `dropped`: not written, or deleted from the middle.
+    `crash`: the writer did not close the stream. A killed process loses no record, but a failed machine can.
+    """
+
+    stream_id: str
+    first_sequence: int
+    count: int | None
+    cause: Literal["rotated", "dropped", "crash"]
+
+
+class ReplayReport(msgspec.Struct):
+    """`failed_decision_ids` names the first of the mismatched and damaged records."""
+
+    is_verified: bool = False
+    replayed_count: int = 0
+    mismatch_count: int = 0
+    damaged_count: int = 0
+    table_versions: list[int] = []
+    failed_decision_ids: list[str] = []
+    errors: list[str] = []
+    gaps: list[Gap] = []
+
+
+def replay_log(data_directory: Path, load_table: TableSource) -> ReplayReport:
+    report = ReplayReport()
+    for _, segments in itertools.groupby(list_segments(data_directory), lambda segment: segment.stream_id):
+        _replay_stream(data_directory, segments, load_table, report)
+    report.table_versions = sorted(set(report.table_versions))
+    report.is_verified = not (report.mismatch_count or report.damaged_count or report.errors)
+    return report
+
+
+def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: TableSource, report: ReplayReport) -> None:
+    next_sequence, header, is_running = 0, None, False
+    for segment in segments:
+        try:
+            with FileIO(segment.get_path(directory)) as file:
+                is_running, is_first = has_writer(file), header is None
+                header = read_header(file)
+                if (count := segment.first_sequence - next_sequence) > 0:
+                    report.gaps.append(
+                        Gap(segment.stream_id, next_sequence, count, "rotated" if is_first else "dropped")
+                    )
+                next_sequence = max(segment.first_sequence, header.end_sequence)
+                table = load_table(header.table_version, header.blend_digest)
+                next_sequence = segment.first_sequence + _replay_segment(file, segment, header, table, report)
+        except FileNotFoundError:
+            continue  # The running node has rotated it out since the listing.
+        except FedRouterError as error:
+            report.errors.append(str(error))
+    if header is None:
+        return
+    if header.end_sequence > next_sequence:
+        report.gaps.append(Gap(segment.stream_id, next_sequence, header.end_sequence - next_sequence, "dropped"))
+    if header.state == SegmentState.OPEN and not is_running:
+        report.gaps.append(Gap(segment.stream_id, max(next_sequence, header.end_sequence), None, "crash"))
+    elif header.state == SegmentState.ROTATED and list_segments(directory, segment.stream_id)[-1:] == [segment]:
+        report.gaps.append(Gap(segment.stream_id, header.end_sequence, None, "dropped"))
+
+
+def _replay_segment(
+    file: FileIO, segment: Segment, header: SegmentHeader, table: RoutingTable, report: ReplayReport
+) -> int:
+    """Return the record count."""
+    if (header.dimension, header.first_sequence) != (table.embedding_space.dimension, segment.first_sequence):
+        raise FedRouterError(f"the header of audit segment {file.name} contradicts its name or its table")
+    record_count = 0
+    while True:
+        records, is_intact = read_records(file, header, record_count, _CHUNK_RECORD_COUNT)
+        if not len(records):
+            return record_count
+        recorded = records["decision"].copy()
+        # A query with NaN has no quantized form, and is recorded as the zero vector.
+        recorded["status"][recorded["status"] == kernels.STATUS_NOT_FINITE] = kernels.STATUS_ZERO_VECTOR
+        _, replayed = table.decide(get_queries(records, header.dimension), records["parameters"].copy())
+        is_mismatch = is_intact & (recorded.view("V16") != replayed.view("V16"))
+        report.table_versions.append(table.version)
+        report.replayed_count += int(is_intact.sum())
+        report.mismatch_count += int(is_mismatch.sum())
+        report.damaged_count += int((~is_intact).sum())
+        indices = np.flatnonzero(is_mismatch | ~is_intact)[: _MAX_LISTED_ID_COUNT - len(report.failed_decision_ids)]
+        first_sequence = segment.first_sequence + record_count
+        report.failed_decision_ids += [f"{segment.stream_id}-{first_sequence + index}" for index in indices.tolist()]
+        record_count += len(records)
