@@ -10,6 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
+from fedrouter.client.ledger import Ledger
+from fedrouter.client.summarizer import summarize_with_ledger
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.summary import Summary
 from fedrouter.simulation import baselines
@@ -22,9 +24,6 @@ BASELINE_NAMES = ("single", "local", "published", "centralized")
 
 def summarize_firm(world: World, firm_index: int, ledger=None, log=None, models=None) -> Summary:
     """Run the client's summarizer, with its release ledger and all floors. The ledger stays in memory."""
-    from fedrouter.client.ledger import Ledger
-    from fedrouter.client.summarizer import summarize_with_ledger
-
     return summarize_with_ledger(
         Ledger() if ledger is None else ledger,
         log or world.get_log(firm_index),

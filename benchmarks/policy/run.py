@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from benchmarks.policy import cache, regret, results, robustness
+from benchmarks.policy import cache, incremental, pool_changes, regret, results, robustness, thin_regions
 from benchmarks.policy.cases import REPORTED_SEEDS, SIZES, TUNING_SEEDS, Case, parse_seeds
 from benchmarks.policy.context import Context
 from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
@@ -23,6 +23,10 @@ EXPERIMENTS = {
     "firms": regret.measure_firm_gains,
     "dropout": robustness.measure_dropout,
     "bad-firms": robustness.measure_bad_firms,
+    "thin-regions": thin_regions.measure_thin_regions,
+    "pool-changes": pool_changes.measure_pool_changes,
+    "new-model": pool_changes.measure_new_model,
+    "incremental": incremental.measure_incremental_rounds,
 }
 
 

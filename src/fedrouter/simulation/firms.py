@@ -6,7 +6,7 @@ from scipy.special import expit, logit
 
 from fedrouter.simulation.families import WorldSettings
 from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE, SimulatedModels
-from fedrouter.simulation.topics import LATENT_COUNT, LatentQueries, TopicSpace, compute_zipf_shares
+from fedrouter.simulation.topics import LatentQueries, TopicSpace, compute_zipf_shares, sample_latent_queries
 
 MIN_ROW_COUNT, MAX_ROW_COUNT = 20_000, 2_000_000
 _TEMPLATE_COUNT = 200
@@ -90,9 +90,7 @@ class SimulatedFirm:
         if self._settings.topic_drift_share:
             is_past = rng.random(row_count) < self._settings.topic_drift_share * (1 - times)
             topics = np.where(is_past, _sample_indices(self._past_topic_shares, row_count, rng), topics)
-        latents = rng.standard_normal((row_count, LATENT_COUNT), np.float32)
-        noise_keys = rng.integers(2**32, size=(row_count, 2), dtype=np.uint32)
-        return LatentQueries(topics, latents, noise_keys, np.zeros(row_count, np.float32), times)
+        return sample_latent_queries(topics, times, rng)
 
 
 def _sample_indices(shares: NDArray[np.float64], count: int, rng: np.random.Generator) -> NDArray[np.intp]:

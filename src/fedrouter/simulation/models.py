@@ -24,11 +24,11 @@ class SimulatedModels:
         model_count, areas, area_count = len(MODEL_NAMES), topics.areas, topics.area_count
         self._settings, self._areas = settings, areas
         self.prices = np.append(np.geomspace(_MIN_PRICE, _MAX_PRICE, POOL_SIZE), _HELD_BACK_PRICE)
-        skills = np.append(np.linspace(-0.1, 1.9, POOL_SIZE) + rng.normal(0, 0.2, POOL_SIZE), _HELD_BACK_SKILL)
+        self.skills = np.append(np.linspace(-0.1, 1.9, POOL_SIZE) + rng.normal(0, 0.2, POOL_SIZE), _HELD_BACK_SKILL)
         self._sensitivities = np.append(np.linspace(1.2, 0.5, POOL_SIZE), _HELD_BACK_SENSITIVITY)
         self._difficulties = rng.normal(0, 0.6, area_count)[areas] + rng.normal(0, 0.4, len(areas))
         area_affinities = rng.normal(0, 0.35, (area_count, model_count))
-        self._topic_logits = skills + area_affinities[areas] + rng.normal(0, 0.25, (len(areas), model_count))
+        self._topic_logits = self.skills + area_affinities[areas] + rng.normal(0, 0.25, (len(areas), model_count))
         self._topic_lengths = rng.lognormal(0, 0.5, len(areas))
         # Features: difficulty, two skills that the query needs, and length.
         self._feature_indices = np.argsort(rng.random((area_count, LATENT_COUNT)), axis=1)[:, :_FEATURE_COUNT]

@@ -76,6 +76,14 @@ class TopicSpace:
         return embeddings
 
 
+def sample_latent_queries(
+    topics: NDArray[np.intp], times: NDArray[np.float64], rng: np.random.Generator
+) -> LatentQueries:
+    latents = rng.standard_normal((len(topics), LATENT_COUNT), np.float32)
+    noise_keys = rng.integers(2**32, size=(len(topics), 2), dtype=np.uint32)
+    return LatentQueries(topics, latents, noise_keys, np.zeros(len(topics), np.float32), times)
+
+
 def compute_zipf_shares(count: int, exponent: float = 1.0) -> NDArray[np.float64]:
     weights = np.arange(1.0, count + 1) ** -exponent
     shares: NDArray[np.float64] = weights / weights.sum()

@@ -15,7 +15,7 @@ Result = TypeVar("Result")
 
 
 def create_worker_pool(worker_count: int | None = None) -> ProcessPoolExecutor:
-    """Return a pool whose workers each use one BLAS thread; by default one worker per usable core."""
+    """Return a pool whose workers each use one thread; by default one worker per usable core."""
     if worker_count is None and hasattr(os, "sched_getaffinity"):
         worker_count = len(os.sched_getaffinity(0))
     return ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn"), _limit_threads)
@@ -35,3 +35,5 @@ def _limit_threads() -> None:
     import scipy.linalg  # noqa: F401
 
     threadpool_limits(1)
+    # The client's summarizer reads this variable.
+    os.environ["OMP_NUM_THREADS"] = "1"

@@ -22,7 +22,7 @@ from fedrouter.formats.federation import (
 from fedrouter.simulation.families import get_family_settings
 from fedrouter.simulation.firms import SimulatedFirm
 from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE, SimulatedModels
-from fedrouter.simulation.topics import LatentQueries, TopicSpace, compute_zipf_shares
+from fedrouter.simulation.topics import LatentQueries, TopicSpace, compute_zipf_shares, sample_latent_queries
 
 # The stream of queries on which routers are scored. Other callers use higher numbers.
 TEST_STREAM = 1
@@ -33,7 +33,7 @@ _MIN_SCALED_ROW_COUNT = 100
 _BLOCK_ROW_COUNT = 8192
 _DAY_MS = 86_400_000
 _LOG_DURATION_MS = 180 * _DAY_MS
-_SHARED_KEY, _FIRM_KEY, _LOG_KEY, _QUERY_KEY, _EVALUATION_KEY = range(5)
+_SHARED_KEY, _FIRM_KEY, _LOG_KEY, _QUERY_KEY, _EVALUATION_KEY, _TOPIC_KEY = range(6)
 
 
 @dataclass(frozen=True, repr=False)
@@ -95,9 +95,13 @@ class World:
         """Return queries that the firm asks after its log ends. Different streams are independent."""
         firm = self.firms[firm_index]
         queries = firm.sample_queries(np.ones(count), self._create_generator(_QUERY_KEY, firm_index, stream))
-        model_indices = np.arange(len(MODEL_NAMES))[None]
-        quality, cost = self.simulated_models.compute_expectations(queries, model_indices, firm.preferences)
-        return Queries(self.topics.compute_embeddings(queries), quality, cost, queries.topics)
+        return self._add_ground_truth(queries, firm.preferences)
+
+    def sample_topic_queries(self, topic: int, count: int, stream: int) -> Queries:
+        """Return queries of one topic, asked by a firm without preferences."""
+        rng = self._create_generator(_TOPIC_KEY, topic, stream)
+        queries = sample_latent_queries(np.full(count, topic), np.ones(count), rng)
+        return self._add_ground_truth(queries, np.zeros(len(MODEL_NAMES)))
 
     def evaluate_models(self, firm_index: int, queries: Queries, model_indices: ArrayLike, stream: int) -> LogBatch:
         """Run one model on each query and grade it as the firm would. Indices are into `all_models`."""
@@ -120,6 +124,12 @@ class World:
             quality, cost = firm.sample_outcomes(quality[:, 0], cost[:, 0], rng)
             rows = slice(row_count - start)
             yield self._create_batch(queries.select_rows(rows), models[rows], quality[rows], cost[rows])
+
+    def _add_ground_truth(self, queries: LatentQueries, preferences: NDArray[np.float64]) -> Queries:
+        quality, cost = self.simulated_models.compute_expectations(
+            queries, np.arange(len(MODEL_NAMES))[None], preferences
+        )
+        return Queries(self.topics.compute_embeddings(queries), quality, cost, queries.topics)
 
     def _create_batch(
         self, queries: LatentQueries, models: NDArray[np.int32], quality: NDArray[np.float64], cost: NDArray[np.float64]
