@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,14 +15,27 @@ from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
 
+class Segment(NamedTuple):
+    """A text file, or one row group of a Parquet file with the file's metadata and the number of earlier rows."""
+
+    path: Path
+    row_group_index: int = 0
+    first_row: int = 0
+    metadata: Any = None
+
+
 @dataclass(frozen=True, repr=False)
 class RawBatch:
     """Consecutive rows of one file: an Arrow array for each field that the file has."""
 
-    path: Path
+    segment: Segment
     row_numbers: NDArray[np.int64]
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)
+
+    @property
+    def path(self) -> Path:
+        return self.segment.path
 
     def get_cells(self, name: str) -> pa.Array:
         """Return the cells of a field, all null if the file lacks it."""
@@ -91,9 +104,7 @@ class FieldRequest:
 _REMEDIES = {
     "embedding": "name it in [columns], or set [embedder] or [embeddings], in the log config",
     "quality": "name it in [columns], or set [scores], in the log config",
-} | dict.fromkeys(
-    ["model", "cost", "query", "query_id", "row_id", "timestamp"], "name it in [columns] of the log config"
-)
+} | dict.fromkeys(["model", "cost", "query", "client", "matter"], "name it in [columns] of the log config")
 
 
 def decode_json_cell(value: Any) -> Any:

@@ -1,5 +1,6 @@
 """The log config: one TOML file with every import setting."""
 
+import codecs
 import math
 import tomllib
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from fedrouter.client.log_source import IdentifierKind
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import Name
@@ -14,8 +16,19 @@ from fedrouter.formats.files import PathLike
 
 MAX_COST_USD = 1000.0
 
-Role = Literal["embedding", "model", "quality", "cost", "query_id", "timestamp", "query", "row_id", "embedding_space"]
-CellValues = str | int | tuple[str | int, ...]
+Role = Literal[
+    "embedding", "model", "quality", "cost", "query_id", "timestamp", "query", "client", "matter", "embedding_space"
+]
+
+
+class Exclusions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Clients and matters whose rows are never used."""
+
+    clients: tuple[str | int, ...] = ()
+    matters: tuple[str | int, ...] = ()
+
+    def get_labels(self) -> dict[IdentifierKind, list[str]]:
+        return {"client": list(map(str, self.clients)), "matter": list(map(str, self.matters))}
 
 
 class JoinSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -47,12 +60,16 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     columns: dict[Role, str] = {}
     aliases: dict[str, str] = {}
     default_costs: dict[str, Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_USD)]] = {}
-    exclude: dict[str, CellValues] = {}
+    exclude: Exclusions = Exclusions()
     scores: JoinSettings | None = None
     embeddings: JoinSettings | None = None
     embedder: EmbedderSettings | None = None
 
     def __post_init__(self) -> None:
+        try:
+            codecs.lookup(self.encoding)
+        except LookupError:
+            raise ValueError(f"encoding={self.encoding!r} is unknown") from None
         worst_score, best_score = self.score_range
         if worst_score == best_score or not math.isfinite(best_score - worst_score):
             raise ValueError(f"score_range={list(self.score_range)}, expected two different numbers [worst, best]")

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
@@ -32,8 +32,9 @@ def open_text(path: Path, encoding: str) -> io.TextIOWrapper:
 _COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".bz2": "bz2"}
 
 
-def read_csv(path: Path, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
+def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch."""
+    path = segment.path
     with open_text(path, encoding) as file:
         lines = list(itertools.islice(iter(partial(file.readline, _MAX_HEADER_LENGTH), ""), MAX_TITLE_LINE_COUNT + 2))
     if not any(line.strip() for line in lines):
@@ -55,7 +56,7 @@ def read_csv(path: Path, request: FieldRequest, encoding: str) -> Iterator[Calla
         if not is_filled.all():
             batch, numbers = batch.filter(is_filled), numbers[is_filled]
         columns = dict(zip(batch.column_names, batch.columns, strict=True))
-        return RawBatch(path, numbers, request.extract_fields(columns), unreadable)
+        return RawBatch(Segment(path), numbers, request.extract_fields(columns), unreadable)
 
     selected_names = request.select_columns(names)
     reader = pyarrow.csv.open_csv(

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch
 from fedrouter.client.logs.config import JoinSettings, LogConfig
-from fedrouter.client.logs.readers import find_files, map_batches
+from fedrouter.client.logs.readers import find_files, list_segments, map_batches
 from fedrouter.client.logs.report import Problem, mark_rows, select_printable_names
 from fedrouter.client.logs.scalars import (
     encode_categories,
@@ -73,7 +73,7 @@ class ScoreJoin:
         name_counts: Counter[str] = Counter()
         parts = [np.empty(0, _SCORE_DTYPE)]
         found_fields: set[str] = set()
-        for batch in map_batches(find_files(path), request, config.encoding, _require_readable_rows):
+        for batch in map_batches(list_segments(find_files(path)), request, config.encoding, _require_readable_rows):
             found_fields.update(batch.cells)
             scores = np.zeros(len(batch.row_numbers), _SCORE_DTYPE)
             for name in ("key", "trace", "id"):
@@ -124,7 +124,10 @@ def _find_shared_traces(files: Iterable[Path], config: LogConfig) -> NDArray[np.
         return np.stack([hash_identifiers(batch.get_cells(name))[is_used] for name in ("id", "trace_id")])
 
     request = FieldRequest({name: [name] for name in ("id", "trace_id", "type", "level")}, ["id", "trace_id"])
-    parts = [np.empty((2, 0), np.uint64), *map_batches(files, request, config.encoding, read_generations)]
+    parts = [
+        np.empty((2, 0), np.uint64),
+        *map_batches(list_segments(files), request, config.encoding, read_generations),
+    ]
     identifiers, traces = np.concatenate(parts, axis=1)
     traces, generation_counts = np.unique(traces[np.unique(identifiers, return_index=True)[1]], return_counts=True)
     return np.asarray(traces[generation_counts > 1], np.uint64)
@@ -148,7 +151,7 @@ class EmbeddingJoin:
             "embedding": [settings.column or "embedding"],
         }
         request = FieldRequest(candidates, ["key", "embedding"])
-        batches = map_batches(find_files(path), request, config.encoding, _require_readable_rows)
+        batches = map_batches(list_segments(find_files(path)), request, config.encoding, _require_readable_rows)
         dimension = next(filter(None, (find_dimension(batch.get_cells("embedding")) for batch in batches)), None)
         if dimension is None:
             raise InvalidLogError(f"{path} has no readable embedding in the column {candidates['embedding'][0]!r}")
@@ -160,7 +163,9 @@ class EmbeddingJoin:
 
         key_parts, problem_parts = [], []
         with tempfile.TemporaryFile(dir=config.cache_directory) as file:
-            for keys, values, problems in map_batches(find_files(path), request, config.encoding, convert_batch):
+            for keys, values, problems in map_batches(
+                list_segments(find_files(path)), request, config.encoding, convert_batch
+            ):
                 file.write(values.data)
                 key_parts.append(keys)
                 problem_parts.append(problems)

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, normalize_name
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, normalize_name
 from fedrouter.client.logs.csv_reader import BLOCK_SIZE, open_text
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
@@ -25,8 +25,9 @@ _ROW_DECODER = msgspec.json.Decoder(Row)
 _DECODING_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 
 
-def read_json(path: Path, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
+def read_json(segment: Segment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each decode one batch and can run on any thread."""
+    path = segment.path
     with open_text(path, encoding) as file:
         first_number = 1
         while block := file.read(BLOCK_SIZE):
@@ -84,7 +85,7 @@ def _create_batch(path: Path, request: FieldRequest, rows: dict[int, Row], unrea
     for names in spellings.values():
         arrays = [pa.array([_convert_value(row.get(name)) for row in rows.values()], pa.string()) for name in names]
         columns[names[0]] = pc.coalesce(*arrays) if len(arrays) > 1 else arrays[0]
-    return RawBatch(path, np.fromiter(rows, np.int64), request.extract_fields(columns), unreadable)
+    return RawBatch(Segment(path), np.fromiter(rows, np.int64), request.extract_fields(columns), unreadable)
 
 
 def _convert_value(value: msgspec.Raw | None) -> str | bytes | None:

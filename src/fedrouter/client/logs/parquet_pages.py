@@ -105,6 +105,10 @@ class PageRun:
         return content
 
 
+def get_chunk_offset(chunk: Any) -> int:
+    return int(min(chunk.data_page_offset, chunk.dictionary_page_offset or chunk.data_page_offset))
+
+
 def plan_page_runs(path: Path, metadata: Any, row_group_index: int, column_index: int) -> list[PageRun] | None:
     """Return the runs of one row group, or None unless its column holds float lists of one length and no null."""
     row_group, schema = metadata.row_group(row_group_index), metadata.schema.column(column_index)
@@ -114,7 +118,7 @@ def plan_page_runs(path: Path, metadata: Any, row_group_index: int, column_index
     has_no_null = chunk.is_stats_set and chunk.statistics.has_null_count and chunk.statistics.null_count == 0
     if not (is_supported and has_no_null and schema.max_repetition_level == 1) or remainder or dimension < 2:
         return None
-    offset = min(chunk.data_page_offset, chunk.dictionary_page_offset or chunk.data_page_offset)
+    offset = get_chunk_offset(chunk)
     runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.num_values
     for page_type, page in _read_page_headers(path, offset, offset + chunk.total_compressed_size):
         if page is None or run_value_count + page.value_count > _MAX_VALUE_COUNT:

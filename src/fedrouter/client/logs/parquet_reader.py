@@ -1,5 +1,6 @@
 """Reads a Parquet file in batches of bounded size."""
 
+import itertools
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -9,15 +10,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch
-from fedrouter.client.logs.parquet_pages import TARGET_VALUE_COUNT, PageRun, plan_page_runs
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
+from fedrouter.client.logs.parquet_pages import TARGET_VALUE_COUNT, PageRun, get_chunk_offset, plan_page_runs
 
 _MAX_BATCH_ROW_COUNT = 65536
 
 
-def read_parquet(path: Path, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
+def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each decode one batch and can run on any thread."""
-    metadata = pq.read_metadata(path)
+    path, group_index, first_row, metadata = segment
     all_names = metadata.schema.to_arrow_schema().names
     locations = request.find_locations(all_names)
     request.check_fields(locations, path)
@@ -32,23 +33,39 @@ def read_parquet(path: Path, request: FieldRequest, _encoding: str) -> Iterator[
         if run:
             columns[vector_name] = run.read_lists()
         row_numbers = np.arange(run.row_count if run else table.num_rows) + first_row + 1
-        return RawBatch(path, row_numbers, request.extract_fields(columns))
+        return RawBatch(segment, row_numbers, request.extract_fields(columns))
 
     # Without these options PyArrow holds a whole row group in memory: 1 GB for a file written by pandas.
     options = {"pre_buffer": False, "buffer_size": 1 << 20, "read_dictionary": model_names}
-    first_row = 0
+    group, vector_leaves = metadata.row_group(group_index), leaves.get(vector_name, [])
+    runs = plan_page_runs(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
+    arrow_names = [name for name in names if not (runs and name == vector_name)]
+    size = sum(_estimate_decoded_size(group.column(index)) for name in arrow_names for index in leaves[name])
+    batch_size = min(max(4 * TARGET_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)
     with pq.ParquetFile(path, metadata=metadata, **options) as file:
-        for group_index in range(metadata.num_row_groups):
-            group = metadata.row_group(group_index)
-            vector_leaves = leaves.get(vector_name, [])
-            runs = plan_page_runs(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
-            arrow_names = [name for name in names if not (runs and name == vector_name)]
-            size = sum(_estimate_decoded_size(group.column(index)) for name in arrow_names for index in leaves[name])
-            batch_size = min(max(4 * TARGET_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)
-            batches = file.iter_batches(batch_size, [group_index], arrow_names, use_threads=False)
-            for table, run in _align_batches(batches, runs):
-                yield partial(create_batch, first_row, table, run)
-                first_row += table.num_rows
+        batches = file.iter_batches(batch_size, [group_index], arrow_names, use_threads=False)
+        for table, run in _align_batches(batches, runs):
+            yield partial(create_batch, first_row, table, run)
+            first_row += table.num_rows
+
+
+def list_row_groups(path: Path) -> list[Segment]:
+    metadata = pq.read_metadata(path)
+    row_counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+    first_rows = itertools.accumulate(row_counts, initial=0)
+    return [
+        Segment(path, index, first_row, metadata)
+        for index, first_row in zip(range(len(row_counts)), first_rows, strict=False)
+    ]
+
+
+def describe_row_group(segment: Segment) -> tuple[bytes, list[range]]:
+    """Return the schema and the byte ranges that determine a row group's rows, wherever it lies in the file."""
+    group, byte_ranges = segment.metadata.row_group(segment.row_group_index), []
+    for chunk in map(group.column, range(group.num_columns)):
+        offset = get_chunk_offset(chunk)
+        byte_ranges.append(range(offset, offset + chunk.total_compressed_size))
+    return segment.metadata.schema.to_arrow_schema().remove_metadata().serialize().to_pybytes(), byte_ranges
 
 
 def _estimate_decoded_size(chunk: Any) -> int:

@@ -3,7 +3,9 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import get_args
 
+from fedrouter.client.logs.config import Role
 from fedrouter.client.logs.report import Problem
 
 
@@ -22,9 +24,9 @@ class Preset:
     filters: tuple[RowFilter, ...] = ()
 
 
-_STANDARD_COLUMNS = {
-    role: (role,)
-    for role in ("embedding", "model", "quality", "cost", "query_id", "timestamp", "query", "embedding_space")
+_STANDARD_COLUMNS: dict[str, tuple[str, ...]] = {role: (role,) for role in get_args(Role)} | {
+    "client": ("client", "client_id"),
+    "matter": ("matter", "matter_id"),
 }
 
 PRESETS = {
@@ -33,7 +35,8 @@ PRESETS = {
     "litellm": Preset(
         _STANDARD_COLUMNS
         | {
-            "row_id": ("request_id", "id"),
+            "client": ("client", "metadata.spend_logs_metadata.client"),
+            "matter": ("matter", "metadata.spend_logs_metadata.matter"),
             "cost": ("spend", "response_cost"),
             "quality": ("quality", "metadata.spend_logs_metadata.quality"),
             "timestamp": ("startTime",),
@@ -55,7 +58,8 @@ PRESETS = {
     "langfuse": Preset(
         _STANDARD_COLUMNS
         | {
-            "row_id": ("id",),
+            "client": ("client", "metadata.client"),
+            "matter": ("matter", "metadata.matter"),
             "model": ("provided_model_name", "model"),
             "cost": ("total_cost", "cost_details.total"),
             "timestamp": ("start_time",),

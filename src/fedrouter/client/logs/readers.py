@@ -4,7 +4,7 @@ import itertools
 import os
 import re
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -12,17 +12,19 @@ from pathlib import Path
 from typing import TypeVar
 
 import pyarrow as pa
-import pyarrow.parquet as pq
+import xxhash
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.csv_reader import read_csv
 from fedrouter.client.logs.json_reader import read_json
-from fedrouter.client.logs.parquet_reader import read_parquet
+from fedrouter.client.logs.parquet_reader import describe_row_group, list_row_groups, read_parquet
 from fedrouter.errors import InvalidLogError
 
 ResultT = TypeVar("ResultT")
 
 MAX_THREAD_COUNT = 8
+# Hashing is spread over threads in pieces, each read through a buffer that stays in the L2 cache.
+_PIECE_SIZE, _READ_SIZE = 16 << 20, 256 << 10
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
@@ -56,19 +58,49 @@ def find_files(path: Path) -> list[Path]:
     return [path]
 
 
-def count_parquet_rows(files: Iterable[Path]) -> int | None:
-    """Return the row count, or None if a file is not Parquet."""
-    row_count = 0
+def list_segments(files: Iterable[Path]) -> list[Segment]:
+    segments = []
     for path in files:
-        if _READERS[_get_format_suffix(path)] is not read_parquet:
-            return None
         with _translate_errors(path):
-            row_count += pq.read_metadata(path).num_rows
-    return row_count
+            segments += list_row_groups(path) if _READERS[_get_format_suffix(path)] is read_parquet else [Segment(path)]
+    return segments
+
+
+def compute_fingerprints(segments: Sequence[Segment]) -> list[bytes]:
+    """Return a hash of each segment's content. File names, sizes and times are not trusted to show a change."""
+    digests, pieces = [], []
+    for index, segment in enumerate(segments):
+        with _translate_errors(segment.path):
+            schema, byte_ranges = (
+                describe_row_group(segment) if segment.metadata else (b"", [range(segment.path.stat().st_size)])
+            )
+        digests.append(xxhash.xxh3_128(schema))
+        for byte_range in byte_ranges:
+            pieces += [
+                (index, byte_range[start : start + _PIECE_SIZE]) for start in range(0, len(byte_range), _PIECE_SIZE)
+            ]
+
+    def hash_piece(piece: tuple[int, range]) -> bytes:
+        path, digest, buffer = segments[piece[0]].path, xxhash.xxh3_128(), memoryview(bytearray(_READ_SIZE))
+        with _translate_errors(path), path.open("rb", buffering=0) as file:
+            file.seek(piece[1].start)
+            for remaining_size in range(len(piece[1]), 0, -_READ_SIZE):
+                digest.update(buffer[: file.readinto(buffer[:remaining_size])])
+        return digest.digest()
+
+    with ThreadPoolExecutor(_get_thread_count(), "log-reader") as executor:
+        for (index, _), piece_digest in zip(pieces, executor.map(hash_piece, pieces), strict=True):
+            digests[index].update(piece_digest)
+    return [digest.digest() for digest in digests]
+
+
+def _get_thread_count() -> int:
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return min(core_count, MAX_THREAD_COUNT)
 
 
 def map_batches(
-    files: Iterable[Path], request: FieldRequest, encoding: str, convert: Callable[[RawBatch], ResultT]
+    segments: Iterable[Segment], request: FieldRequest, encoding: str, convert: Callable[[RawBatch], ResultT]
 ) -> Iterator[ResultT]:
     """Yield `convert(batch)` in log order. Batches are decoded and converted on threads, a few ahead."""
 
@@ -77,13 +109,12 @@ def map_batches(
             return convert(read_batch())
 
     def create_tasks() -> Iterator[Callable[[], ResultT]]:
-        for path in files:
-            with _translate_errors(path):
-                for read_batch in _READERS[_get_format_suffix(path)](path, request, encoding):
+        for segment in segments:
+            with _translate_errors(path := segment.path):
+                for read_batch in _READERS[_get_format_suffix(path)](segment, request, encoding):
                     yield partial(run_task, path, read_batch)
 
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    thread_count, tasks = min(core_count, MAX_THREAD_COUNT), create_tasks()
+    thread_count, tasks = _get_thread_count(), create_tasks()
     executor = ThreadPoolExecutor(thread_count, "log-reader")
     try:
         pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count + 1)))

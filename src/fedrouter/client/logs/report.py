@@ -22,7 +22,6 @@ class Problem(enum.IntEnum):
 
     NONE = 0
     EXCLUDED = enum.auto()
-    NOT_SELECTED = enum.auto()
     INCOMPLETE_LINE = enum.auto()
     NOT_A_COMPLETION = enum.auto()
     FAILED_CALL = enum.auto()
@@ -37,7 +36,6 @@ class Problem(enum.IntEnum):
     MISSING_TEXT = enum.auto()
     REDACTED_TEXT = enum.auto()
     TRUNCATED_TEXT = enum.auto()
-    DUPLICATE_ROW = enum.auto()
     MALFORMED_ROW = enum.auto()
     INVALID_QUALITY = enum.auto()
     QUALITY_OUT_OF_RANGE = enum.auto()
@@ -52,7 +50,6 @@ class Problem(enum.IntEnum):
 
 DESCRIPTIONS = {
     Problem.EXCLUDED: "the row matches [exclude] of the log config",
-    Problem.NOT_SELECTED: "the row does not match the selection",
     Problem.INCOMPLETE_LINE: "the last line is incomplete; its writer may still be appending",
     Problem.NOT_A_COMPLETION: "the row is not a completion call",
     Problem.FAILED_CALL: "the call failed",
@@ -67,7 +64,6 @@ DESCRIPTIONS = {
     Problem.MISSING_TEXT: "the row has no query text to embed",
     Problem.REDACTED_TEXT: "the exporter redacted the query text",
     Problem.TRUNCATED_TEXT: "the exporter removed the middle of the query text",
-    Problem.DUPLICATE_ROW: "an earlier row has the same row_id",
     Problem.MALFORMED_ROW: "the row is not a JSON object, or its field count differs from the CSV header's",
     Problem.INVALID_QUALITY: "quality is not a number",
     Problem.QUALITY_OUT_OF_RANGE: "quality is outside score_range, 0 to 1 by default; set it in the log config",

@@ -5,7 +5,6 @@ import re
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -13,8 +12,8 @@ from numpy.typing import NDArray
 
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, decode_json_cell
-from fedrouter.client.logs.config import MAX_COST_USD, CellValues, LogConfig
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
+from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.report import Problem, mark_rows
@@ -22,9 +21,6 @@ from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders.messages import extract_query_text
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.formats.federation import EmbeddingSpace
-
-# Column -> values. A row matches if any of the columns has one of its values.
-Selection = Mapping[str, CellValues | Sequence[str]]
 
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
 _QUALITY_TOLERANCE = 1e-6
@@ -34,19 +30,18 @@ _QUALITY_TOLERANCE = 1e-6
 class ConvertedBatch:
     """Every row of a RawBatch, usable or not. `texts` holds the queries that still need an embedding, by row."""
 
-    path: Path
+    segment: Segment
     row_numbers: NDArray[np.int64]
     unreadable_rows: dict[int, Problem]
     found_fields: set[str]
     rows: LogBatch
     problems: NDArray[np.uint8]
-    row_id_hashes: NDArray[np.uint64] | None
     texts: dict[int, str]
     unknown_model_counts: Counter[str]
     found_dimension: int | None
 
 
-def create_field_request(config: LogConfig, selection: Selection | None) -> FieldRequest:
+def create_field_request(config: LogConfig) -> FieldRequest:
     """Return the fields that `RowConverter` needs."""
     preset = PRESETS[config.preset]
     candidates = dict(preset.columns) | {role: (name,) for role, name in config.columns.items()}
@@ -60,15 +55,13 @@ def create_field_request(config: LogConfig, selection: Selection | None) -> Fiel
     required_fields = [role for role in expected_roles + ["cost"] * (not config.default_costs) if role in candidates]
     for name, join in (("score_key", config.scores), ("embedding_key", config.embeddings)):
         if join:
-            default_keys = (join.key,) if join.key else KEY_COLUMNS
-            candidates[name] = (join.log_key,) if join.log_key else candidates.get("row_id", default_keys)
+            default_keys = (join.key, *KEY_COLUMNS) if join.key else KEY_COLUMNS
+            candidates[name] = (join.log_key,) if join.log_key else default_keys
             required_fields.append(name)
     if config.preset == "langfuse":
         candidates["trace_id"] = ("trace_id",)
     candidates |= {f"filter:{row_filter.column}": (row_filter.column,) for row_filter in preset.filters}
-    for column in config.exclude if selection is None else selection:
-        candidates[f"label:{column}"] = (column,)
-        required_fields.append(f"label:{column}")
+    required_fields += [kind for kind, labels in config.exclude.get_labels().items() if labels]
     return FieldRequest(candidates, list(dict.fromkeys(required_fields)))
 
 
@@ -96,7 +89,6 @@ class RowConverter:
     """Has no mutable state, so batches can be converted on several threads."""
 
     config: LogConfig
-    selection: Selection | None
     models: Sequence[str]
     embedding_space: EmbeddingSpace
     score_join: ScoreJoin | None
@@ -122,18 +114,18 @@ class RowConverter:
             texts = _extract_texts(batch.get_cells("query"), np.flatnonzero(needs_embedding), vector_problems)
         problems = np.where(problems == Problem.NONE, vector_problems, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
-        query_ids, row_ids = (
-            scalars.hash_identifiers(batch.cells[name]) if name in batch.cells else None
-            for name in ("query_id", "row_id")
+        query_ids = scalars.hash_identifiers(batch.cells["query_id"]) if "query_id" in batch.cells else None
+        clients, matters = (
+            scalars.hash_labels(kind, batch.cells[kind]) if kind in batch.cells else None
+            for kind in self.config.exclude.get_labels()
         )
         return ConvertedBatch(
-            batch.path,
+            batch.segment,
             batch.row_numbers,
             batch.unreadable_rows,
             set(batch.cells),
-            LogBatch(embeddings, model_indices, quality, cost, query_ids, timestamps),
+            LogBatch(embeddings, model_indices, quality, cost, query_ids, timestamps, clients, matters),
             problems,
-            row_ids,
             texts,
             unknown_model_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
@@ -141,14 +133,9 @@ class RowConverter:
 
     def _filter_rows(self, batch: RawBatch) -> NDArray[np.uint8]:
         problems = np.zeros(len(batch.row_numbers), np.uint8)
-        is_match = np.zeros(len(problems), np.bool_)
-        for column, values in (self.config.exclude if self.selection is None else self.selection).items():
-            labels = [values] if isinstance(values, str | int) else values
-            is_match |= scalars.match_labels(batch.get_cells(f"label:{column}"), labels)
-        if self.selection is None:
-            mark_rows(problems, is_match, Problem.EXCLUDED)
-        else:
-            mark_rows(problems, ~is_match, Problem.NOT_SELECTED)
+        for kind, labels in self.config.exclude.get_labels().items():
+            if labels:
+                mark_rows(problems, scalars.match_labels(batch.get_cells(kind), labels), Problem.EXCLUDED)
         for row_filter in PRESETS[self.config.preset].filters:
             if (cells := batch.cells.get(f"filter:{row_filter.column}")) is not None:
                 pattern = re.compile(f"(?=.)(?:{row_filter.pattern})", re.IGNORECASE)

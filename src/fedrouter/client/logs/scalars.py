@@ -7,13 +7,13 @@ from datetime import UTC, datetime
 from typing import Any, TypeVar
 
 import dateutil.parser
-import numba
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import xxhash
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, IdentifierKind, hash_identifier
 from fedrouter.client.logs.columns import decode_json_cell
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
@@ -135,25 +135,30 @@ def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.ui
 
 
 def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
-    """Return a hash that is equal for 7, 7.0 and "7", and 0 for a missing value. Ledgers store it: keep it stable."""
-    if pa.types.is_floating(cells.type) and pc.all(pc.equal(cells, pc.trunc(cells))).as_py():
-        cells = cells.cast(pa.int64(), safe=False)
-    return np.asarray(_hash_strings(*get_string_buffers(convert_to_text(cells).fill_null(""))))
-
-
-@numba.njit(cache=True, nogil=True)
-def _hash_strings(offsets: NDArray[np.int32], data: NDArray[np.uint8]) -> NDArray[np.uint64]:
-    hashes = np.zeros(len(offsets) - 1, np.uint64)
-    for row in range(len(hashes)):
-        start, end = offsets[row], offsets[row + 1]
-        if end - start > 2 and data[end - 2] == ord(".") and data[end - 1] == ord("0"):
-            end -= 2  # pandas writes an integer column that has a missing value as floats.
-        state = np.uint64(0x9E3779B97F4A7C15)
-        for position in range(start, end):
-            state = (state ^ np.uint64(data[position])) * np.uint64(0xBF58476D1CE4E5B9)
-            state ^= state >> np.uint64(29)
-        hashes[row] = max(state, np.uint64(1)) if end > start else np.uint64(0)
+    """Return `hash_identifier("query_id", cell)` of each cell, or 0 for a missing value. 7.0 counts as 7."""
+    hashes = np.zeros(len(cells), np.uint64)
+    text = _convert_identifiers(cells)
+    present_values = text.drop_null().cast(pa.binary()).to_numpy(zero_copy_only=False)
+    present_hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, present_values), np.uint64, len(present_values))
+    hashes[text.is_valid().to_numpy(zero_copy_only=False)] = np.maximum(present_hashes, 1)
     return hashes
+
+
+def hash_labels(kind: IdentifierKind, cells: pa.Array) -> NDArray[np.uint64]:
+    """Do the same for a column with few distinct values: clients or matters."""
+    return map_cells(_convert_identifiers(cells), lambda text: hash_identifier(kind, text) if text else 0, np.uint64)
+
+
+def _convert_identifiers(cells: pa.Array) -> pa.Array:
+    """pandas stores an integer column that has a missing value as floats, and writes 7 as 7.0."""
+    if pa.types.is_floating(cells.type):
+        cells = pc.if_else(pc.is_nan(cells), None, cells)
+        if pc.all(pc.equal(cells, pc.trunc(cells))).as_py():
+            cells = cells.cast(pa.int64(), safe=False)
+    if pa.types.is_integer(cells.type):
+        return cells.cast(pa.string())
+    text = convert_to_text(cells)
+    return pc.replace_substring_regex(text, r"^(\d+)\.0$", r"\1") if pc.any(pc.ends_with(text, ".0")).as_py() else text
 
 
 def normalize_label(value: object) -> str:
@@ -175,6 +180,4 @@ def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]
             ]
         return not expected_labels.isdisjoint(map(normalize_label, [text, *value]))
 
-    if pa.types.is_floating(cells.type):
-        cells = pa.array(cells.to_numpy(zero_copy_only=False).astype(str))  # Arrow would write 1e+10.
-    return map_cells(cells, is_match, np.bool_)
+    return map_cells(_convert_identifiers(cells), is_match, np.bool_)

@@ -1,59 +1,48 @@
 """`FileLog`: the LogSource for files."""
 
-import copy
+import itertools
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Self
 
+import msgspec
 import numpy as np
+import xxhash
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
-from fedrouter.client.log_source import LogBatch
+from fedrouter.client.log_source import LogBatch, hash_identifier
+from fedrouter.client.logs import readers
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import JoinSettings, LogConfig, load_log_config
-from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin, find_keys
+from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.presets import find_langfuse_observations
-from fedrouter.client.logs.readers import count_parquet_rows, find_files, map_batches
-from fedrouter.client.logs.report import DESCRIPTIONS, LogReport, Problem, mark_rows
-from fedrouter.client.logs.rows import ConvertedBatch, RowConverter, Selection, create_field_request
-from fedrouter.client.logs.scalars import encode_categories
+from fedrouter.client.logs.report import DESCRIPTIONS, LogReport, Problem
+from fedrouter.client.logs.rows import ConvertedBatch, RowConverter, create_field_request
+from fedrouter.client.logs.scalars import encode_categories, normalize_label
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.embedders import Embedder, create_embedder
 from fedrouter.embedders.cache import EmbeddingCache
-from fedrouter.errors import EmbeddingSpaceError, InvalidLogError
+from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace
 from fedrouter.formats.files import PathLike
 
+# Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
+_READER_VERSION = 1
+_MAX_MODEL_NAME_COUNT = 10_000
 
-@dataclass(frozen=True)
+
+@dataclass(frozen=True, eq=False)
 class _Part:
-    """Files that share one layout."""
+    """Files that share one layout: the main log or the feedback log."""
 
     name: str
     files: list[Path]
+    segments: list[Segment]
     config: LogConfig
 
-
-class _SeenKeys:
-    """A set of uint64 keys at 8 bytes each: sorted arrays that merge when their sizes are similar."""
-
-    def __init__(self) -> None:
-        self._levels: list[NDArray[np.uint64]] = []
-
-    def add_keys(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        """Return which keys occurred before. The missing key 0 never did."""
-        level, first_indices = np.unique(keys, return_index=True)
-        is_new = np.ones(len(level), np.bool_)
-        for older_level in self._levels:
-            is_new &= ~find_keys(older_level, level)[1]
-        is_repeated = keys != 0
-        is_repeated[first_indices[is_new]] = False
-        while self._levels and len(self._levels[-1]) <= 2 * len(level):
-            level = np.sort(np.concatenate([self._levels.pop(), level]), kind="stable")
-        self._levels.append(level)
-        return np.asarray(is_repeated)
+    def read_cells(self, request: FieldRequest) -> Iterator[RawBatch]:
+        return readers.map_batches(self.segments, request, self.config.encoding, lambda batch: batch)
 
 
 class FileLog:
@@ -69,28 +58,31 @@ class FileLog:
         self.report = LogReport()
         self._paths = paths
         self._cache_directory = config.cache_directory or cache_directory
-        self._selection: Selection | None = None
-        self._list_parts()
-
-    def select_rows(self, selection: Selection) -> Self:
-        """Return the log of only the rows where a column of `selection` has one of its values, [exclude] or not."""
-        selected_log = copy.copy(self)
-        selected_log._selection = selection
-        return selected_log
+        self._listed_parts = self._list_parts()
 
     def estimate_row_count(self) -> int | None:
-        return count_parquet_rows(path for part in self._list_parts() for path in part.files)
+        segments = [segment for part in self._listed_parts for segment in part.segments]
+        if not all(segment.metadata for segment in segments):
+            return None
+        return sum(segment.metadata.row_group(segment.row_group_index).num_rows for segment in segments)
 
-    def get_embedding_space(self) -> EmbeddingSpace:
+    def get_excluded_hashes(self) -> list[int]:
+        return [
+            hash_identifier(kind, spelling)
+            for kind, labels in self.config.exclude.get_labels().items()
+            for label in labels
+            for spelling in (label, normalize_label(label))
+        ]
+
+    def detect_embedding_space(self) -> EmbeddingSpace:
         """Return the embedder's space, or else the declared name with the dimension of the first rows."""
         if self._embedder:
             return self._embedder.embedding_space
         name = self.config.embedding_space or DEFAULT_EMBEDDING_SPACE_NAME
-        if self._embedding_join:
-            return EmbeddingSpace(name, self._embedding_join.dimension)
-        for part in self._list_parts():
-            request = create_field_request(part.config, self._selection)
-            for batch in map_batches(part.files, request, part.config.encoding, lambda batch: batch):
+        if join := self._create_embedding_join(self.config):
+            return EmbeddingSpace(name, join.dimension)
+        for part in self._listed_parts:
+            for batch in part.read_cells(create_field_request(part.config)):
                 if dimension := find_dimension(batch.get_cells("embedding")):
                     if not 2 <= dimension <= MAX_DIMENSION:
                         raise InvalidLogError(f"{batch.path} has dimension={dimension}, expected 2 to {MAX_DIMENSION}")
@@ -98,93 +90,123 @@ class FileLog:
         # No cell is readable. The pass over the rows reports the cause with row numbers.
         return EmbeddingSpace(name)
 
-    def list_models(self) -> list[str]:
-        """Return the texts of the model column. They are unvalidated cells: do not print them."""
+    def list_model_cells(self) -> list[str]:
+        """Return the distinct texts of the model column. They are unvalidated cells: do not print them."""
         names: set[str] = set()
-        for part in self._list_parts():
-            request = create_field_request(part.config, self._selection)
-            request = type(request)({"model": request.candidates["model"]}, ["model"])
-            for batch in map_batches(part.files, request, part.config.encoding, lambda batch: batch):
-                names.update(encode_categories(batch.get_cells("model"))[0])
+        for part in self._listed_parts:
+            request = FieldRequest({"model": create_field_request(part.config).candidates["model"]}, ["model"])
+            for batch in part.read_cells(request):
+                if len(names) < _MAX_MODEL_NAME_COUNT:
+                    names.update(encode_categories(batch.get_cells("model"))[0])
         return sorted(names - {""})
+
+    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> list[bytes]:
+        """Return a fingerprint of each row group or text file and of all else that its rows depend on."""
+        self._check_embedding_space(embedding_space)
+        self._listed_parts, fingerprints = self._list_parts(), []
+        for part in self._listed_parts:
+            joins = (part.config.scores, part.config.embeddings)
+            joined_files = [file for join in joins if join and join.path for file in readers.find_files(join.path)]
+            if part.config.preset == "langfuse":
+                joined_files += part.files  # A later generation can make the score of its trace ambiguous.
+            settings = (_READER_VERSION, part.config, list(models), embedding_space)
+            context = msgspec.json.encode(settings, enc_hook=str)
+            context += b"".join(readers.compute_fingerprints(readers.list_segments(joined_files)))
+            digest = xxhash.xxh3_128_digest(context)
+            fingerprints += [digest + content for content in readers.compute_fingerprints(part.segments)]
+        return fingerprints
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         """Yield the usable rows. Raise InvalidLogError once more than `max_invalid_rows` rows are invalid."""
-        for batch in self._convert_batches(models, embedding_space):
+        self._listed_parts = self._list_parts()
+        return (batch for _, batch in self.read_segments(models, embedding_space, None))
+
+    def read_segments(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
+    ) -> Iterator[tuple[int, LogBatch]]:
+        for index, batch in self._convert_batches(models, embedding_space, segment_indices):
             if self.report.invalid_row_count > self.config.max_invalid_rows:
                 raise self._create_invalid_row_error(batch, embedding_space)
-            is_usable = batch.problems == Problem.NONE
-            if not is_usable.any():
-                continue
-            rows = batch.rows
-            if self._embedder and (text_rows := [row for row in batch.texts if is_usable[row]]):
+            is_usable, rows = batch.problems == Problem.NONE, batch.rows
+            if self._embedder and batch.texts:
                 with EmbeddingCache(self._embedder, self._cache_directory) as cache:
-                    rows.embeddings[text_rows] = cache.embed_texts([batch.texts[row] for row in text_rows])
+                    rows.embeddings[list(batch.texts)] = cache.embed_texts(list(batch.texts.values()))
             if not is_usable.all():
-                arrays = (getattr(rows, entry.name) for entry in fields(rows))
-                rows = LogBatch(*(array if array is None else array[is_usable] for array in arrays))  # type: ignore[arg-type]
-            yield rows
+                rows = LogBatch(**{name: array[is_usable] for name, array in vars(rows).items() if array is not None})
+            if len(rows.quality):
+                yield index, rows
 
     def check_rows(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> LogReport:
         """Read the whole log, past invalid rows, without embedding any text."""
-        for _ in self._convert_batches(models, embedding_space):
+        for _ in self._convert_batches(models, embedding_space, None):
             pass
         return self.report
 
-    def _convert_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[ConvertedBatch]:
+    def _convert_batches(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
+    ) -> Iterator[tuple[int, ConvertedBatch]]:
         self._check_embedding_space(embedding_space)
-        report, seen_row_ids = LogReport(), _SeenKeys()
-        self.report = report
-        for part in self._list_parts():
-            request, found_fields = create_field_request(part.config, self._selection), set()
-            joins = part.config.scores and self._score_join, part.config.embeddings and self._embedding_join
-            converter = RowConverter(part.config, self._selection, models, embedding_space, *joins)
-            for batch in map_batches(part.files, request, part.config.encoding, converter.convert_batch):
+        self.report, counter, selected_indices = LogReport(), itertools.count(), set(segment_indices or ())
+        for part in self._listed_parts:
+            indices = {segment[:2]: next(counter) for segment in part.segments}
+            segments = [s for s in part.segments if segment_indices is None or indices[s[:2]] in selected_indices]
+            if not segments:
+                continue
+            config, request, found_fields = part.config, create_field_request(part.config), set()
+            scores, embedding_join = config.scores, self._create_embedding_join(config)
+            score_join = ScoreJoin(scores.path, scores, config, part.files) if scores and scores.path else None
+            if embedding_join:
+                embedding_space.check_match(replace(embedding_space, dimension=embedding_join.dimension), "the log")
+            converter = RowConverter(config, models, embedding_space, score_join, embedding_join)
+            for batch in readers.map_batches(segments, request, config.encoding, converter.convert_batch):
                 found_fields |= batch.found_fields
-                if batch.row_id_hashes is not None:
-                    usable_ids = np.where(batch.problems == Problem.NONE, batch.row_id_hashes, np.uint64(0))
-                    mark_rows(batch.problems, seen_row_ids.add_keys(usable_ids), Problem.DUPLICATE_ROW)
-                if unreadable := batch.unreadable_rows:
-                    report.add_rows(
-                        batch.path, np.array(list(unreadable)), np.array(list(unreadable.values()), np.uint8)
-                    )
-                report.add_rows(batch.path, batch.row_numbers, batch.problems)
-                row_counts = np.bincount(batch.rows.model_indices[batch.problems == Problem.NONE]).tolist()
-                report.usable_row_counts.update(dict(zip(models, row_counts, strict=False)))
-                if len(report.unknown_model_counts) < 10_000:
-                    report.unknown_model_counts.update(batch.unknown_model_counts)
-                yield batch
-            # JSON has no header, so a misspelled column, such as one in [exclude], shows only at the end.
-            if found_fields or (part.files and part.config is self.config and not report.invalid_row_count):
-                request.check_fields(found_fields if report.row_count else request.required_fields, part.name)
+                self._record_batch(batch, models)
+                yield indices[batch.segment[:2]], batch
+            # JSON has no header, so a misspelled column shows only at the end. A few new files may lack an optional
+            # key, but never the one that an exclusion depends on.
+            if len(segments) < len(part.segments):
+                found_fields |= set(request.required_fields) - set(config.exclude.get_labels())
+            if found_fields or self.report.problems.keys() == {Problem.MISSING_MODEL}:
+                request.check_fields(found_fields, part.name)
+
+    def _record_batch(self, batch: ConvertedBatch, models: Sequence[str]) -> None:
+        report, path = self.report, batch.segment.path
+        if unreadable_rows := batch.unreadable_rows:
+            report.add_rows(path, np.array(list(unreadable_rows)), np.array(list(unreadable_rows.values()), np.uint8))
+        report.add_rows(path, batch.row_numbers, batch.problems)
+        row_counts = np.bincount(batch.rows.model_indices[batch.problems == Problem.NONE]).tolist()
+        report.usable_row_counts.update(dict(zip(models, row_counts, strict=False)))
+        if len(report.unknown_model_counts) < _MAX_MODEL_NAME_COUNT:
+            report.unknown_model_counts.update(batch.unknown_model_counts)
 
     def _list_parts(self) -> list[_Part]:
-        # Feedback rows are written by fedrouter in the standard layout, whatever the layout of the main log.
-        feedback_config = LogConfig(exclude=self.config.exclude, default_costs=self.config.default_costs)
-        feedback_files = [file for path in self.config.feedback_paths if path.exists() for file in find_files(path)]
-        feedback_set = {file.resolve() for file in feedback_files}
-        files = {file.resolve(): file for path in self._paths for file in find_files(path)}
-        main_files = [file for resolved_file, file in files.items() if resolved_file not in feedback_set]
-        name = ", ".join(map(str, self._paths))
-        if not files and not feedback_files:
+        config, name = self.config, ", ".join(map(str, self._paths))
+        feedback_files, main_files = (
+            {file.resolve(): file for path in paths for file in readers.find_files(path)}
+            for paths in (filter(Path.exists, config.feedback_paths), self._paths)
+        )
+        if not main_files and not feedback_files:
             raise InvalidLogError(f"{name} contains no Parquet, CSV or JSON Lines file")
-        return [_Part(name, main_files, self.config), _Part("the feedback log", feedback_files, feedback_config)]
+        # Feedback rows are written by fedrouter in the standard layout, whatever the layout of the main log.
+        feedback_config = LogConfig(exclude=config.exclude, default_costs=config.default_costs)
+        layouts = [
+            (name, [file for key, file in main_files.items() if key not in feedback_files], config),
+            ("the feedback log", list(feedback_files.values()), feedback_config),
+        ]
+        return [_Part(name, files, readers.list_segments(files), config) for name, files, config in layouts]
 
     def _check_embedding_space(self, expected_space: EmbeddingSpace) -> None:
-        config = self.config
+        declared_name = self.config.embedding_space
         if self._embedder:
             expected_space.check_match(self._embedder.embedding_space, "the embedder")
-        elif config.embedding_space is None and expected_space.name != DEFAULT_EMBEDDING_SPACE_NAME:
+        elif declared_name is None and expected_space.name != DEFAULT_EMBEDDING_SPACE_NAME:
             raise EmbeddingSpaceError(
                 f"the log declares no embedding space; if its embeddings come from {expected_space.name!r}, "
                 "set embedding_space to that name in the log config"
             )
-        dimension = self._embedding_join.dimension if self._embedding_join else expected_space.dimension
-        expected_space.check_match(EmbeddingSpace(config.embedding_space or expected_space.name, dimension), "the log")
+        expected_space.check_match(replace(expected_space, name=declared_name or expected_space.name), "the log")
 
-    def _create_invalid_row_error(
-        self, batch: ConvertedBatch, space: EmbeddingSpace
-    ) -> InvalidLogError | EmbeddingSpaceError:
+    def _create_invalid_row_error(self, batch: ConvertedBatch, space: EmbeddingSpace) -> InvalidInputError:
         problem, summary = next(entry for entry in self.report.problems.items() if entry[1].is_invalid)
         location = summary.first_rows[0]
         if problem == Problem.WRONG_DIMENSION and batch.found_dimension:
@@ -192,7 +214,7 @@ class FileLog:
                 f"{location}: embedding has dimension={batch.found_dimension}, expected {space.dimension}"
             )
         return InvalidLogError(
-            f"{location}: {DESCRIPTIONS[problem]}. `fedrouter client check` lists every invalid row, "
+            f"{location}: {DESCRIPTIONS[problem]}. `fedrouter client check` reports every kind of invalid row, "
             f"and max_invalid_rows={self.config.max_invalid_rows} in the log config is how many may be skipped"
         )
 
@@ -200,17 +222,10 @@ class FileLog:
     def _embedder(self) -> Embedder | None:
         return create_embedder(self.config.embedder) if self.config.embedder else None
 
-    @cached_property
-    def _embedding_join(self) -> EmbeddingJoin | None:
-        settings = self.config.embeddings
-        return EmbeddingJoin(settings.path, settings, self.config) if settings and settings.path else None
-
-    @property
-    def _score_join(self) -> ScoreJoin | None:
-        settings = self.config.scores
-        if settings is None or settings.path is None:
-            return None
-        return ScoreJoin(settings.path, settings, self.config, self._list_parts()[0].files)
+    @staticmethod
+    def _create_embedding_join(config: LogConfig) -> EmbeddingJoin | None:
+        settings = config.embeddings
+        return EmbeddingJoin(settings.path, settings, config) if settings and settings.path else None
 
 
 def open_log(
@@ -225,9 +240,9 @@ def open_log(
     `cache_directory` holds the embeddings of query texts, and `embedding_space_name` declares the space of the
     log's vectors. The log config's own settings take precedence over both.
     """
-    config = (
-        log_config if isinstance(log_config, LogConfig) else load_log_config(log_config) if log_config else LogConfig()
-    )
+    config = log_config or LogConfig()
+    if not isinstance(config, LogConfig):
+        config = load_log_config(config)
     if embedding_space_name and not config.embedding_space and not config.embedder:
         config = replace(config, embedding_space=embedding_space_name)
     try:
