@@ -34,7 +34,8 @@ def decode_json(content: bytes | msgspec.Raw, request_type: type[RequestT]) -> R
     except (ValueError, RecursionError) as error:
         reason = str(error) if isinstance(error, msgspec.DecodeError) else type(error).__name__
         if "unknown field" in reason:
-            reason = f"unknown field, expected only {', '.join(vars(request_type)['__struct_fields__'])}"
+            field_names = getattr(request_type, "__struct_fields__", ())
+            reason = f"unknown field, expected only {', '.join(field_names)}"
         raise InvalidInputError(f"invalid request body: {reason}") from None
 
 

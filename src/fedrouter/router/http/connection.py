@@ -152,8 +152,6 @@ class HttpConnection(asyncio.Protocol):
 
     def _consume_input(self, data: bytes) -> None:
         state = self._state
-        if self._is_idle:
-            self._deadline = state.seconds + state.limits.head_timeout_seconds
         data, offset = self._buffer + data, 0
         try:
             while offset < len(data) and not self._is_closing and not self._is_waiting:
@@ -167,8 +165,8 @@ class HttpConnection(asyncio.Protocol):
             return
         self._buffer = data[offset:]
         self._is_idle = not self._buffer and self._head is None and not self._is_waiting
-        if self._is_idle:
-            self._deadline = state.seconds + state.limits.idle_timeout_seconds
+        if self._buffer:
+            self._deadline = min(self._deadline, state.seconds + state.limits.head_timeout_seconds)
 
     def _read_head(self, data: bytes, offset: int) -> int:
         """Return the offset of the first byte that was not consumed."""
@@ -177,7 +175,7 @@ class HttpConnection(asyncio.Protocol):
         head_bytes = data[offset:body_start]
         cached = state.cached_heads.get(head_bytes)
         if cached is not None and body_start + cached[2] <= len(data):
-            self._deadline = state.seconds + state.limits.head_timeout_seconds
+            self._deadline = state.seconds + state.limits.idle_timeout_seconds
             self._call_handler(cached[0], cached[1], data[body_start : body_start + cached[2]])
             return body_start + cached[2]
         if data.startswith(b"\r\n", offset):
@@ -238,7 +236,7 @@ class HttpConnection(asyncio.Protocol):
         assert self._head is not None and self._endpoint is not None
         head, state = self._head, self._state
         self._release_body()
-        self._deadline = state.seconds + state.limits.head_timeout_seconds
+        self._deadline = state.seconds + state.limits.idle_timeout_seconds
         self._is_last_request = state.is_stopping or not head.is_keep_alive
         if self._is_last_request:
             state.application.flush_replies()
@@ -273,7 +271,7 @@ class HttpConnection(asyncio.Protocol):
         if self._is_last_request:
             self._close()
             return
-        self._deadline = self._state.seconds + self._state.limits.head_timeout_seconds
+        self._deadline = self._state.seconds + self._state.limits.idle_timeout_seconds
         self._consume_input(b"")
         self._update_reading()
 

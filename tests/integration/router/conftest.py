@@ -1,0 +1,26 @@
+import contextlib
+import itertools
+
+import pytest
+
+from tests.support.routing import RouterProcess, TablePublisher
+
+
+@pytest.fixture
+def publisher(tmp_path):
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        yield publisher
+
+
+@pytest.fixture
+def start_node(publisher, tmp_path):
+    """A function that runs `router serve` with extra arguments. Its processes are killed after the test."""
+    indices = itertools.count()
+    with contextlib.ExitStack() as stack:
+
+        def start_process(*arguments):
+            node = RouterProcess(publisher, tmp_path / f"node-{next(indices)}", *arguments)
+            stack.callback(node.kill)
+            return node.start()
+
+        yield start_process

@@ -1,0 +1,134 @@
+"""Real routing nodes that are killed, paused, stopped and overloaded."""
+
+import asyncio
+import concurrent.futures
+import json
+import signal
+import socket
+import subprocess
+import threading
+
+import psutil
+import pytest
+import trustme
+
+import fedrouter
+from fedrouter.errors import RetryLaterError
+from fedrouter.router.audit.reader import find_record
+from fedrouter.router.client import wire
+from tests.support.cluster import wait_until
+from tests.support.routing import TOKEN, create_embeddings
+
+EMBEDDINGS = create_embeddings(200)
+
+
+def encode_request(node):
+    client = fedrouter.RouterClient(node.url, TOKEN)
+    return client.nodes[0].encode_request(wire.create_route_request(EMBEDDINGS[0], 10.0, {}))
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_versions_never_fall_across_workers_during_swaps_and_worker_kills(publisher, start_node):
+    node = start_node("--workers=3")
+    assert (node.route(EMBEDDINGS[0]).status_code, node.send_request("GET", "/healthz").status_code) == (503, 200)
+    publisher.publish_table(1)
+    node.wait_for_version(1)
+    served_versions, stop_event = {1}, threading.Event()
+
+    def check_decisions():
+        while not stop_event.is_set():
+            with fedrouter.RouterClient(node.url, TOKEN, timeout_seconds=60) as client:
+                for embedding in EMBEDDINGS[:20]:
+                    min_version = max(served_versions)
+                    decision = client.route(embedding)
+                    served_versions.add(decision.table_version)
+                    assert decision.table_version >= min_version
+                    assert decision.model == publisher.tables[decision.table_version].route(embedding).model
+
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(check_decisions) for _ in range(4)]
+        try:
+            for version in range(2, 10):
+                publisher.publish_table(version, models=tuple("abcdefghij"[version % 3 : version + 2]))
+                wait_until(lambda: len(node.list_children()) == 4)
+                node.list_children()[0].kill()
+                wait_until(lambda expected=version: expected in served_versions or any(f.done() for f in futures))
+        finally:
+            stop_event.set()
+        assert [future.result() for future in futures] == [None] * 4
+
+
+def test_killed_supervisor_leaves_no_worker_and_restart_needs_no_coordinator(publisher, start_node):
+    publisher.publish_table(5)
+    node = start_node("--workers=2").wait_for_version(5)
+    decision_id, children = node.route(EMBEDDINGS[0]).json()["decision_id"], node.list_children()
+    publisher.set_available(False)
+    node.process.kill()
+    node.process.wait()
+    wait_until(lambda: all(map(has_exited, children)))
+    node.start().wait_for_version(5)
+    assert find_record(node.data_directory, decision_id).header.table_version == 5
+
+
+def test_second_node_on_the_same_directory_or_port_and_plain_http_off_loopback_are_refused(start_node, tmp_path):
+    node, other_directory = start_node(), f"--data-directory={tmp_path / 'other'}"
+    for arguments, expected_message in (
+        (["--port=0"], "another routing node"),
+        ([f"--port={node.port}", other_directory], "cannot listen"),
+        (["--host=0.0.0.0", "--port=0", other_directory], "--tls-certificate is required"),
+    ):
+        result = subprocess.run([*node.command, *arguments], capture_output=True, text=True, timeout=120)
+        assert (result.returncode, expected_message in json.loads(result.stdout)["error"]["message"]) == (1, True)
+
+
+def test_graceful_shutdown_finishes_a_request_that_has_begun(publisher, start_node):
+    publisher.publish_table(5)
+    node = start_node().wait_for_version(5)
+    request = encode_request(node)
+    with socket.create_connection(("127.0.0.1", node.port)) as stream:
+        stream.sendall(request + request[:-100])
+        assert stream.recv(65536).startswith(b"HTTP/1.1 200")
+        node.process.terminate()
+        wait_until(lambda: socket.socket().connect_ex(("127.0.0.1", node.port)) != 0)
+        stream.sendall(request[-100:])
+        assert stream.makefile("rb").read().startswith(b"HTTP/1.1 200 OK\r\nConnection: close")
+    assert node.process.wait(60) == 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_clients_lose_no_request_when_a_node_fails(publisher, start_node, number):
+    expected_models = publisher.publish_table(5).route_batch(EMBEDDINGS).models
+    nodes = [start_node().wait_for_version(5) for _ in range(2)]
+    urls = [node.url for node in nodes]
+
+    async def route_through_failure():
+        with fedrouter.RouterClient(urls, TOKEN) as client:
+            async with fedrouter.AsyncRouterClient(urls, TOKEN) as async_client:
+                for is_failing in (False, True):
+                    if is_failing:
+                        nodes[0].send_signal(number)
+                    decisions = await asyncio.gather(*map(async_client.route, EMBEDDINGS))
+                    assert [decision.model for decision in decisions] == expected_models
+                    assert [client.route(row).model for row in EMBEDDINGS] == expected_models
+
+    asyncio.run(route_through_failure())
+
+
+def test_tls_needs_the_right_authority(publisher, start_node, tmp_path):
+    expected_model, authority = publisher.publish_table(5).route(EMBEDDINGS[0]).model, trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(tmp_path / "server.pem")
+    node = start_node(f"--tls-certificate={tmp_path / 'server.pem'}").wait_for_version(5)
+    arguments = {"urls": node.url, "token": TOKEN, "ca_certificate_path": tmp_path / "ca.pem"}
+    with fedrouter.RouterClient(**arguments) as client:
+        assert client.route(EMBEDDINGS[0]).model == expected_model
+        assert len(client.route_batch(create_embeddings(20000)).models) == 20000
+    assert asyncio.run(fedrouter.AsyncRouterClient(**arguments).route(EMBEDDINGS[0])).model == expected_model
+    with pytest.raises(RetryLaterError, match="CERTIFICATE_VERIFY_FAILED"):
+        fedrouter.RouterClient(node.url, TOKEN).route(EMBEDDINGS[0])

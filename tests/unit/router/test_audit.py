@@ -1,0 +1,173 @@
+import base64
+import errno
+import json
+import shutil
+import stat
+
+import numpy as np
+import pytest
+
+from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.policy import kernels, reference
+from fedrouter.router.audit import writer
+from fedrouter.router.audit.explanation import explain_decision
+from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.records import get_record_dtype, pack_records
+from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.audit.segments import HEADER_SIZE, list_segments
+from fedrouter.router.table_loader import load_served_table
+from tests.support.cluster import wait_until
+from tests.support.routing import create_embeddings
+
+RECORD_SIZE = get_record_dtype(256).itemsize
+
+
+@pytest.fixture
+def directory(publisher, tmp_path):
+    publisher.publish_table(5, models=tuple("abcdefgh"))
+    return tmp_path / "data"
+
+
+@pytest.fixture
+def replay(publisher, directory):
+    return lambda: replay_log(directory, lambda *key: load_served_table(directory, publisher.credentials, *key))
+
+
+def get_gaps(report):
+    return [(gap.first_sequence, gap.count, gap.cause) for gap in report.gaps]
+
+
+def fail_packing(*arguments):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+def test_single_batch_and_explored_decisions_replay_across_tables(publisher, open_router, replay, directory):
+    router, embeddings = open_router(exploration_rate=0.02), create_embeddings(5000)
+    assert router.route_batch(embeddings, 3.0).exploration_indices
+    publisher.publish_table(6)
+    wait_until(lambda: router.table.version == 6)
+    router.route(embeddings[0], allowed_models=["b"], min_quality=0.01)
+    with pytest.raises(InvalidInputError):
+        router.route(np.full(256, np.nan))
+    report = replay()
+    assert (report.is_verified, report.replayed_count, report.table_versions, report.gaps) == (True, 5002, [5, 6], [])
+    assert {stat.S_IMODE(path.stat().st_mode) for path in (directory / "audit").iterdir()} == {0o600}
+
+
+def test_id_finds_the_quantized_query(open_router, directory):
+    embeddings = create_embeddings(50)
+    batch = open_router().route_batch(embeddings)
+    record = find_record(directory, batch.get_decision_id(37))
+    assert np.array_equal(record.query, reference.quantize_embeddings(embeddings)[37])
+    with pytest.raises(NotFoundError):
+        find_record(directory, batch.first_decision_id[:-1] + "50")
+    with pytest.raises(InvalidInputError, match="malformed"):
+        find_record(directory, "../tables/5")
+
+
+def test_explanation_gives_evidence_and_the_reason_for_each_exclusion(publisher, open_router, directory):
+    table, embedding = publisher.tables[5], create_embeddings(1)[0]
+    estimates = reference.compute_estimates(table.data, embedding[None])
+    quality, cost = estimates.quality[0, 1:], estimates.cost[0, 1:]
+    limits = {"min_quality": float(np.sort(quality)[1]), "max_cost": float(np.sort(cost)[-3])}
+    decision = open_router(allowed_models=table.models[1:]).route(embedding, **limits)
+    explanation = explain_decision(decision.decision_id, find_record(directory, decision.decision_id), table)
+    entries = {entry.model: entry for entry in explanation.models}
+    assert (explanation.model, explanation.region) == (decision.model, decision.region)
+    assert entries[decision.model].expected_quality == decision.expected_quality
+    assert entries["a"].sample_count == table.data.arrays.sample_counts[decision.region, 0]
+    assert (entries["a"].outcome, entries[table.models[1 + quality.argmin()]].outcome) == (
+        "not_allowed",
+        "below_min_quality",
+    )
+    assert {"chosen", "fallback", "above_max_cost"} <= {entry.outcome for entry in entries.values()}
+
+
+def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_router, replay, directory):
+    embeddings, parameters = create_embeddings(10), np.array([(10, 0, np.inf, 255, 0)], kernels.PARAMETER_DTYPE)
+    with open_router() as router:
+        batch = router.route_batch(embeddings)
+    queries, decisions = publisher.tables[5].decide(embeddings, parameters)
+    decisions["ranking"][3] ^= 1
+    content = bytearray(pack_records(0, 1, parameters, decisions, queries).tobytes())
+    content[7 * RECORD_SIZE + 200] ^= 1
+    path = list_segments(directory)[0].get_path(directory)
+    path.write_bytes(path.read_bytes()[:HEADER_SIZE] + content)
+    report = replay()
+    assert (report.is_verified, report.mismatch_count, report.damaged_count) == (False, 1, 1)
+    assert report.failed_decision_ids == [batch.get_decision_id(3), batch.get_decision_id(7)]
+
+
+def test_replay_refuses_a_table_that_is_not_signed(publisher, open_router, replay, directory):
+    with open_router() as router:
+        router.route_batch(create_embeddings(10))
+    (directory / "tables/5.table").write_bytes(publisher.tables[5].data.to_bytes())
+    report = replay()
+    assert not report.is_verified
+    assert "not signed" in report.errors[0]
+
+
+def test_power_loss_leaves_a_visible_gap(open_router, replay, directory, tmp_path):
+    with open_router() as router:
+        router.route_batch(create_embeddings(10))
+        shutil.copytree(directory / "audit", tmp_path / "snapshot")
+    shutil.copytree(tmp_path / "snapshot", directory / "audit", dirs_exist_ok=True)
+    with list_segments(directory)[0].get_path(directory).open("r+b") as file:
+        file.truncate(HEADER_SIZE + 6 * RECORD_SIZE + 100)
+    report = replay()
+    assert (report.replayed_count, get_gaps(report)) == (6, [(6, None, "crash")])
+
+
+@pytest.mark.parametrize("policy", ["drop", "block"])
+def test_full_disk_drops_or_blocks_and_leaves_a_gap(open_router, replay, monkeypatch, policy):
+    monkeypatch.setattr(writer, "_RETRY_SECONDS", 0)
+    router, embeddings = open_router(on_audit_failure=policy), create_embeddings(4)
+    router.route_batch(embeddings)
+    with monkeypatch.context() as patch:
+        patch.setattr(writer, "pack_records", fail_packing)
+        if policy == "block":
+            with pytest.raises(RetryLaterError, match="audit log"):
+                router.route_batch(embeddings)
+        else:
+            assert len(router.route_batch(embeddings).models) == 4
+    router.route_batch(embeddings)
+    report = replay()
+    assert (report.is_verified, report.replayed_count, get_gaps(report)) == (True, 8, [(4, 4, "dropped")])
+
+
+def test_log_is_bounded_and_keeps_the_tables_that_it_needs(publisher, open_router, replay, directory):
+    router = open_router(audit_size_mib=1)
+    for _ in range(100):
+        router.route_batch(create_embeddings(100))
+    for version in range(6, 17):
+        publisher.publish_table(version)
+        wait_until(lambda expected=version: router.table.version == expected)
+    wait_until(lambda: not (directory / "tables/8.table").exists())
+    report = replay()
+    assert sum(path.stat().st_size for path in (directory / "audit").iterdir()) <= 1 << 20
+    assert report.is_verified and (directory / "tables/5.table").exists()
+    assert get_gaps(report) == [(0, 10000 - report.replayed_count, "rotated")]
+
+
+def test_feedback_becomes_one_row_per_decision_and_model(open_router, directory):
+    embedding = create_embeddings(1)[0]
+    router, other_router = open_router(), open_router()
+    decision = router.route(embedding)
+    assert router.record_feedback(decision.decision_id, 0.8, 0.01).model == decision.model
+    (path,) = (directory / "feedback").iterdir()
+    with path.open("ab") as file:
+        file.write(b'{"query_id": "cut short by a cra')
+    other_router.record_feedback(decision.decision_id, 0.8, 0.01)
+    other_router.record_feedback(decision.decision_id, 0.5, 0.02, decision.fallback_models[0])
+    with pytest.raises(ConflictError):
+        router.record_feedback(decision.decision_id, 0.1, 0.02, decision.fallback_models[0])
+    for arguments in ((1.5, 0.01), (0.5, -1), (float("nan"), 0.01), (0.5, 0.01, "auto")):
+        with pytest.raises(InvalidInputError):
+            router.record_feedback(decision.decision_id, *arguments)
+    rows = [json.loads(line) for line in path.read_text().splitlines()]
+    assert [(row["model"], row["quality"]) for row in rows] == [
+        (decision.model, 0.8),
+        (decision.fallback_models[0], 0.5),
+    ]
+    stored_embedding = np.frombuffer(base64.b64decode(rows[0]["embedding"]), "<f4")
+    assert stored_embedding @ embedding / np.linalg.norm(embedding) == pytest.approx(1, abs=1e-4)

@@ -1,0 +1,104 @@
+import collections
+import concurrent.futures
+
+import numpy as np
+import pytest
+
+from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
+from fedrouter.router.exploration import ExplorationSchedule
+from tests.support.routing import create_embeddings
+
+MODELS = ("a", "b", "c", "d", "e")
+
+
+@pytest.fixture
+def table(publisher):
+    return publisher.publish_table(5, models=MODELS)
+
+
+def test_decisions_equal_those_of_the_table(table, open_router):
+    router, embeddings = open_router(), create_embeddings(100)
+    for embedding in embeddings:
+        decision, expected = (source.route(embedding, 3, max_cost=0.05) for source in (router, table))
+        assert (decision.model, decision.fallback_models) == (expected.model, expected.fallback_models)
+        assert (decision.expected_quality, decision.is_unfamiliar) == (
+            expected.expected_quality,
+            expected.is_unfamiliar,
+        )
+    batch, expected = router.route_batch(embeddings, 3), table.route_batch(embeddings, 3)
+    assert (batch.models, batch.unfamiliar_indices) == (expected.models, expected.unfamiliar_indices)
+    assert 0 < len(batch.unfamiliar_indices) < 100
+
+
+def test_node_and_request_restrictions_intersect_also_in_fallbacks_and_exploration(table, open_router):
+    router = open_router(allowed_models=["a", "b", "c"], exploration_rate=0.5, max_exploration_rate=1)
+    decisions = [router.route(row, allowed_models={"b", "c", "d", "retired"}) for row in create_embeddings(400)]
+    assert {model for decision in decisions for model in (decision.model, *decision.fallback_models)} == {"b", "c"}
+    assert any(decision.is_exploration for decision in decisions)
+    for allowed_models in (["d"], []):
+        with pytest.raises(NoEligibleModelError):
+            router.route(create_embeddings(1)[0], allowed_models=allowed_models)
+
+
+def test_exploration_is_off_by_default_and_marked_when_on(table, open_router):
+    embeddings = create_embeddings(20000)
+    plain, explored = open_router().route_batch(embeddings), open_router(exploration_rate=0.02).route_batch(embeddings)
+    changed_indices = np.flatnonzero(np.array(plain.models) != np.array(explored.models)).tolist()
+    assert not plain.exploration_indices
+    assert explored.exploration_indices == changed_indices
+    assert 0 < len(changed_indices) <= 400
+
+
+def test_exploration_never_exceeds_its_rate_on_any_prefix():
+    schedule, query_count, selected = ExplorationSchedule(0.03), 0, []
+    for row_count in [1, 7, 0, 100, 1, 1] * 300:
+        selected += [query_count + row for row in schedule.select_rows(row_count)]
+        query_count += row_count
+    assert all(rank <= 0.03 * (index + 1) for rank, index in enumerate(selected, 1))
+    assert len(selected) >= 0.029 * query_count
+    assert min(collections.Counter(index % 2 for index in selected).values()) > 300
+
+
+@pytest.mark.parametrize(
+    "settings", [{"exploration_rate": 0.03}, {"exploration_rate": -1}, {"allowed_models": "a"}, {"allowed_models": []}]
+)
+def test_invalid_settings_are_refused(open_router, settings):
+    with pytest.raises(InvalidInputError, match=next(iter(settings))):
+        open_router(**settings)
+
+
+@pytest.mark.parametrize(
+    ("keywords", "error_class"),
+    [
+        ({"min_table_version": 6}, RetryLaterError),
+        ({"embedding_space": "another-embedder"}, EmbeddingSpaceError),
+        ({"min_quality": 1.0}, NoEligibleModelError),
+        ({"max_cost": 0}, NoEligibleModelError),
+        ({"max_cost": float("nan")}, InvalidInputError),
+        ({"cost_weight": -1}, InvalidInputError),
+        ({"allowed_model": ["a"]}, InvalidInputError),
+        ({"allowed_models": "a"}, InvalidInputError),
+    ],
+)
+def test_request_is_refused(table, open_router, keywords, error_class):
+    router = open_router()
+    with pytest.raises(error_class):
+        router.route(create_embeddings(1)[0], **keywords)
+    with pytest.raises(error_class):
+        router.route_batch(create_embeddings(3), **keywords)
+
+
+def test_numpy_arguments_and_read_only_or_empty_batches_are_accepted(table, open_router):
+    router, embeddings = open_router(), create_embeddings(4)
+    embeddings.flags.writeable = False
+    batch = router.route_batch(embeddings, np.float32(2), allowed_models=np.array(["a"]), min_table_version=np.int64(5))
+    assert batch.models == ["a"] * 4
+    assert router.route_batch([]).models == []
+
+
+def test_threads_get_right_answers_and_distinct_ids(table, open_router):
+    router, embeddings = open_router(), create_embeddings(2000)
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        decisions = list(executor.map(router.route, embeddings))
+    assert [decision.model for decision in decisions] == table.route_batch(embeddings).models
+    assert len({decision.decision_id for decision in decisions}) == 2000

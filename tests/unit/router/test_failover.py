@@ -1,0 +1,110 @@
+"""The clients' failover rules, on a simulated clock."""
+
+import msgspec
+import pytest
+
+from fedrouter.errors import AuthenticationError, InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.policy.decision import Decision
+from fedrouter.router.client import wire
+from fedrouter.router.client.failover import Call
+from fedrouter.router.client.nodes import NodePool
+
+REFUSED, SILENT = "refused", "silent"
+
+
+class Simulation:
+    """A node's behavior is a table version, REFUSED, SILENT, or an error as (status, code)."""
+
+    def __init__(self, *behaviors):
+        self.behaviors = list(behaviors)
+        self.pool = NodePool([f"http://127.0.0.1:{index + 1}" for index in range(len(behaviors))], "token")
+        self.now = 100.0
+        self.attempt_counts = [0] * len(behaviors)
+
+    def send_request(self, request=None):
+        call = Call(self.pool, request or wire.create_route_request([1.0], 10.0, {}), self.now)
+        while call.reply is None:
+            self.now = max(self.now, call.wake_time)
+            if (node := call.advance(self.now)) is None:
+                continue
+            self.attempt_counts[node.port - 1] += 1
+            behavior = self.behaviors[node.port - 1]
+            if behavior == REFUSED:
+                call.record_failure(node, ConnectionRefusedError(), False, self.now)
+            elif isinstance(behavior, tuple):
+                body = msgspec.json.encode({"error": {"code": behavior[1], "message": behavior[1]}})
+                call.record_reply(node, behavior[0], body, self.now)
+            elif behavior != SILENT:
+                call.record_reply(node, 200, msgspec.json.encode(Decision("a", [], behavior, 0, 0, 0)), self.now)
+        return call.reply
+
+    def get_versions(self, count):
+        return {self.send_request().table_version for _ in range(count)}
+
+
+def test_healthy_nodes_share_the_load():
+    simulation = Simulation(5, 5, 5)
+    assert simulation.get_versions(300) == {5}
+    assert simulation.attempt_counts == [100, 100, 100]
+
+
+@pytest.mark.parametrize("behavior", [REFUSED, SILENT, (503, "no_table"), (503, "overloaded"), (401, "unauthorized")])
+def test_failed_node_costs_one_attempt_and_is_probed_later(behavior):
+    simulation = Simulation(behavior, 5, 5)
+    assert simulation.get_versions(100) == {5}
+    assert simulation.attempt_counts[0] == 1
+    assert simulation.now <= 100 + simulation.pool.hedge_seconds
+    simulation.behaviors[0], simulation.now = 5, 101.0
+    simulation.get_versions(99)
+    assert simulation.attempt_counts[0] == 34
+
+
+def test_lagging_node_is_used_only_when_no_other_answers():
+    simulation = Simulation(5, 6)
+    simulation.get_versions(2)
+    for _ in range(5):
+        assert simulation.get_versions(20) == {6}
+        simulation.now += 1
+    simulation.behaviors[1] = REFUSED
+    assert simulation.get_versions(5) == {5}
+    simulation.behaviors[1] = 6
+    assert simulation.get_versions(5) == {6}
+
+
+def test_paused_current_node_delays_only_the_first_lagging_reply():
+    simulation = Simulation(5, 6)
+    simulation.get_versions(2)
+    simulation.behaviors[1] = SILENT
+    assert simulation.get_versions(50) == {5}
+    assert simulation.now < 100.3
+
+
+@pytest.mark.parametrize(
+    ("behavior", "error_class", "expected_seconds"),
+    [
+        (SILENT, RetryLaterError, 10),
+        (REFUSED, RetryLaterError, 1.5),
+        ((503, "table_too_old"), RetryLaterError, 0),
+        ((401, "unauthorized"), AuthenticationError, 0),
+        ((400, "invalid_embedding"), InvalidInputError, 0),
+    ],
+)
+def test_call_fails_within_its_time_limit(behavior, error_class, expected_seconds):
+    simulation = Simulation(behavior, behavior)
+    with pytest.raises(error_class):
+        simulation.send_request()
+    assert simulation.now - 100 == pytest.approx(expected_seconds, abs=0.06)
+
+
+def test_feedback_is_unknown_only_if_every_node_says_so():
+    request = wire.create_feedback_request("id", 0.5, 0.1, None)
+    with pytest.raises(NotFoundError):
+        Simulation((404, "not_found"), (404, "not_found")).send_request(request)
+    with pytest.raises(RetryLaterError):
+        Simulation((404, "not_found"), REFUSED).send_request(request)
+
+
+@pytest.mark.parametrize("url", ["http://router.example:8700", "127.0.0.1:8700", "http://127.0.0.1:port"])
+def test_invalid_url_and_plain_http_off_loopback_are_refused(url):
+    with pytest.raises(InvalidInputError, match="url="):
+        NodePool([url], "token")

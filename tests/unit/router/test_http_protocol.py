@@ -1,0 +1,219 @@
+"""The HTTP state machine on a fake transport, so that tests control every read boundary and the clock."""
+
+import itertools
+import re
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedrouter.errors import AuthenticationError
+from fedrouter.router.http.connection import Endpoint, HttpConnection, HttpLimits, ServerState
+from fedrouter.router.http.messages import encode_reply
+
+
+class EchoApplication:
+    """`/deferred` replies at the next flush, like the routing queue, and any other path at once."""
+
+    def __init__(self):
+        self.deferred_replies = []
+
+    def resolve_endpoint(self, head):
+        if head.path == b"/private":
+            raise AuthenticationError("no token")
+        return Endpoint(self.handle_request, max_body_size=1000)
+
+    def handle_request(self, connection, head, body):
+        if body == b"crash":
+            raise ValueError("secret query")
+        if head.path == b"/deferred":
+            self.deferred_replies.append((connection, body))
+        else:
+            connection.send_reply(encode_reply(200, body))
+
+    def flush_replies(self):
+        while self.deferred_replies:
+            connection, body = self.deferred_replies.pop(0)
+            connection.write(encode_reply(200, body))
+
+    def count_error(self, http_status):
+        pass
+
+
+class Client:
+    """The transport of one connection."""
+
+    def __init__(self, state=None):
+        self.state = state or ServerState(EchoApplication(), HttpLimits())
+        self.output, self.is_closed, self.is_reading, self.unread_size = b"", False, True, 0
+        self.connection = HttpConnection(self.state)
+        self.connection.connection_made(self)
+
+    def send(self, *parts):
+        for part in filter(None, parts):
+            self.connection.data_received(part)
+        self.state.application.flush_replies()
+        return self
+
+    def advance_clock(self, seconds):
+        for _ in range(seconds):
+            self.state.seconds += 1
+            self.connection.check_deadline()
+
+    def get_replies(self):
+        replies, rest = [], self.output
+        while rest:
+            head, _, rest = rest.partition(b"\r\n\r\n")
+            size = int(match[1]) if (match := re.search(rb"Length: (\d+)", head)) else 0
+            replies.append((int(head[9:12]), rest[:size]))
+            rest = rest[size:]
+        return replies
+
+    def get_statuses(self):
+        return [status for status, _ in self.get_replies()]
+
+    def write(self, content):
+        assert not self.is_closed
+        self.output += content
+
+    def close(self):
+        self.is_closed = True
+
+    abort = write_eof = close
+
+    def can_write_eof(self):
+        return True
+
+    def get_write_buffer_size(self):
+        return self.unread_size
+
+    def pause_reading(self):
+        self.is_reading = False
+
+    def resume_reading(self):
+        self.is_reading = True
+
+
+def encode_request(body, path=b"/deferred", headers=b"", is_chunked=False):
+    if is_chunked:
+        chunks = b"".join(b"%x;name=value\r\n%b\r\n" % (len(part), part) for part in (body[:3], body[3:]) if part)
+        return b"POST %b HTTP/1.1\r\n%bTransfer-Encoding: chunked\r\n\r\n%b0\r\n\r\n" % (path, headers, chunks)
+    return b"POST %b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n%b" % (path, headers, len(body), body)
+
+
+BODIES = st.lists(st.sampled_from([b"\r\n", b"\r\n\r\n", b"0", b"x", encode_request(b"smuggled")]), max_size=4)
+
+
+@settings(derandomize=True, deadline=None, max_examples=400)
+@given(
+    st.lists(st.tuples(BODIES.map(b"".join), st.sampled_from([b"/deferred", b"/now"]), st.booleans()), max_size=6),
+    st.lists(st.integers(0, 500), max_size=30),
+)
+def test_pipelined_replies_are_in_order_at_any_read_boundaries(requests, offsets):
+    stream = b"".join(encode_request(body, path, is_chunked=is_chunked) for body, path, is_chunked in requests)
+    offsets = [0, *sorted(offsets), len(stream)]
+    client = Client().send(*(stream[start:end] for start, end in itertools.pairwise(offsets)))
+    assert client.get_replies() == [(200, body) for body, _, _ in requests]
+    assert client.state.buffered_size == 0
+
+
+@settings(derandomize=True, deadline=None, max_examples=600)
+@given(st.booleans(), st.lists(st.tuples(st.integers(0, 150), st.integers(0, 3), st.binary(max_size=3)), max_size=3))
+def test_mutated_request_is_answered_or_times_out(is_chunked, edits):
+    stream = bytearray(encode_request(b"hello", is_chunked=is_chunked) * 2)
+    for start, size, replacement in edits:
+        stream[start : start + size] = replacement
+    client = Client().send(bytes(stream))
+    client.advance_clock(125)
+    assert client.is_closed
+    assert set(client.get_statuses()) <= {200, 400, 408, 413}
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_status"),
+    [
+        (b"POST /private HTTP/1.1\r\nContent-Length: 999\r\nExpect: 100-continue\r\n\r\n", 401),
+        (b"POST / HTTP/1.1\r\nContent-Length: 1001\r\n\r\n", 413),
+        (encode_request(b"x" * 1001, is_chunked=True), 413),
+        (b"POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", 400),
+        (b"POST / HTTP/1.1\r\nExpect: nothing\r\n\r\n", 417),
+        (b"GET / HTTP/1.1\nHost: a\n\n", 400),
+        (b"\x16\x03\x01\x02\x00\x01", 400),
+        (b"GET / HTTP/1.1\r\nCookie: " + b"x" * 20000, 431),
+    ],
+)
+def test_bad_request_is_refused_after_earlier_replies_and_ends_the_connection(content, expected_status):
+    client = Client().send(encode_request(b"first") + content, encode_request(b"ignored"))
+    assert client.get_statuses() == [200, expected_status]
+    assert client.is_closed and client.state.buffered_size == 0
+
+
+def test_continue_is_sent_before_the_body_and_after_earlier_replies():
+    request = encode_request(b"body", headers=b"Expect: 100-continue\r\n")
+    client = Client().send(encode_request(b"first") + request[:-4])
+    assert client.get_statuses() == [200, 100]
+    assert client.send(b"body").get_replies()[-1] == (200, b"body")
+
+
+def test_offer_to_upgrade_is_ignored():
+    request = encode_request(b"body", headers=b"Connection: Upgrade\r\nUpgrade: h2c\r\n")
+    assert Client().send(request, request).get_replies() == [(200, b"body")] * 2
+
+
+@pytest.mark.parametrize("cause", ["header", "version", "shutdown"])
+def test_last_reply_announces_the_close(cause):
+    client, request = Client(), encode_request(b"last", headers=b"Connection: close\r\n" * (cause == "header"))
+    client.state.is_stopping = cause == "shutdown"
+    client.send(request.replace(b"1.1", b"1.0") if cause == "version" else request + request)
+    assert client.get_replies() == [(200, b"last")]
+    assert client.is_closed and b"Connection: close" in client.output
+
+
+@pytest.mark.parametrize(("prefix", "timeout_seconds"), [(b"POST /", 10), (encode_request(b"x" * 900)[:-900], 60)])
+def test_slow_sender_cannot_extend_the_total_timeout(prefix, timeout_seconds):
+    client = Client().send(prefix)
+    for _ in range(timeout_seconds):
+        client.send(b"x").advance_clock(1)
+    assert not client.is_closed
+    client.advance_clock(1)
+    assert client.get_statuses() == [408]
+
+
+def test_empty_lines_do_not_keep_an_unauthenticated_connection_open():
+    client = Client()
+    for _ in range(12):
+        client.send(b"\r\n").advance_clock(1)
+    assert client.is_closed
+
+
+def test_idle_connection_is_closed_without_a_reply():
+    client = Client().send(encode_request(b"a"))
+    client.advance_clock(120)
+    assert not client.is_closed
+    client.advance_clock(1)
+    assert client.is_closed and client.get_statuses() == [200]
+
+
+def test_client_that_does_not_read_is_paused():
+    client = Client()
+    client.connection.pause_writing()
+    assert not client.is_reading
+    client.connection.resume_writing()
+    assert client.is_reading
+
+
+def test_connections_and_buffered_bodies_are_bounded():
+    state = ServerState(EchoApplication(), HttpLimits(max_buffered_size=1000, max_connection_count=2))
+    request = encode_request(b"x" * 700)
+    first, second, third = Client(state).send(request[:-1]), Client(state).send(request[:-1]), Client(state)
+    assert (first.send(b"x").get_statuses(), second.get_statuses(), third.get_statuses()) == ([200], [503], [503])
+
+
+def test_failure_of_a_handler_reveals_nothing_and_keeps_the_connection(caplog):
+    client = Client().send(encode_request(b"crash"), encode_request(b"next"))
+    assert client.get_statuses() == [500, 200]
+    assert b"secret" not in client.output and "secret" not in caplog.text

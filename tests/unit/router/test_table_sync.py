@@ -1,0 +1,187 @@
+"""P2 and P4: the served version never falls, and a running or restarted node does not need the coordinator."""
+
+import errno
+import multiprocessing
+import shutil
+
+import pytest
+
+from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError
+from fedrouter.formats.signatures import generate_private_key
+from fedrouter.router import table_store, table_sync, version_floor
+from tests.support.cluster import wait_until
+from tests.support.routing import create_embeddings
+from tests.support.samples import create_table_data
+
+EMBEDDING = create_embeddings(1)[0]
+
+
+@pytest.fixture(autouse=True)
+def shorten_retry_interval(monkeypatch):
+    monkeypatch.setattr(table_sync, "_RETRY_SECONDS", 0.05)
+
+
+def get_version(router):
+    try:
+        return router.route(EMBEDDING).table_version
+    except RetryLaterError:
+        return None
+
+
+def serve_version(publisher, open_router, version):
+    publisher.publish_table(version)
+    with open_router() as router:
+        wait_until(lambda: get_version(router) == version)
+
+
+def assert_version_stays(publisher, router, expected_version):
+    publisher.wait_for_polls(3)
+    assert get_version(router) == expected_version
+
+
+def test_node_without_a_table_asks_to_retry(open_router):
+    with pytest.raises(RetryLaterError, match=r"no table within timeout_seconds=0\.1"):
+        open_router(timeout_seconds=0.1)
+
+
+def test_running_node_follows_new_tables_and_outlives_the_coordinator(publisher, open_router):
+    publisher.publish_table(5)
+    router = open_router()
+    publisher.publish_table(6, models=("a", "b", "c", "d"))
+    wait_until(lambda: get_version(router) == 6)
+    publisher.set_available(False)
+    assert_version_stays(publisher, router, 6)
+    assert router.table.models == ("a", "b", "c", "d")
+
+
+def test_restart_during_an_outage_resumes(publisher, open_router):
+    serve_version(publisher, open_router, 5)
+    publisher.set_available(False)
+    assert get_version(open_router()) == 5
+
+
+def test_reboot_during_an_outage_waits_for_the_coordinator(publisher, open_router, tmp_path):
+    serve_version(publisher, open_router, 5)
+    shutil.rmtree(tmp_path / "floor")
+    publisher.set_available(False)
+    router = open_router(timeout_seconds=0)
+    assert_version_stays(publisher, router, None)
+    publisher.set_available(True)
+    wait_until(lambda: get_version(router) == 5)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_restored_data_directory_never_serves_its_old_table(publisher, open_router, tmp_path, is_rebooted):
+    serve_version(publisher, open_router, 5)
+    shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    serve_version(publisher, open_router, 6)
+    shutil.rmtree(tmp_path / "data")
+    (tmp_path / "backup").rename(tmp_path / "data")
+    if is_rebooted:
+        shutil.rmtree(tmp_path / "floor")
+    publisher.set_available(False)
+    router = open_router(timeout_seconds=0)
+    assert_version_stays(publisher, router, None)
+    publisher.set_available(True)
+    assert wait_until(lambda: get_version(router)) == 6
+
+
+@pytest.mark.parametrize("damaged_floors", [(), ("data",), ("floor",), ("data", "floor")])
+def test_truncated_newest_table_never_falls_back(publisher, open_router, tmp_path, damaged_floors):
+    serve_version(publisher, open_router, 5)
+    serve_version(publisher, open_router, 6)
+    path = tmp_path / "data/tables/6.table"
+    path.write_bytes(path.read_bytes()[:1000])
+    for name in damaged_floors:
+        next((tmp_path / name).glob("floor*.json")).write_text("{")
+    publisher.publish_bytes(5, publisher.tables[5].to_bytes())
+    router = open_router(timeout_seconds=0)
+    assert_version_stays(publisher, router, None)
+    publisher.publish_bytes(6, publisher.tables[6].to_bytes())
+    assert wait_until(lambda: get_version(router)) == 6
+
+
+def test_node_with_an_empty_disk_shows_its_floor_to_a_restored_coordinator(publisher, open_router, tmp_path):
+    serve_version(publisher, open_router, 6)
+    shutil.rmtree(tmp_path / "data")
+    publisher.publish_table(5)
+    router = open_router(timeout_seconds=0)
+    publisher.wait_for_polls(3)
+    publisher.polls.clear()
+    assert_version_stays(publisher, router, None)
+    assert {poll.served_table and poll.served_table.version for poll in publisher.polls} == {None, 6}
+
+
+@pytest.mark.parametrize("kind", ["forged", "unsigned", "corrupt", "older", "garbage"])
+def test_bad_table_is_refused(publisher, open_router, tmp_path, kind):
+    publisher.publish_table(5)
+    router = open_router()
+    content = create_table_data(6).to_bytes(publisher.private_key)
+    contents = {
+        "forged": create_table_data(6).to_bytes(generate_private_key()),
+        "unsigned": create_table_data(6).to_bytes(),
+        "corrupt": content[:5000] + bytes([content[5000] ^ 1]) + content[5001:],
+        "older": create_table_data(4).to_bytes(publisher.private_key),
+        "garbage": b"<html>",
+    }
+    publisher.publish_bytes(6, contents[kind])
+    assert_version_stays(publisher, router, 5)
+    assert [path.name for path in (tmp_path / "data/tables").iterdir()] == ["5.table"]
+    publisher.publish_table(7)
+    wait_until(lambda: get_version(router) == 7)
+
+
+@pytest.mark.parametrize("module", [table_store, version_floor])
+def test_full_disk_delays_a_table_but_never_lowers_the_version(publisher, open_router, monkeypatch, module):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    publisher.publish_table(5)
+    with monkeypatch.context() as patch:
+        with open_router() as router:
+            patch.setattr(module, "write_file_atomically", fail_write)
+            publisher.publish_table(6)
+            assert_version_stays(publisher, router, 5)
+        router = open_router()
+        assert_version_stays(publisher, router, 5)
+    wait_until(lambda: get_version(router) == 6)
+
+
+def test_deleted_files_are_repaired_under_a_running_node(publisher, open_router, tmp_path):
+    publisher.publish_table(5)
+    open_router()
+    publisher.set_available(False)
+    shutil.rmtree(tmp_path / "floor")
+    (tmp_path / "data/tables/5.table").write_bytes(b"damaged")
+    wait_until(lambda: list((tmp_path / "floor").glob("floor-*.json")))
+    assert get_version(open_router()) == 5
+
+
+def test_routers_of_one_directory_share_the_version_and_hand_over_the_sync(publisher, open_router):
+    publisher.publish_table(5)
+    first, second = open_router(), open_router()
+    publisher.publish_table(6)
+    wait_until(lambda: get_version(first) == 6)
+    assert get_version(second) == 6
+    first.close()
+    publisher.publish_table(7)
+    wait_until(lambda: get_version(second) == 7)
+    with pytest.raises(FedRouterError, match="closed"):
+        first.route(EMBEDDING)
+
+
+def test_forked_child_has_its_own_decision_ids(publisher, open_router):
+    publisher.publish_table(5)
+    router = open_router()
+    router.route(EMBEDDING)
+    context = multiprocessing.get_context("fork")
+    queue = context.Queue()
+    child = context.Process(target=lambda: queue.put(router.route(EMBEDDING).decision_id))
+    child.start()
+    assert queue.get(timeout=60).split("-")[0] != router.route(EMBEDDING).decision_id.split("-")[0]
+    child.join()
+
+
+def test_floor_directory_inside_the_data_directory_is_refused(open_router, tmp_path):
+    with pytest.raises(InvalidInputError, match="inside the data directory"):
+        open_router(floor_directory=tmp_path / "data/floor")
