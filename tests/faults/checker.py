@@ -85,7 +85,12 @@ def create_report(history):
     return {"activity": count_activity(history), "faults": dict(sorted(faults.items())), "violations": violations}
 
 
-if __name__ == "__main__":
-    report = create_report(load_history(sys.argv[1]))
+def print_report(history_directory):
+    """Print the report as JSON, and return whether the history is valid."""
+    report = create_report(load_history(history_directory))
     print(json.dumps(report, indent=1))
-    sys.exit(bool(report["violations"]))
+    return not report["violations"]
+
+
+if __name__ == "__main__":
+    sys.exit(not print_report(sys.argv[1]))

@@ -1,5 +1,7 @@
 """Checks of P2 and P4: tables, the versions that nodes serve, their decisions and their availability."""
 
+import itertools
+
 import numpy as np
 
 from fedrouter.errors import FedRouterError
@@ -46,7 +48,7 @@ def check_tables_form_one_chain(history):
     """Each table of the surviving store names the table before it as its parent."""
     tables = decode_tables(history)
     versions = sorted({read.version for read in get_surviving_events(history, TableRead)} & tables.keys())
-    for parent_version, version in zip(versions, versions[1:], strict=False):
+    for parent_version, version in itertools.pairwise(versions):
         if tables[version][0].header.parent_digest != tables[parent_version][1].digest:
             yield f"table version={version} does not have version={parent_version} as its parent"
 

@@ -77,7 +77,8 @@ class RoundRead(Event):
     acknowledged_weight: int
     manifest: tuple[ManifestEntry, ...]
     table_version: int | None = None
-    refusal_code: str | None = None
+    refusal_reason: str | None = None
+    flagged_firm_count: int = 0
     is_final: bool = False
 
 

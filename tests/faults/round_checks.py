@@ -9,7 +9,6 @@ from tests.faults.history import ManifestEntry, RoundRead, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_surviving_events, group_by
 
 _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
-COVERAGE_REFUSAL_CODE = "insufficient_coverage"
 
 
 def compute_credit(history, firm_id, digest):
@@ -96,7 +95,7 @@ def check_coverage_decides_the_outcome(history):
             yield f"{read} is published without coverage or without a table"
         if read.state != "published" and read.table_version is not None:
             yield f"{read} has a table although it is not published"
-        if has_coverage and read.refusal_code == COVERAGE_REFUSAL_CODE:
+        if has_coverage and (read.refusal_reason or "").startswith("coverage"):
             yield f"{read} is refused for its coverage, which suffices"
 
 
@@ -145,6 +144,8 @@ def check_tables_come_from_published_rounds(history):
         is_count_equal = all(
             count == expected_counts[name] for name, count in counts.items() if expected_counts.get(name)
         )
+        if reads[0].flagged_firm_count:  # The builder leaves out the evaluations of a flagged firm.
+            is_count_equal = all(count <= expected_counts.get(name, count) for name, count in counts.items())
         if table.header.firm_count != len(reads[0].manifest) or not is_count_equal:
             yield (
                 f"table version={version} has firm_count={table.header.firm_count} and sample_counts={counts}, "

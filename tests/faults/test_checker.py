@@ -179,7 +179,7 @@ VIOLATIONS = {
     "check_coverage_decides_the_outcome": [
         lambda h: h.change_event(h.reads[0], acknowledged_weight=59),
         lambda h: h.change_event(h.reads[2], table_version=20),
-        lambda h: h.change_event(h.reads[0], state="refused", table_version=None, refusal_code="insufficient_coverage"),
+        lambda h: h.change_event(h.reads[0], state="refused", table_version=None, refusal_reason="coverage is 59%"),
     ],
     "check_round_states_only_advance": [
         lambda h: h.add_read(h.uploads[0], 200, state="sealed", table_version=None),

@@ -1,0 +1,72 @@
+"""A federation of raw uploaders on a local cluster, for scenario tests."""
+
+import contextlib
+import socket
+from urllib.parse import urlsplit
+
+import msgspec
+
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.proofs import Receipt
+from fedrouter.transport import CoordinatorConnection
+from tests.faults.processes import ProcessControl
+from tests.faults.routing_load import get_served_version
+from tests.support.cluster import wait_until
+from tests.support.samples import create_summary
+
+DIMENSION = 16
+# What the default summary summarizes, so that a firm of this weight or less gets its full credit.
+FULL_WEIGHT = 800
+
+
+def connect_to(url):
+    return socket.create_connection((urlsplit(url).hostname, urlsplit(url).port), timeout=60)
+
+
+def encode_request_head(method, path, token, body_size):
+    authorization = f"Authorization: Bearer {token}\r\n" if token else ""
+    return f"{method} {path} HTTP/1.1\r\nHost: test\r\n{authorization}Content-Length: {body_size}\r\n\r\n".encode()
+
+
+def read_until_closed(connection):
+    chunks = []
+    with contextlib.suppress(ConnectionResetError):
+        while chunk := connection.recv(1 << 16):
+            chunks.append(chunk)
+    return b"".join(chunks)
+
+
+class Federation:
+    def __init__(self, cluster, sample_weights=(FULL_WEIGHT,) * 3):
+        self.cluster, self.control = cluster, ProcessControl(cluster.directory)
+        self.admin = AdminClient(load_credentials(cluster.admin_credentials))
+        self.routers = msgspec.to_builtins(cluster.routers)
+        weights = {f"firm-{index}": weight for index, weight in enumerate(sample_weights)}
+        self.firms = list(self.admin.add_firms(weights).values())
+
+    def encode_summary(self, firm, report, seed=0, **options):
+        options |= {"dimension": self.cluster.settings.dimension, "seed": [seed, self.firms.index(firm)]}
+        summary = create_summary(firm.name, report.models, round_id=report.round_id, **options)
+        # The last model is the best and the most expensive, so the choice depends on `cost_weight`.
+        summary.quality_sums[:, -1] = 0.95 * summary.counts[:, -1]
+        return summary.to_bytes()
+
+    def send_upload(self, firm, report, content=None, retry_seconds=60):
+        path, content = f"/v1/rounds/{report.round_id}/upload", content or self.encode_summary(firm, report)
+        with CoordinatorConnection(firm, retry_seconds) as connection:
+            return connection.fetch_json("PUT", path, Receipt, content)
+
+    def publish_round(self, seed=0):
+        """Return the version of a new table, once every routing node serves it."""
+        report = self.admin.open_round()
+        for firm in self.firms:
+            self.send_upload(firm, report, self.encode_summary(firm, report, seed))
+        return self.wait_until_served(self.admin.close_round(report.round_id).table_version)
+
+    def get_served_version(self, router_index=0):
+        return get_served_version(self.routers[router_index], self.cluster.settings.dimension)
+
+    def wait_until_served(self, version):
+        wait_until(lambda: all(self.get_served_version(index) == version for index in range(len(self.routers))))
+        return version

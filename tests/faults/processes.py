@@ -1,0 +1,157 @@
+"""Fails the processes and disks of a local cluster."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import httpx
+import psutil
+
+from fedrouter.cluster.info import load_cluster_info
+from fedrouter.cluster.launcher import start_process
+from fedrouter.cluster.layout import get_store_directory
+from fedrouter.cluster.processes import find_group_members, is_alive, send_signal
+from fedrouter.cluster.store.configuration import load_node_configuration
+from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.cluster.store.status import fetch_store_status
+from tests.support.cluster import wait_until
+
+
+def create_trigger_environment(directory):
+    """Return the variables under which a coordinator obeys `ProcessControl.arm_trigger`."""
+    directory.mkdir(parents=True, exist_ok=True)
+    paths = [str(Path(__file__).with_name("injection")), *filter(None, [os.environ.get("PYTHONPATH")])]
+    return {"PYTHONPATH": os.pathsep.join(paths), "FEDROUTER_TEST_TRIGGER_DIRECTORY": str(directory)}
+
+
+def limit_file_size(processes, limit):
+    """Make every write beyond `limit` bytes of a file fail, as on a full disk; `limit` may be "unlimited"."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            # A process's own user may change its soft limit.
+            owner = {"user": process.uids().real, "group": process.gids().real} if os.geteuid() == 0 else {}
+            subprocess.run(["prlimit", f"--pid={process.pid}", f"--fsize={limit}:"], capture_output=True, **owner)
+
+
+def is_ready(url, path="/readyz"):
+    try:
+        return httpx.get(f"{url}{path}", trust_env=False, verify=False).is_success
+    except httpx.RequestError:
+        return False
+
+
+class ProcessControl:
+    """`name` is always a name in cluster.json."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+
+    def get_info(self, name):
+        return load_cluster_info(self.directory).get_process(name)
+
+    def find_processes(self, name):
+        """Return the process group and its descendants, and the PostgreSQL server, which has its own session."""
+        info = self.get_info(name)
+        processes = set(find_group_members(info))
+        for process in list(processes):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                processes.update(process.children(recursive=True))
+        if info.role == "postgres":
+            processes.update(find_server_processes(Path(info.data_directory, "pgdata")))
+        return sorted(filter(is_alive, processes), key=lambda process: process.pid)
+
+    def pause(self, name):
+        paused = set()
+        while new_processes := set(self.find_processes(name)) - paused:
+            send_signal(new_processes, signal.SIGSTOP)
+            paused |= new_processes
+        return paused
+
+    def resume(self, name):
+        send_signal(self.find_processes(name), signal.SIGCONT)
+
+    def kill(self, *names):
+        """Pause everything first, so that no process can react to the death of another."""
+        processes = [process for name in names for process in self.pause(name)]
+        send_signal(processes, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_alive, processes)))
+
+    def terminate(self, name):
+        processes = self.find_processes(name)
+        os.kill(self.get_info(name).pid, signal.SIGTERM)
+        wait_until(lambda: not any(map(is_alive, processes)))
+
+    def start(self, name):
+        start_process(self.directory, name)
+
+    def is_running(self, name):
+        pid = self.get_info(name).pid
+        return any(process.pid == pid for process in self.find_processes(name))
+
+    def copy_disk(self, name, *paused_names):
+        """Take a crash-consistent copy of the data directory while all of its users are paused."""
+        self.get_copy_path(name).parent.mkdir(exist_ok=True)
+        names = {name, *paused_names}
+        for paused_name in names:
+            self.pause(paused_name)
+        try:
+            subprocess.run(["cp", "-a", self.get_info(name).data_directory, self.get_copy_path(name)], check=True)
+        finally:
+            for paused_name in names:
+                self.resume(paused_name)
+
+    def get_copy_path(self, name):
+        return self.directory / "copies" / name
+
+    def erase_disk(self, name):
+        shutil.rmtree(self.get_info(name).data_directory)
+
+    def restore_disk(self, name):
+        self.erase_disk(name)
+        self.get_copy_path(name).rename(self.get_info(name).data_directory)
+
+    def arm_trigger(self, name, step_index, signal_number, pattern=""):
+        """Make a coordinator signal itself at a step of a transaction; injection/sitecustomize.py has the rules."""
+        path = self._get_trigger_path(name)
+        path.with_suffix(".fired").unlink(missing_ok=True)
+        path.write_text(json.dumps({"step_index": step_index, "signal": signal_number, "pattern": pattern}))
+        path.rename(path.with_suffix(".armed"))
+
+    def get_fired_step(self, name):
+        path = self._get_trigger_path(name).with_suffix(".fired")
+        return json.loads(path.read_text())["step"] if path.exists() else None
+
+    def disarm_trigger(self, name):
+        self._get_trigger_path(name).with_suffix(".armed").unlink(missing_ok=True)
+
+    def _get_trigger_path(self, name):
+        return Path(os.environ["FEDROUTER_TEST_TRIGGER_DIRECTORY"], str(self.get_info(name).pid))
+
+    def fetch_store_status(self):
+        return fetch_store_status(load_node_configuration(get_store_directory(self.directory) / "store-0"))
+
+    def find_primary_index(self):
+        return wait_until(lambda: self.fetch_store_status().primary_indexes)[0]
+
+    @contextlib.contextmanager
+    def drop_packets(self, *names):
+        """Drop the packets of the processes' listening ports and established connections.
+
+        This changes the packet filter, so it is for a private network namespace only.
+        """
+        ports = {port for name in names for port in self.get_info(name).ports}
+        for process in (process for name in names for process in self.find_processes(name)):
+            with contextlib.suppress(psutil.Error):
+                ports.update(connection.laddr.port for connection in process.net_connections("tcp"))
+        table, port_list = f"inet partition_{names[0].replace('-', '_')}", ", ".join(map(str, ports))
+        rules = "; ".join(f"tcp {direction} {{ {port_list} }} drop" for direction in ("sport", "dport"))
+        chain = f"chain input {{ type filter hook input priority 0; {rules}; }}"
+        subprocess.run(["nft", "-f", "-"], input=f"table {table} {{\n{chain}\n}}\n", text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete", "table", *table.split()], check=True)

@@ -1,0 +1,132 @@
+"""An HTTP proxy between one party and one coordinator, which records uploads and tables and can fail the link."""
+
+import contextlib
+import enum
+import re
+import ssl
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+import msgspec
+
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.table import decode_table
+from fedrouter.transport import decode_error_reply
+from tests.faults.history import Anomaly, TableRead, Upload
+
+_UPLOAD_PATH = re.compile(r"/v1/rounds/(\d+)/upload")
+_HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "content-encoding", "date", "server"}
+_UPSTREAM_TIMEOUT = httpx.Timeout(90, connect=1.5)
+
+
+class LinkFault(enum.Enum):
+    # Requests and replies are held, and delivered late when the link is connected again.
+    PARTITIONED = enum.auto()
+    # Requests take effect, and their connections are closed in place of a reply.
+    LOSING_REPLIES = enum.auto()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def forward_request(self):
+        proxy, size = self.server, int(self.headers.get("content-length", 0))
+        body = self.rfile.read(size)
+        self.close_connection = True
+        if len(body) < size:
+            return
+        proxy.wait_while_partitioned()
+        headers = {name: value for name, value in self.headers.items() if name.lower() not in _HOP_HEADERS}
+        response = proxy.exchange(self.command, self.path, headers, body)
+        proxy.before_reply(self.path)
+        proxy.wait_while_partitioned()
+        if response is None or LinkFault.LOSING_REPLIES in proxy.faults:
+            return
+        self.send_response(response.status_code)
+        for name, value in response.headers.items():
+            if name not in _HOP_HEADERS:
+                self.send_header(name, value)
+        self.send_header("content-length", str(len(response.content)))
+        self.end_headers()
+        self.wfile.write(response.content)
+        self.close_connection = False
+
+    do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = forward_request  # noqa: N815
+
+    def handle(self):
+        try:
+            super().handle()
+        except ConnectionError:
+            self.close_connection = True
+
+    def log_message(self, *arguments):
+        pass
+
+
+class RecordingProxy(ThreadingHTTPServer):
+    """Listens on loopback. An upload is recorded as the coordinator answered it, even if the reply is then lost."""
+
+    request_queue_size = 128
+
+    def __init__(self, party_name, coordinator_url, writer, marker="", ca_certificate=None):
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.party_name = party_name
+        self.coordinator_url = coordinator_url
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.faults = []
+        self.before_reply = lambda path: None
+        self.pending_upload_count = 0
+        self._writer, self._marker, self._lock = writer, marker.encode(), threading.Lock()
+        is_secure = coordinator_url.startswith("https")
+        context = (
+            ssl.create_default_context(cadata=ca_certificate) if is_secure else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        )
+        self._client = httpx.Client(
+            base_url=coordinator_url, verify=context, trust_env=False, timeout=_UPSTREAM_TIMEOUT
+        )
+        threading.Thread(target=self.serve_forever, args=(0.2,), daemon=True).start()
+
+    def wait_while_partitioned(self):
+        while LinkFault.PARTITIONED in self.faults:
+            time.sleep(0.02)
+
+    def exchange(self, method, path, headers, body):
+        """Return the coordinator's response, or None if there is none."""
+        upload_match, response = _UPLOAD_PATH.fullmatch(path), None
+        if self._marker and self._marker in f"{path}{headers}".encode() + body:
+            self._record_anomaly(f"{self.party_name} sent query text in {method} {path}")
+        with self._lock:
+            self.pending_upload_count += bool(upload_match)
+        start_time = time.monotonic()
+        with contextlib.suppress(httpx.RequestError):
+            response = self._client.request(method, path, headers=headers, content=body)
+        times = {"start_time": start_time, "end_time": time.monotonic()}
+        if upload_match:
+            self._record_upload(int(upload_match[1]), body, response, times)
+            with self._lock:
+                self.pending_upload_count -= 1
+        elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
+            version = decode_table(response.content)[1].version
+            self._writer.record_event(
+                TableRead(version=version, digest=self._writer.record_content(response.content), **times)
+            )
+        if response is not None and response.status_code == 500:
+            self._record_anomaly(f"{method} {path} returned http_status=500: {response.text[:200]}")
+        return response
+
+    def _record_upload(self, round_id, body, response, times):
+        outcome = {}
+        if response is not None and response.is_success:
+            outcome["receipt"] = msgspec.json.decode(response.content, type=Receipt)
+        elif response is not None:
+            error = decode_error_reply(response.status_code, response.content)
+            outcome["refusal_code"] = None if isinstance(error, RetryLaterError) else error.code
+        digest = self._writer.record_content(body)
+        self._writer.record_event(Upload(firm_id=self.party_name, round_id=round_id, digest=digest, **outcome, **times))
+
+    def _record_anomaly(self, description):
+        self._writer.record_event(Anomaly(description=description, end_time=time.monotonic()))

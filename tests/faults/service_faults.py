@@ -1,0 +1,154 @@
+"""Faults on the coordinators and on the replicated store. Each returns when the failed part serves again."""
+
+import contextlib
+import signal
+import time
+
+import psutil
+
+from fedrouter.cluster.layout import get_coordinator_directory
+from fedrouter.cluster.processes import poll_until, send_signal
+from tests.faults.history import StoreRestore
+from tests.faults.injector import FaultInjector
+from tests.faults.processes import is_ready
+from tests.faults.recording_proxy import LinkFault
+from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
+from tests.support.cluster import run_command, wait_until
+
+_COORDINATOR_KINDS = ("kill", "pause", "restart", "partition", "full_disk", "lose_replies", "kill_all")
+_TRANSACTION_KINDS = ("crash_in_transaction", "pause_in_transaction")
+_DISK_KINDS = ("old_disk", "empty_disk")
+_STORE_KINDS = ("kill", "pause", "restart", "partition", "full_disk", *_DISK_KINDS)
+# Steps of injection/sitecustomize.py: any, those of an upload, and those of a round or a publication.
+_STEP_PATTERNS = ("", "participants|upload_contents", "rounds|routing_tables", "routing_tables", "members")
+
+
+class ServiceFaults(FaultInjector):
+    """The role `machine` is the coordinator, PostgreSQL server and etcd member of one index together."""
+
+    def list_faults(self):
+        faults = [("coordinator", kind) for kind in (*_COORDINATOR_KINDS, *_TRANSACTION_KINDS)]
+        if not self.cluster.settings.replicated:
+            return faults + [("coordinator", kind) for kind in (*_DISK_KINDS, *_TRANSACTION_KINDS)]
+        faults += [(role, kind) for role in ("postgres", "etcd", "machine") for kind in _STORE_KINDS]
+        faults += [("postgres", "pause_patroni"), ("postgres", "kill_child"), ("machine", "kill_all")]
+        return [
+            fault for fault in faults if self.has_packet_filter or fault[1] != "partition" or fault[0] == "coordinator"
+        ]
+
+    def choose_names(self, role):
+        index = self.rng.randrange(self.cluster.settings.coordinator_count)
+        if role != "coordinator":
+            # An offset from the primary, which fails more often than a standby.
+            index = (self.control.find_primary_index() + self.rng.choice([0, 0, 0, 1, 2])) % 3
+        return [f"{part}-{index}" for part in (("postgres", "etcd", "coordinator") if role == "machine" else (role,))]
+
+    def choose_duration(self, role):
+        """A long fault in the store outlasts the leader's lease, and a short one does not."""
+        return self.rng.choice([0.1, 1, 2, 4] if role == "coordinator" else [0.5, 3, 14])
+
+    def wait_until_recovered(self, names):
+        if self.cluster.settings.replicated:
+            wait_until(lambda: self.control.fetch_store_status().is_healthy, RECOVERY_TIMEOUT_SECONDS, 0.3)
+        for url in self.cluster.coordinator_urls:
+            wait_until(lambda url=url: is_ready(url), RECOVERY_TIMEOUT_SECONDS)
+
+    def inject_kill_all(self, names, seconds):
+        roles = [self.control.get_info(name).role for name in names]
+        self.inject_kill([info.name for info in self.cluster.get_processes(*roles)], seconds)
+
+    def inject_partition(self, names, seconds):
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self.fail_links(self._get_proxies(names), LinkFault.PARTITIONED))
+            if self.has_packet_filter:
+                stack.enter_context(self.control.drop_packets(*names))
+            # Patroni would connect to etcd from a new port, which the packet filter does not know.
+            if names[0].startswith("postgres"):
+                self.inject_pause_patroni(names, seconds)
+            else:
+                time.sleep(seconds)
+
+    def inject_pause_patroni(self, names, seconds):
+        """The server keeps running, so a primary is deposed without knowing it."""
+        processes = [process for process in self.control.find_processes(names[0]) if not _is_server_process(process)]
+        send_signal(processes, signal.SIGSTOP)
+        time.sleep(seconds)
+        send_signal(processes, signal.SIGCONT)
+
+    def inject_lose_replies(self, names, seconds):
+        proxies = self._get_proxies(names) if self.rng.random() < 0.5 else self.workload.proxies
+        with self.fail_links(proxies, LinkFault.LOSING_REPLIES):
+            time.sleep(seconds)
+
+    def inject_crash_in_transaction(self, names, seconds):
+        self._fire_trigger(names[0], signal.SIGKILL)
+        self.inject_kill(names, seconds)
+
+    def inject_pause_in_transaction(self, names, seconds):
+        self._fire_trigger(names[0], signal.SIGSTOP)
+        time.sleep(0.1 + 2 * seconds)
+        self.control.resume(names[0])
+
+    def inject_old_disk(self, names, seconds):
+        if self.cluster.settings.replicated:
+            return super().inject_old_disk(self._omit_coordinators(names), seconds, killed_names=names)
+        with self._restore_store(seconds) as coordinator_names:
+            self.control.copy_disk(names[0], *coordinator_names)
+            self._lose_recent_writes(coordinator_names, seconds)
+            self.control.restore_disk(names[0])
+
+    def inject_empty_disk(self, names, seconds):
+        if self.cluster.settings.replicated:
+            return super().inject_empty_disk(self._omit_coordinators(names), seconds, killed_names=names)
+        directory = get_coordinator_directory(self.control.directory)
+        backup_directory = self.control.directory / f"backup-{time.monotonic_ns()}"
+        with self._restore_store(seconds) as coordinator_names:
+            run_command("coordinator", "backup", "--directory", directory, "--output", backup_directory)
+            self._lose_recent_writes(coordinator_names, seconds)
+            self.control.erase_disk(names[0])
+            run_command("coordinator", "restore", "--backup", backup_directory, "--directory", directory)
+
+    def _lose_recent_writes(self, coordinator_names, seconds):
+        time.sleep(seconds)
+        self.workload.is_store_restored = True
+        self.control.kill(*coordinator_names)
+
+    @contextlib.contextmanager
+    def _restore_store(self, seconds):
+        """The block replaces the SQLite store by an older one. The operator recovers only some time later."""
+        coordinator_names = [info.name for info in self.cluster.get_processes("coordinator")]
+        with self.state_loss_lock:
+            start_time = time.monotonic()
+            yield coordinator_names
+            self.workload.writer.record_event(StoreRestore(start_time=start_time, end_time=time.monotonic()))
+            for name in coordinator_names:
+                self.control.start(name)
+            self.wait_until_recovered(coordinator_names)
+            time.sleep(seconds)
+            self.workload.admin.recover()
+            self.workload.wait_for_progress()
+            self.workload.is_store_restored = False
+
+    def _fire_trigger(self, name, signal_number):
+        """Another coordinator may do all the work of the chosen kind; then the next step of any kind is taken."""
+        self.control.arm_trigger(name, self.rng.randrange(8), signal_number, self.rng.choice(_STEP_PATTERNS))
+        if not poll_until(lambda: self.control.get_fired_step(name), 4):
+            self.control.disarm_trigger(name)
+            if not self.control.get_fired_step(name):
+                self.control.arm_trigger(name, 0, signal_number)
+        wait_until(lambda: self.control.get_fired_step(name), RECOVERY_TIMEOUT_SECONDS)
+
+    def _get_proxies(self, names):
+        ports = [self.control.get_info(name).ports[0] for name in names]
+        return [proxy for proxy in self.workload.proxies if int(proxy.coordinator_url.rsplit(":", 1)[1]) in ports]
+
+    @staticmethod
+    def _omit_coordinators(names):
+        """The coordinators of a replicated store keep nothing on disk but their configuration."""
+        return [name for name in names if not name.startswith("coordinator")]
+
+
+def _is_server_process(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.name() == "postgres"
+    return True

@@ -1,0 +1,170 @@
+"""Stalled uploads, the 60% boundary, uploads racing the seal, and a crash at each step of a round."""
+
+import contextlib
+import http.client
+import itertools
+import json
+import select
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fedrouter.errors import ConflictError
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.table import decode_table
+from tests.faults.federation import DIMENSION, Federation, connect_to, encode_request_head
+from tests.faults.processes import create_trigger_environment
+from tests.support.cluster import wait_until
+
+STORES = [pytest.param(False, id="sqlite"), pytest.param(True, id="replicated", marks=pytest.mark.replicated)]
+
+
+def stall_upload(federation, firm, report):
+    """Send half of an upload. Return the open connection and the other half."""
+    content = federation.encode_summary(firm, report)
+    connection = connect_to(federation.cluster.coordinator_urls[0])
+    head = encode_request_head("PUT", f"/v1/rounds/{report.round_id}/upload", firm.token, len(content))
+    connection.sendall(head + content[: len(content) // 2])
+    return connection, content[len(content) // 2 :]
+
+
+def get_manifest_digests(federation, report):
+    return {entry.firm_id: entry.upload_digest for entry in federation.admin.get_manifest(report.round_id).uploads}
+
+
+def test_stalled_firms_delay_neither_the_others_nor_the_end_of_the_round(create_cluster):
+    federation = Federation(create_cluster(router_count=0, dimension=DIMENSION), [500] * 400)
+    stalled_firms, other_firms = federation.firms[:80], federation.firms[80:]
+    report = federation.admin.open_round(deadline_seconds=30)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as executor:
+        stalled_uploads = [stall_upload(federation, firm, report) for firm in stalled_firms]
+        connections = [stack.enter_context(connection) for connection, _ in stalled_uploads]
+        receipts = list(executor.map(lambda firm: federation.send_upload(firm, report, retry_seconds=0), other_firms))
+        assert federation.admin.get_round().state == "open", "80% coverage must not seal the round"
+        outcome = federation.admin.wait_for_round(report.round_id)
+        assert (outcome.state, outcome.upload_count, outcome.coverage) == ("published", 320, 0.8)
+        assert outcome.sealed_ms >= outcome.deadline_ms
+        assert select.select(connections, [], [], 0)[0] == [], "the round must end while the bodies are still stalled"
+        for connection, remainder in stalled_uploads:
+            connection.sendall(remainder)
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            assert (response.status, json.load(response)["error"]["code"]) == (409, "round_closed")
+    assert get_manifest_digests(federation, report) == {receipt.firm_id: receipt.upload_digest for receipt in receipts}
+
+
+def test_exactly_sixty_percent_publishes_and_one_sample_less_is_refused(create_cluster):
+    # Firm 0 summarizes 600 samples, and firm 1 never uploads.
+    federation = Federation(create_cluster(dimension=DIMENSION), [600, 400])
+
+    def run_round():
+        report = federation.admin.open_round()
+        firm = federation.firms[0]
+        federation.send_upload(firm, report, federation.encode_summary(firm, report, centroid_count=6))
+        return federation.admin.close_round()
+
+    published = run_round()
+    assert (published.state, published.credited_weight, published.registered_weight) == ("published", 600, 1000)
+    federation.wait_until_served(published.table_version)
+    # One sample less is registered, and then one more is registered than the upload summarizes.
+    for weights, expected_credit in (((599, 401), 599), ((601, 400), 600)):
+        for firm, weight in zip(federation.firms, weights, strict=True):
+            federation.admin.set_firm_weight(firm.name, weight)
+        refused = run_round()
+        assert (refused.state, refused.credited_weight, refused.table_version) == ("refused", expected_credit, None)
+    assert [record.version for record in federation.admin.list_tables()] == [published.table_version]
+    assert federation.get_served_version() == published.table_version
+
+
+@pytest.mark.parametrize("replicated", STORES)
+def test_manifest_equals_the_acknowledged_uploads_that_race_the_seal(create_cluster, replicated):
+    cluster = create_cluster(router_count=0, coordinator_count=3, dimension=DIMENSION, replicated=replicated)
+    federation = Federation(cluster, [500] * 40)
+
+    def try_upload(firm, report, seed):
+        with contextlib.suppress(ConflictError):
+            return federation.send_upload(firm, report, federation.encode_summary(firm, report, seed))
+
+    upload_counts = []
+    for seal_index in range(5, 60, 10):
+        report = federation.admin.open_round()
+        # Each firm sends one upload twice and a conflicting one, to any of the coordinators.
+        with ThreadPoolExecutor(12) as executor:
+            futures = [
+                executor.submit(try_upload, firm, report, seed) for firm in federation.firms for seed in (0, 0, 1)
+            ]
+            futures[seal_index].result()
+            federation.admin.close_round()
+        receipts = {future.result() for future in futures} - {None}
+        digests = sorted((receipt.firm_id, receipt.upload_digest) for receipt in receipts)
+        assert digests == sorted(get_manifest_digests(federation, report).items())
+        upload_counts.append(len(receipts))
+    assert any(0 < count < 40 for count in upload_counts), "no seal came between the uploads"
+
+
+@pytest.mark.parametrize("replicated", STORES)
+@pytest.mark.parametrize(
+    "pattern", ["update participants|insert upload_contents|insert routing_tables", "update rounds"]
+)
+def test_crash_at_each_step_from_accept_to_publish(create_cluster, monkeypatch, tmp_path, replicated, pattern):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    cluster = create_cluster(router_count=0, coordinator_count=1, dimension=DIMENSION, replicated=replicated)
+    federation = Federation(cluster, [600, 400])
+    admin, control, firm, name = federation.admin, federation.control, federation.firms[0], "coordinator-0"
+
+    def finish_round(report):
+        return federation.send_upload(firm, report), admin.close_round(report.round_id)
+
+    steps, versions = [], []
+    for step_index in itertools.count():
+        report = admin.open_round()
+        control.arm_trigger(name, step_index, signal.SIGKILL, pattern)
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(finish_round, report)
+            wait_until(lambda future=future: control.get_fired_step(name) or future.done())
+            # The outcome is visible to a reader before the last step.
+            control.disarm_trigger(name)
+            if step := control.get_fired_step(name):
+                steps.append(step)
+                control.kill(name)
+                control.start(name)
+            receipt, outcome = future.result()
+        assert (outcome.state, outcome.upload_count, outcome.credited_weight) == ("published", 1, 600), step
+        assert federation.send_upload(firm, report) == receipt, step
+        assert get_manifest_digests(federation, report) == {firm.name: receipt.upload_digest}, step
+        assert receipt.upload_digest == compute_digest(federation.encode_summary(firm, report))
+        versions.insert(0, outcome.table_version)
+        assert [record.version for record in admin.list_tables()] == versions, step
+        table = decode_table(admin.download_table(outcome.table_version), firm.public_key)[0]
+        assert table.arrays.sample_counts[-1].tolist() == [8 * 33] * 3, step
+        if step is None:
+            break
+    for statement, moment in itertools.product(pattern.split("|"), ("before", "before commit", "after commit")):
+        assert any(step.startswith(moment) and statement in step for step in steps), steps
+
+
+@pytest.mark.parametrize("replicated", STORES)
+def test_coordinator_paused_before_it_commits_a_table(create_cluster, monkeypatch, tmp_path, replicated):
+    """The round has one outcome. With PostgreSQL another coordinator takes over; SQLite's lock makes it wait."""
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(coordinator_count=2, dimension=DIMENSION, replicated=replicated))
+    admin, control, names = federation.admin, federation.control, ["coordinator-0", "coordinator-1"]
+    report = admin.open_round()
+    for name in names:
+        control.arm_trigger(name, 0, signal.SIGSTOP, "before commit of insert routing_tables")
+    for firm in federation.firms:
+        federation.send_upload(firm, report)
+    paused_name = wait_until(lambda: next(filter(control.get_fired_step, names), None))
+    for name in names:
+        control.disarm_trigger(name)
+    if replicated:
+        federation.wait_until_served(admin.wait_for_round(report.round_id, timeout_seconds=90).table_version)
+    else:
+        assert (admin.get_round().state, federation.get_served_version()) == ("sealed", 0)
+    control.resume(paused_name)
+    first_version = admin.wait_for_round(report.round_id).table_version
+    second_version = federation.publish_round(seed=1)
+    assert [record.version for record in admin.list_tables()] == [second_version, first_version]
