@@ -4,6 +4,7 @@ Names are imported on first use, so a routing node does not load the client's or
 """
 
 import importlib
+import os
 from typing import TYPE_CHECKING, Any
 
 from fedrouter.errors import FedRouterError
@@ -12,9 +13,13 @@ if TYPE_CHECKING:
     from fedrouter.client.summarizer import summarize_log
     from fedrouter.formats.summary import Summary
     from fedrouter.policy.builder import build_table
-    from fedrouter.policy.table import BatchDecision, Decision, RoutingTable, load_table
+    from fedrouter.policy.decision import BatchDecision, Decision
+    from fedrouter.policy.table import RoutingTable, load_table
     from fedrouter.router.client import AsyncRouterClient, RouterClient
     from fedrouter.router.in_process import Router
+
+# On import, ONNX Runtime starts a thread that uploads telemetry. Only this variable, set beforehand, prevents that.
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 
 __all__ = [
     "AsyncRouterClient",
@@ -32,8 +37,8 @@ __all__ = [
 
 _MODULES_BY_NAME = {
     "AsyncRouterClient": "router.client",
-    "BatchDecision": "policy.table",
-    "Decision": "policy.table",
+    "BatchDecision": "policy.decision",
+    "Decision": "policy.decision",
     "Router": "router.in_process",
     "RouterClient": "router.client",
     "RoutingTable": "policy.table",
