@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 
 from benchmarks.rounds import workload
-from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.messages import FederationStatus, TablePoll
 from fedrouter.formats.table import decode_table
 from fedrouter.transport import CoordinatorConnection
 
@@ -34,6 +34,12 @@ def measure_disk_limit(contents):
             file.write(content)
             os.fsync(file.fileno())
         return len(contents) / (time.monotonic() - start_time)
+
+
+def prepare_upload(credentials, summary, round_id):
+    with CoordinatorConnection(credentials) as connection:
+        receipt = connection.fetch_json("GET", "/v1/federation", FederationStatus).latest_receipt
+    return credentials, workload.encode_upload(summary, round_id, receipt)
 
 
 def stall_upload(credentials, round_id, content):
@@ -86,7 +92,7 @@ def measure_build(admin, round_id, upload):
 
 def run_round(executor, admin, credentials, summaries, stalled_count):
     round_id = admin.open_round().round_id
-    uploads = [(credentials[entry.firm_id], workload.encode_upload(entry, round_id)) for entry in summaries]
+    uploads = [prepare_upload(credentials[summary.firm_id], summary, round_id) for summary in summaries]
     disk_rate = measure_disk_limit([content for _, content in uploads[:400]])
     stalled, sent = uploads[:stalled_count], uploads[stalled_count:]
     with contextlib.ExitStack() as stack:

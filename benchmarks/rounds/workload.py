@@ -58,8 +58,8 @@ def load_summaries(firm_count):
     return [Summary.from_bytes(path.read_bytes()) for path in paths]
 
 
-def encode_upload(summary, round_id):
-    return dataclasses.replace(summary, round_id=round_id, ledger_sequence=0).to_bytes()
+def encode_upload(summary, round_id, latest_receipt=None):
+    return dataclasses.replace(summary, round_id=round_id, ledger_sequence=0, latest_receipt=latest_receipt).to_bytes()
 
 
 @contextlib.contextmanager

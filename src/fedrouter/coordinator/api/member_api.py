@@ -63,9 +63,11 @@ class MemberApi:
     async def advance_ledger(self, request: Request, caller: Caller) -> Response:
         """Compare and set the calling firm's ledger sequence number."""
         advance = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), LedgerAdvance)
+        uploads.verify_receipt(caller, advance.latest_receipt, self._public_key)
 
         def check_and_advance() -> None:
-            self._check_receipt(advance.latest_receipt)
+            if advance.latest_receipt is not None:
+                check_proof(self._store, advance.latest_receipt)
             self._store.run(uploads.advance_ledger, caller, advance)
 
         await self._follower.call(check_and_advance)
@@ -79,7 +81,8 @@ class MemberApi:
         self._upload_counts[caller.name] += 1
         try:
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
-            upload = await self._follower.call(lambda: self._parse_upload(caller, round_id, content))
+            # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
+            upload = uploads.parse_upload(caller, round_id, content, self._public_key)
             receipt = await self._committer.commit_upload(upload)
         finally:
             self._upload_counts[caller.name] -= 1
@@ -97,13 +100,3 @@ class MemberApi:
         """Download a signed table."""
         content = await self._distributor.download_table(get_path_integer(request, "version"))
         return Response(content, media_type=BINARY_MEDIA_TYPE)
-
-    def _parse_upload(self, caller: Caller, round_id: int, content: bytes) -> uploads.Upload:
-        upload = uploads.parse_upload(caller, round_id, content)
-        self._check_receipt(upload.summary.latest_receipt)
-        return upload
-
-    def _check_receipt(self, receipt: Receipt | None) -> None:
-        if receipt is not None:
-            receipt.verify(self._public_key)
-            check_proof(self._store, receipt)

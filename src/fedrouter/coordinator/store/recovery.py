@@ -2,10 +2,10 @@
 
 import logging
 
-from sqlalchemy import update
+from sqlalchemy import select, update
 
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import members
+from fedrouter.coordinator.store.schema import members, participants, routing_tables
 from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
 from fedrouter.coordinator.store.transactions import (
     LONG_TIMEOUT_SECONDS,
@@ -14,7 +14,6 @@ from fedrouter.coordinator.store.transactions import (
     Transaction,
     procedure,
 )
-from fedrouter.coordinator.store.uploads import is_receipt_stored
 from fedrouter.formats.admin_messages import Recovery, Request
 from fedrouter.formats.proofs import Receipt, TableProof
 
@@ -23,33 +22,55 @@ Proof = Receipt | TableProof
 logger = logging.getLogger(__name__)
 
 
+class LostProofError(RestoreDetectedError):
+    """The store does not know `proof`, which the federation's key has signed."""
+
+    def __init__(self, proof: Proof) -> None:
+        subject = f"a receipt of firm={proof.firm_id!r} for round_id" if isinstance(proof, Receipt) else "table version"
+        self.proof, self.evidence = proof, f"it does not know {subject}={_get_identifier(proof)}"
+        super().__init__(self.evidence)
+
+
 def check_proof(store: Store, proof: Proof) -> None:
-    """Raise the alarm, and RestoreDetectedError, if the store has lost `proof`, whose signature must be valid."""
-    if store.run(_is_proof_lost, proof) and (evidence := store.run(_raise_alarm, proof)) is not None:
+    """Raise the alarm, and LostProofError, if the store has lost `proof`. The caller has verified its signature."""
+    try:
+        store.run(_look_up_proof, proof)
+    except LostProofError:
+        raise_alarm(store, proof)
+        raise
+
+
+def check_stored_digest(transaction: Transaction, proof: Proof, stored_digest: str | None) -> None:
+    """Raise LostProofError unless `proof` matches the store or predates the last recovery."""
+    digest = proof.upload_digest if isinstance(proof, Receipt) else proof.digest
+    if digest != stored_digest and _get_identifier(proof) > transaction.state.recovered_identifier:
+        raise LostProofError(proof)
+
+
+def raise_alarm(store: Store, proof: Proof) -> None:
+    if (evidence := store.run(_set_alarm, proof)) is not None:
         logger.error("restore_detected", extra={"evidence": evidence})
-        raise RestoreDetectedError(evidence)
 
 
 @procedure("read")
-def _is_proof_lost(transaction: Transaction, proof: Proof) -> bool:
-    if _get_identifier(proof) <= transaction.state.recovered_identifier:
-        return False
+def _look_up_proof(transaction: Transaction, proof: Proof) -> None:
     if isinstance(proof, Receipt):
-        return not is_receipt_stored(transaction, proof)
-    record = find_table_record(transaction, proof.version)
-    return record is None or record.digest != proof.digest
+        query = select(participants.c.upload_digest).filter_by(round_id=proof.round_id, firm_id=proof.firm_id)
+    else:
+        query = select(routing_tables.c.digest).filter_by(version=proof.version)
+    check_stored_digest(transaction, proof, transaction.execute(query).scalar())
 
 
 @procedure("exclusive")
-def _raise_alarm(transaction: Transaction, proof: Proof) -> str | None:
-    # A recovery may have committed since the check without the lock.
-    if not _is_proof_lost(transaction, proof):
-        return None
-    state, identifier = transaction.state, _get_identifier(proof)
-    subject = f"a receipt of firm={proof.firm_id!r} for round_id" if isinstance(proof, Receipt) else "table version"
-    evidence = state.restore_alarm or f"it does not know {subject}={identifier}"
-    transaction.update_state(restore_alarm=evidence, identifier_floor=max(state.identifier_floor, identifier))
-    return evidence
+def _set_alarm(transaction: Transaction, proof: Proof) -> str | None:
+    """Return the evidence if the alarm is new. The proof is checked again: a recovery may have committed since."""
+    try:
+        _look_up_proof(transaction, proof)
+    except LostProofError as error:
+        alarm, floor = transaction.state.restore_alarm, max(transaction.state.identifier_floor, _get_identifier(proof))
+        transaction.update_state(restore_alarm=alarm or error.evidence, identifier_floor=floor)
+        return error.evidence if alarm is None else None
+    return None
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -10,6 +10,7 @@ from sqlalchemy.exc import IntegrityError
 
 from fedrouter.coordinator.round_logic import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
+from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
 from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
 from fedrouter.coordinator.store.tables import find_table_record
@@ -36,9 +37,9 @@ DELETION_BATCH_SIZE = 32
 _SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
 # The row lock serializes the concurrent ledger advances of one firm.
 _LOCK_MEMBER = _SELECT_MEMBER.with_for_update()
-_IS_PARTICIPANT = (participants.c.round_id == bindparam("round")) & (participants.c.firm_id == bindparam("firm"))
-_SELECT_PARTICIPANT = select(participants).where(_IS_PARTICIPANT)
-_UPDATE_PARTICIPANT = update(participants).where(_IS_PARTICIPANT)
+_UPDATE_PARTICIPANT = update(participants).where(
+    participants.c.round_id == bindparam("round"), participants.c.firm_id == bindparam("firm")
+)
 _SELECT_UPLOADERS = (
     select(members.c.token_digest, members.c.ledger_sequence, participants)
     .outerjoin(
@@ -64,12 +65,20 @@ class Upload:
     content: bytes = field(repr=False)
 
 
-def parse_upload(caller: Caller, round_id: int, content: bytes) -> Upload:
+def verify_receipt(caller: Caller, receipt: Receipt | None, public_key: str) -> None:
+    if receipt is not None:
+        if receipt.firm_id != caller.name:
+            raise AuthorizationError(f"latest_receipt has firm_id={receipt.firm_id!r}, expected {caller.name!r}")
+        receipt.verify(public_key)
+
+
+def parse_upload(caller: Caller, round_id: int, content: bytes, public_key: str) -> Upload:
     summary = Summary.from_bytes(content)
     if summary.firm_id != caller.name:
         raise AuthorizationError(f"summary has firm_id={summary.firm_id!r}, but the token is for {caller.name!r}")
     if summary.round_id != round_id:
         raise InvalidSummaryError(f"summary has round_id={summary.round_id}, but the URL has round_id={round_id}")
+    verify_receipt(caller, summary.latest_receipt, public_key)
     return Upload(caller, summary, compute_digest(content), content)
 
 
@@ -128,6 +137,9 @@ def commit_uploads(store: Store, uploads: Sequence[Upload]) -> list[Receipt | Fe
     for _ in range(len(uploads) + 1):
         with suppress(IntegrityError):
             outcomes = store.run(_accept_uploads, uploads)
+            for outcome in outcomes:
+                if isinstance(outcome, LostProofError):
+                    raise_alarm(store, outcome.proof)
             return [entry.sign(store.private_key) if isinstance(entry, Receipt) else entry for entry in outcomes]
     raise FedRouterError("the store holds an upload that its round's manifest lacks", "store_damaged")
 
@@ -135,10 +147,9 @@ def commit_uploads(store: Store, uploads: Sequence[Upload]) -> list[Receipt | Fe
 @procedure("shared")
 def _accept_uploads(transaction: Transaction, uploads: Sequence[Upload]) -> list[Receipt | FedRouterError]:
     """Sealing takes the exclusive lock, so an upload is either in the manifest or rejected."""
-    parameters = {
-        "digests": [upload.caller.token_digest for upload in uploads],
-        "rounds": [upload.summary.round_id for upload in uploads],
-    }
+    receipts = [upload.summary.latest_receipt for upload in uploads if upload.summary.latest_receipt is not None]
+    round_ids = {upload.summary.round_id for upload in uploads} | {receipt.round_id for receipt in receipts}
+    parameters = {"digests": [upload.caller.token_digest for upload in uploads], "rounds": list(round_ids)}
     rows = transaction.execute(_SELECT_UPLOADERS, parameters).all()
     ledger_sequences = {row.token_digest: row.ledger_sequence for row in rows}
     known = {
@@ -154,6 +165,9 @@ def _accept_uploads(transaction: Transaction, uploads: Sequence[Upload]) -> list
         key = upload.summary.round_id, upload.summary.firm_id
         try:
             ledger_sequence = _require_member(ledger_sequences.get(upload.caller.token_digest))
+            if (receipt := upload.summary.latest_receipt) is not None:
+                stored = known.get((receipt.round_id, receipt.firm_id))
+                check_stored_digest(transaction, receipt, None if stored is None else stored.upload_digest)
             participant = known.get(key)
             if participant is None or participant.upload_digest != upload.digest:
                 participant = _credit_upload(upload, transaction.state, latest, participant, ledger_sequence)
@@ -203,11 +217,6 @@ def _credit_upload(
         )
     credit = compute_credit(participant.registered_weight, summary.summarized_weight)
     return Participant(summary.firm_id, participant.registered_weight, credit, upload.digest)
-
-
-def is_receipt_stored(transaction: Transaction, receipt: Receipt) -> bool:
-    row = transaction.execute(_SELECT_PARTICIPANT, {"round": receipt.round_id, "firm": receipt.firm_id}).first()
-    return row is not None and row.upload_digest == receipt.upload_digest
 
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
