@@ -30,11 +30,11 @@ _SCORE_SCALE = 2.0**19
 class EncodedRows(NamedTuple):
     """`quantized` times `scales` approximates each unit embedding minus the origin, which has `squared_norms`."""
 
-    embeddings: NDArray[np.int16]
-    quantized: NDArray[np.uint8]
-    scales: NDArray[np.float32]
-    squared_norms: NDArray[np.float32]
-    signatures: NDArray[np.uint64]
+    embeddings: Array  # int16 [n, dimension]
+    quantized: Array  # uint8 [n, dimension]
+    scales: Array  # float32 [n]
+    squared_norms: Array  # float32 [n]
+    signatures: Array  # uint64 [n, SIGNATURE_WORD_COUNT]
 
 
 def run_tasks(executor: Executor | None, function: Callable[[TaskT], None], tasks: Iterable[TaskT]) -> None:

@@ -8,14 +8,15 @@ Invariants:
 An evaluation is a pair of a distinct query and a model. Rows that repeat the pair share one evaluation.
 """
 
-from typing import Any
+import secrets
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from fedrouter.errors import LedgerError
-from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 
 Array = NDArray[Any]
 
@@ -46,12 +47,16 @@ CELL_DTYPE = np.dtype([*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
 
 
+ReleaseKind = Literal["upload", "summary", "erasure", "reset"]
+
+
 class Release(msgspec.Struct, frozen=True, kw_only=True):
-    """One value of the sequence number. `round_id` is 0 for a local summary, and a reset has no `upload_digest`.
+    """One value of the sequence number. Only an upload has a `round_id`; a summary is one from `summarize_log`.
 
     `ledger_digest` is random, so two copies of a ledger differ from their first separate release on.
     """
 
+    kind: ReleaseKind
     sequence: int
     ledger_digest: str
     time_ms: int
@@ -79,6 +84,12 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     @property
     def sequence(self) -> int:
         return self.releases[-1].sequence if self.releases else 0
+
+    def append_release(self, kind: ReleaseKind, **fields: Any) -> Release:
+        """Record the next sequence number, or the one given as `sequence`."""
+        fields.setdefault("sequence", self.sequence + 1)
+        self.releases.append(Release(kind=kind, ledger_digest=secrets.token_hex(32), time_ms=get_time_ms(), **fields))
+        return self.releases[-1]
 
 
 class GrowableArray:

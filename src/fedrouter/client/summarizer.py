@@ -1,10 +1,8 @@
 """Turns a log into a summary that obeys every privacy rule."""
 
 import os
-import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -12,7 +10,7 @@ import numpy as np
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
 from fedrouter.client.encoding import sum_embeddings
 from fedrouter.client.ingestion import ingest_log
-from fedrouter.client.ledger import Array, Ledger, LedgerHeader, Release
+from fedrouter.client.ledger import Array, Ledger
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.retirement import LiveEvidence, erase_frozen_sums, find_live_evidence, find_tagged_queries
@@ -38,6 +36,7 @@ class ReleaseStatistics(msgspec.Struct, frozen=True):
     centroid_count: int
     retired_group_count: int
     retired_cell_count: int
+    skipped_rows: str
 
 
 def summarize_log(
@@ -54,8 +53,9 @@ def summarize_log(
 
     Without `embedding_space`, the space is the one that the log declares, or the default name at its dimension.
     """
-    source, store = open_source(log, log_config), LedgerStore(state_directory)
+    store = LedgerStore(state_directory)
     with store.hold_lock():
+        source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
         ledger = store.load_ledger()
         summary = summarize_with_ledger(
             ledger, source, firm_id=firm_id, models=models, embedding_space=embedding_space, settings=settings
@@ -74,45 +74,32 @@ def summarize_with_ledger(
     settings: ReleaseSettings = DEFAULT_SETTINGS,
 ) -> Summary:
     """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
-    if embedding_space is None and isinstance(source, DescribedLogSource):
-        embedding_space = source.detect_embedding_space()
-    space = embedding_space or getattr(source, "embedding_space", None) or EmbeddingSpace()
+    space = embedding_space or detect_embedding_space(source)
     summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)[0]
-    record_release(ledger.header, source, compute_digest(summary.to_bytes()))
+    ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
 
 
-def open_source(log: PathLike | LogSource, log_config: PathLike | None) -> LogSource:
+def open_source(
+    log: PathLike | LogSource, log_config: PathLike | None, store: LedgerStore, embedding_space_name: str | None = None
+) -> LogSource:
+    """`embedding_space_name` is the space of a log whose settings declare none."""
     if isinstance(log, str | os.PathLike):
         # Imported on use: PyArrow adds to the start-up time of callers that bring their own source.
         from fedrouter.client.logs import open_log
 
-        return open_log(Path(log), None if log_config is None else Path(log_config))
+        return open_log(log, log_config, cache_directory=store.directory, embedding_space_name=embedding_space_name)
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
     return log
 
 
+def detect_embedding_space(source: LogSource) -> EmbeddingSpace:
+    return source.detect_embedding_space() if isinstance(source, DescribedLogSource) else EmbeddingSpace()
+
+
 def get_excluded_hashes(source: LogSource) -> Sequence[int]:
     return source.get_excluded_hashes() if isinstance(source, DescribedLogSource) else ()
-
-
-def compute_exclusion_digest(header: LedgerHeader, source: LogSource) -> str:
-    """Identify what is erased or excluded. Bytes prepared under another digest must not be sent."""
-    return compute_digest(msgspec.json.encode(sorted({*header.erased_hashes, *map(int, get_excluded_hashes(source))})))
-
-
-def record_release(header: LedgerHeader, source: LogSource, upload_digest: str | None, round_id: int = 0) -> Release:
-    release = Release(
-        sequence=header.sequence + 1,
-        ledger_digest=secrets.token_hex(32),
-        time_ms=get_time_ms(),
-        round_id=round_id,
-        upload_digest=upload_digest,
-        exclusion_digest=compute_exclusion_digest(header, source),
-    )
-    header.releases.append(release)
-    return release
 
 
 def create_summary(
@@ -139,12 +126,14 @@ def create_summary(
     freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
     evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
     summary = _sum_live_evidence(ledger, evidence, [model.name for model in pool], settings)
+    skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     if not summary.counts.any():
         raise InvalidLogError(
             f"the log has nothing to release: row_count={ledger.rows.count} usable rows of models="
             f"{list(summary.models)}, distinct_query_count={evidence.distinct_query_count}. A centroid needs "
             f"{settings.min_centroid_size} distinct queries that are not all alike, {settings.min_cell_size} of them "
-            "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count",
+            "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count"
+            + (f". Skipped rows: {skipped_rows}" if skipped_rows else ""),
             "too_few_queries",
         )
     summary.validate(settings.min_centroid_size, settings.min_cell_size)
@@ -158,6 +147,7 @@ def create_summary(
         centroid_count=len(summary.sizes),
         retired_group_count=int(np.count_nonzero(~evidence.is_group_live)),
         retired_cell_count=int(np.count_nonzero(~evidence.is_cell_live)),
+        skipped_rows=skipped_rows,
     )
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
 
@@ -185,7 +175,7 @@ def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str]
         np.bincount(buckets, values * evidence.is_cell_live, shape[0] * shape[1]).reshape(shape)
         for values in (cells["size"], evidence.quality_sums, evidence.cost_sums)
     )
-    columns = [header.models.index(name) for name in models]
+    columns = np.array([header.models.index(name) for name in models], np.intp)
     is_sent = (counts >= settings.min_cell_size) & is_released[:, None] & np.isin(range(shape[1]), columns)
     _mark_released(groups, evidence.is_group_live & is_released[group_labels], header.sequence + 1)
     _mark_released(cells, evidence.is_cell_live & is_sent.reshape(-1)[buckets], header.sequence + 1)

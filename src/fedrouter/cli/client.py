@@ -1,0 +1,251 @@
+"""`fedrouter client`: the commands that a firm runs on its own log. Heavy modules are imported per command."""
+
+import signal
+import sys
+import threading
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import msgspec
+import typer
+
+from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.errors import InvalidInputError, NotFoundError
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
+from fedrouter.logging_setup import configure_logging
+
+if TYPE_CHECKING:
+    from fedrouter.client.erasure import ReleaseRecord
+    from fedrouter.client.preview import Preview
+
+app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)
+
+LogArgument = Annotated[Path, typer.Argument(metavar="LOG", help="Evaluation log: a file or a directory of files.")]
+StateOption = Annotated[
+    Path, typer.Option("--state-directory", envvar="FEDROUTER_STATE_DIRECTORY", help="Directory of the release ledger.")
+]
+LogConfigOption = Annotated[Path | None, typer.Option("--log-config", help="TOML file with import settings.")]
+OptionalCredentials = Annotated[
+    Path | None, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
+]
+MaxAgeOption = Annotated[float | None, typer.Option("--max-age-days", help="Retire evidence older than this.")]
+CentroidFloorOption = Annotated[
+    int, typer.Option("--min-centroid-size", min=MIN_CENTROID_SIZE, help="Distinct queries per embedding sum.")
+]
+CellFloorOption = Annotated[
+    int, typer.Option("--min-cell-size", min=MIN_CELL_SIZE, help="Distinct queries per quality or cost sum.")
+]
+RetryOption = Annotated[float, typer.Option("--retry-seconds", min=0, help="How long to retry one request.")]
+
+
+class _ProgressPrinter:
+    """Silent on short logs. Prints every second on a terminal and every ten seconds otherwise."""
+
+    def __init__(self) -> None:
+        self._interval_seconds = 1.0 if sys.stderr.isatty() else 10.0
+        self._next_time: float | None = None
+
+    def __call__(self, row_count: int, total_row_count: int | None) -> None:
+        now = time.monotonic()
+        self._next_time = self._next_time or now + 1
+        if now >= self._next_time:
+            self._next_time = now + self._interval_seconds
+            share = f" ({min(row_count / total_row_count, 1):.0%})" if total_row_count else ""
+            print_progress(f"summarized {row_count:,} rows{share}")
+
+
+def _create_settings(min_centroid_size: int, min_cell_size: int, max_age_days: float | None) -> ReleaseSettings:
+    return ReleaseSettings(
+        min_centroid_size=min_centroid_size,
+        min_cell_size=min_cell_size,
+        max_age_days=max_age_days,
+        report_progress=_ProgressPrinter(),
+    )
+
+
+@app.command("upload")
+def upload_summary(
+    log: LogArgument,
+    credentials: CredentialsOption,
+    state_directory: StateOption,
+    log_config: LogConfigOption = None,
+    approved_digest: Annotated[
+        str | None, typer.Option(help="Send only content with this content_digest from `client preview`.")
+    ] = None,
+    max_age_days: MaxAgeOption = None,
+    min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
+    min_cell_size: CellFloorOption = MIN_CELL_SIZE,
+    retry_seconds: RetryOption = 60,
+    as_json: JsonOption = False,
+) -> None:
+    """Summarize the log and upload it to the open round. Running it again is safe."""
+    from fedrouter.client.uploader import upload_log
+
+    result = upload_log(
+        log,
+        load_credentials(credentials),
+        state_directory,
+        log_config=log_config,
+        settings=_create_settings(min_centroid_size, min_cell_size, max_age_days),
+        approved_digest=approved_digest,
+        retry_seconds=retry_seconds,
+    )
+    receipt = result.receipt
+    outcome = "acknowledged the upload" if result.was_sent else "had already acknowledged this firm's upload"
+    fields = {"credited_weight": receipt.credited_weight, "upload_digest": receipt.upload_digest}
+    statistics = msgspec.structs.asdict(result.statistics) if result.statistics else {}
+    details = format_value({name: value for name, value in {**fields, **statistics}.items() if value != ""})
+    print_result(result, as_json, f"Round {result.round_id} {outcome}.\n{details}")
+
+
+@app.command("preview")
+def preview_summary(
+    log: LogArgument,
+    state_directory: StateOption,
+    credentials: OptionalCredentials = None,
+    models: Annotated[str | None, typer.Option(help="Comma-separated pool, to preview without a coordinator.")] = None,
+    log_config: LogConfigOption = None,
+    max_age_days: MaxAgeOption = None,
+    min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
+    min_cell_size: CellFloorOption = MIN_CELL_SIZE,
+    as_json: JsonOption = False,
+) -> None:
+    """Show exactly what an upload would send. Nothing is sent or recorded."""
+    from fedrouter.client.preview import preview_offline, preview_upload
+
+    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days)
+    if models is not None:
+        names = [name.strip() for name in models.split(",")]
+        preview = preview_offline(log, names, state_directory, log_config=log_config, settings=settings)
+    elif credentials is not None:
+        member = load_credentials(credentials)
+        preview = preview_upload(log, member, state_directory, log_config=log_config, settings=settings)
+    else:
+        raise typer.BadParameter("give --credentials or --models")
+    print_result(preview, as_json, _format_preview(preview))
+
+
+def _format_preview(preview: "Preview") -> str:
+    fields = msgspec.to_builtins(preview)
+    centroids, statistics = fields.pop("centroids"), fields.pop("statistics")
+    local_fields = {name: fields.pop(name) for name in ("byte_count", "upload_digest", "content_digest")}
+    rows = []
+    for index, entry in enumerate(centroids):
+        start = " ".join(f"{value:+.3f}" for value in entry["centroid"][:3])
+        leading = {"centroid": index, "queries": entry["size"], "mean_embedding": f"{start} ..."}
+        for sums in entry["sums"] or [dict.fromkeys(("model", "count", "quality_sum", "cost_sum"))]:
+            rows.append({**leading, **sums})
+            leading = dict.fromkeys(leading, "")
+    return (
+        f"These {len(centroids)} centroids would leave the firm (--json prints every coordinate):\n"
+        f"{format_value(rows)}\n\nWith these identifiers, and nothing else:\n{format_value(fields)}\n\n"
+        f"Not transmitted:\n{format_value({**local_fields, **(statistics or {})})}"
+    )
+
+
+@app.command("run")
+def run_client(
+    log: LogArgument,
+    credentials: CredentialsOption,
+    state_directory: StateOption,
+    log_config: LogConfigOption = None,
+    poll_seconds: Annotated[float, typer.Option(min=0.05, help="Longest interval between checks for a round.")] = 10,
+    max_rounds: Annotated[int | None, typer.Option(min=1, help="Exit after joining this many rounds.")] = None,
+    max_age_days: MaxAgeOption = None,
+    min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
+    min_cell_size: CellFloorOption = MIN_CELL_SIZE,
+    as_json: JsonOption = False,
+) -> None:
+    """Upload the log in every round until stopped. HTTPS_PROXY, NO_PROXY and SSL_CERT_FILE are honored."""
+    from fedrouter.client.participant import join_rounds
+    from fedrouter.client.uploader import UploadResult, upload_log
+
+    configure_logging()
+    member, stop_event = load_credentials(credentials), threading.Event()
+    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days)
+    for path in filter(None, (log, log_config)):
+        if not path.exists():
+            raise InvalidInputError(f"path={str(path)!r} does not exist")
+
+    def request_stop(signal_number: int, frame: object) -> None:
+        # An upload in progress finishes first. A second signal ends the process at once, which is also safe.
+        signal.signal(signal_number, signal.SIG_DFL)
+        stop_event.set()
+
+    def upload() -> UploadResult:
+        return upload_log(log, member, state_directory, log_config=log_config, settings=settings, retry_seconds=10)
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, request_stop)
+    print_result({"round_ids": join_rounds(member, upload, stop_event, poll_seconds, max_rounds)}, as_json)
+
+
+@app.command("erase")
+def erase_queries(
+    state_directory: StateOption,
+    query_id: Annotated[list[str] | None, typer.Option(help="Query ID to erase. Repeatable.")] = None,
+    client: Annotated[list[str] | None, typer.Option(help="Client whose rows to erase. Repeatable.")] = None,
+    matter: Annotated[list[str] | None, typer.Option(help="Matter whose rows to erase. Repeatable.")] = None,
+    query_id_file: Annotated[Path | None, typer.Option(help="File with one query ID per line.")] = None,
+    credentials: OptionalCredentials = None,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only report which uploads held the rows.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
+    from fedrouter.client.erasure import Identifiers, erase_rows
+
+    try:
+        lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
+    except UnicodeError as error:
+        raise InvalidInputError(f"query_id_file={str(query_id_file)!r} is not UTF-8 text") from error
+    query_ids = [*(query_id or ()), *filter(str.strip, lines)]
+    identifiers: Identifiers = {"query_id": query_ids, "client": client or (), "matter": matter or ()}
+    if not any(identifiers.values()):
+        raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")
+    member = load_credentials(credentials) if credentials else None
+    report = erase_rows(state_directory, identifiers, member, dry_run=dry_run)
+    if report.query_count == 0:
+        raise NotFoundError(
+            "no row that the ledger has read has one of these identifiers; check their spelling and the log's "
+            f"query_id, client and matter columns{'' if dry_run else '. Later rows with them are withheld'}"
+        )
+    fields = {**msgspec.structs.asdict(report), "uploads": [_format_release(record) for record in report.uploads]}
+    print_result(report, as_json, format_value(fields))
+
+
+@app.command("history")
+def list_releases(state_directory: StateOption, as_json: JsonOption = False) -> None:
+    """List every upload, erasure and reset in the ledger."""
+    from fedrouter.client.erasure import describe_release
+    from fedrouter.client.ledger_store import LedgerStore
+
+    store = LedgerStore(state_directory)
+    records = [describe_release(store, release) for release in store.load_header().releases]
+    print_result(records, as_json, format_value([_format_release(record) for record in records]))
+
+
+def _format_release(record: "ReleaseRecord") -> dict[str, Any]:
+    fields = msgspec.structs.asdict(record)
+    return {"time": datetime.fromtimestamp(fields.pop("time_ms") // 1000, UTC).isoformat(), **fields}
+
+
+@app.command("reset-ledger")
+def reset_release_ledger(
+    log: LogArgument,
+    credentials: CredentialsOption,
+    state_directory: StateOption,
+    log_config: LogConfigOption = None,
+    force: Annotated[bool, typer.Option("--force", help="Reset a ledger that is still usable.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Start again after losing the ledger. No query that is now in LOG will ever be released again."""
+    from fedrouter.client.erasure import reset_ledger
+
+    settings = ReleaseSettings(report_progress=_ProgressPrinter())
+    member = load_credentials(credentials)
+    report = reset_ledger(log, member, state_directory, log_config=log_config, settings=settings, force=force)
+    print_result(report, as_json)

@@ -1,0 +1,166 @@
+"""Erasure on request and the ledger reset. Both only ever remove evidence from later uploads."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+
+from fedrouter.client.ingestion import ingest_log
+from fedrouter.client.ledger import Ledger, LedgerHeader, Release, ReleaseKind
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.log_source import IdentifierKind, LogSource, hash_identifier
+from fedrouter.client.retirement import erase_frozen_sums, find_tagged_queries
+from fedrouter.client.session import LedgerSession, is_ledger_current, open_session
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarizer import DEFAULT_SETTINGS, open_source
+from fedrouter.errors import InvalidInputError, LedgerError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.files import PathLike
+from fedrouter.transport import CoordinatorConnection
+
+Identifiers = Mapping[IdentifierKind, Sequence[str]]
+
+
+class ReleaseRecord(msgspec.Struct, frozen=True):
+    """One entry of the ledger's history. An upload without a receipt may still have reached the coordinator."""
+
+    sequence: int
+    kind: ReleaseKind
+    time_ms: int
+    round_id: int | None
+    upload_digest: str | None
+    is_acknowledged: bool
+
+
+class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
+    """`uploads` are the releases that held the erased rows. `unmatched` counts identifiers of no known row."""
+
+    query_count: int
+    unmatched_identifier_count: int
+    retired_group_count: int
+    retired_cell_count: int
+    uploads: list[ReleaseRecord]
+
+
+class ResetReport(msgspec.Struct, frozen=True):
+    ledger_sequence: int
+    barred_query_count: int
+
+
+def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
+    is_acknowledged = release.kind == "upload" and store.load_receipt(release.sequence) is not None
+    return ReleaseRecord(
+        release.sequence,
+        release.kind,
+        release.time_ms,
+        release.round_id or None,
+        release.upload_digest,
+        is_acknowledged,
+    )
+
+
+def erase_rows(
+    state_directory: PathLike,
+    identifiers: Identifiers,
+    credentials: Credentials | None = None,
+    *,
+    dry_run: bool = False,
+) -> ErasureReport:
+    """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
+
+    With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure.
+    """
+    hashes = {hash_identifier(kind, value) for kind, values in identifiers.items() for value in values}
+    if not hashes:
+        raise InvalidInputError("no query ID, client or matter was given")
+    store = LedgerStore(state_directory)
+    if not store.ledger_path.exists():
+        raise LedgerError(
+            f"state_directory={str(store.directory)!r} holds no ledger; before the first upload, "
+            "exclude clients and matters in the log config instead"
+        )
+    with store.hold_lock():
+        ledger = store.load_ledger()
+        report = _erase_hashes(ledger, store, sorted(hashes))
+        if dry_run:
+            return report
+        ledger.header.append_release("erasure")
+        # Saved before any request, so that the erasure holds even if the coordinator is down.
+        store.save_ledger(ledger)
+        if credentials:
+            with CoordinatorConnection(credentials) as connection:
+                session = LedgerSession(connection, store)
+                ledger.bind_identity(credentials.name, session.status.embedding_space)
+                session.check_ledger(ledger.header)
+                session.advance_ledger(ledger.header)
+    return report
+
+
+def _erase_hashes(ledger: Ledger, store: LedgerStore, hashes: list[int]) -> ErasureReport:
+    header, query_indices = ledger.header, find_tagged_queries(ledger, hashes)
+    header.erased_hashes = sorted({*header.erased_hashes, *hashes})
+    ledger.queries.values["is_barred"][query_indices] = True
+    groups, cells = erase_frozen_sums(ledger, query_indices)
+    intervals: set[tuple[int, int]] = set()
+    for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
+        intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
+    uploads = [
+        describe_release(store, release)
+        for release in header.releases
+        if release.upload_digest
+        and any(0 < first <= release.sequence and (end == 0 or release.sequence < end) for first, end in intervals)
+    ]
+    selected_hashes = np.array(hashes, np.uint64)
+    known_hashes = np.concatenate([ledger.query_ids.values["hash"], ledger.clients_and_matters.values["hash"]])
+    return ErasureReport(
+        query_count=len(query_indices),
+        unmatched_identifier_count=len(hashes) - len(np.unique(known_hashes[np.isin(known_hashes, selected_hashes)])),
+        retired_group_count=len(groups),
+        retired_cell_count=len(cells),
+        uploads=uploads,
+    )
+
+
+def reset_ledger(
+    log: PathLike | LogSource,
+    credentials: Credentials,
+    state_directory: PathLike,
+    *,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+    force: bool = False,
+) -> ResetReport:
+    """Start again after losing the ledger. No query now in `log`, or in a readable old ledger, is released again.
+
+    A current ledger is reset only with `force`.
+    """
+    with CoordinatorConnection(credentials) as connection, open_session(connection, state_directory) as session:
+        store, status = session.store, session.status
+        ledger, is_usable = Ledger(), False
+        with suppress(LedgerError):
+            # The erased identifiers and the history may be readable although a block is not.
+            old_header = store.load_header()
+            ledger = Ledger(LedgerHeader(releases=old_header.releases, erased_hashes=old_header.erased_hashes))
+            if old_header.embedding_space in (None, status.embedding_space):
+                ledger = store.load_ledger()
+                is_usable = is_ledger_current(ledger.header, status)
+        if is_usable and not force:
+            raise LedgerError(
+                "the ledger is current, and a reset would withhold every existing row forever; "
+                "pass --force to reset it anyway",
+                "ledger_current",
+            )
+        ledger.bind_identity(credentials.name, status.embedding_space)
+        ledger.queries.values["is_barred"] = True
+        erase_frozen_sums(ledger, np.arange(ledger.queries.count))
+        source = open_source(log, log_config, store)
+        ingest_log(ledger, source, status.models, settings, get_time_ms(), bar_queries=True)
+        if not ledger.rows.count:
+            raise LedgerError("the log has no usable row; a reset needs every row that may have been released")
+        last_sequence = max(ledger.header.sequence, status.ledger_sequence, store.get_last_upload_sequence())
+        ledger.header.append_release("reset", sequence=last_sequence + 1)
+        store.save_ledger(ledger, rewrite_blocks=True)
+        session.advance_ledger(ledger.header)
+    return ResetReport(ledger.header.sequence, ledger.queries.count)

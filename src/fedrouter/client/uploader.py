@@ -1,0 +1,243 @@
+"""Uploads a log to the open round, exactly once.
+
+The order makes a kill at any point safe: commit the ledger, write the exact bytes, compare and set the sequence
+number at the coordinator, send, then store the verified receipt. A later run resumes at the first missing step.
+"""
+
+from dataclasses import dataclass, field, replace
+
+import msgspec
+
+from fedrouter.client.ledger import Ledger, LedgerHeader, Release
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.log_source import LogSource
+from fedrouter.client.session import LedgerSession, fetch_status, open_session
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarizer import (
+    DEFAULT_SETTINGS,
+    ReleaseStatistics,
+    create_summary,
+    get_excluded_hashes,
+    open_source,
+)
+from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.files import PathLike
+from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+from fedrouter.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
+
+# A round that closed, or an earlier attempt that arrived after all, makes the client look at the status again.
+_STALE_STATUS_CODES = ("round_closed", "upload_conflict")
+_MAX_ATTEMPT_COUNT = 3
+
+
+@dataclass(frozen=True)
+class PreparedUpload:
+    """Bytes that the ledger has recorded. `statistics` is None if an earlier run prepared them."""
+
+    round_id: int
+    sequence: int
+    content: bytes = field(repr=False)
+    statistics: ReleaseStatistics | None = None
+
+    @property
+    def digest(self) -> str:
+        return compute_digest(self.content)
+
+    @property
+    def path(self) -> str:
+        """The target of the PUT request."""
+        return f"/v1/rounds/{self.round_id}/upload"
+
+
+class UploadResult(msgspec.Struct, frozen=True):
+    """`was_sent` is false if the coordinator had already acknowledged an earlier run's upload."""
+
+    round_id: int
+    receipt: Receipt
+    was_sent: bool
+    statistics: ReleaseStatistics | None = None
+
+
+def upload_log(
+    log: PathLike | LogSource,
+    credentials: Credentials,
+    state_directory: PathLike,
+    *,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+    approved_digest: str | None = None,
+    retry_seconds: float = DEFAULT_RETRY_SECONDS,
+) -> UploadResult:
+    """Take part in the open round. An upload that misses its round moves on to the next one if that is open.
+
+    With `approved_digest`, the `content_digest` of a preview, other content is refused. Raises RetryLaterError if no
+    round is open or the outcome is unknown; calling again is always safe.
+    """
+    with (
+        CoordinatorConnection(credentials, retry_seconds) as connection,
+        open_session(connection, state_directory) as session,
+    ):
+        source = open_source(log, log_config, session.store)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            header = session.store.load_header()
+            session.check_ledger(header)
+            is_recovered = _recover_receipt(session, header)
+            receipt, open_round = session.status.latest_receipt, session.status.open_round
+            if receipt and (receipt.round_id == open_round.round_id if open_round else is_recovered):
+                receipt.verify(credentials.public_key)
+                return UploadResult(receipt.round_id, receipt, was_sent=False)
+            prepared = _prepare_upload(session, header, source, settings, approved_digest)
+            try:
+                receipt = send_upload(prepared, connection, state_directory)
+            except ConflictError as error:
+                if error.code not in _STALE_STATUS_CODES:
+                    raise
+                session.status = fetch_status(connection)
+            else:
+                return UploadResult(receipt.round_id, receipt, was_sent=True, statistics=prepared.statistics)
+    raise RetryLaterError(f"{_MAX_ATTEMPT_COUNT} rounds in a row closed before the upload arrived", "round_closed")
+
+
+def prepare_upload(
+    log: PathLike | LogSource,
+    connection: CoordinatorConnection,
+    state_directory: PathLike,
+    *,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+) -> PreparedUpload:
+    """Do every step of `upload_log` that precedes the first byte. In one round it returns the same bytes again."""
+    with open_session(connection, state_directory) as session:
+        header = session.store.load_header()
+        session.check_ledger(header)
+        _recover_receipt(session, header)
+        return _prepare_upload(session, header, open_source(log, log_config, session.store), settings, None)
+
+
+def send_upload(prepared: PreparedUpload, connection: CoordinatorConnection, state_directory: PathLike) -> Receipt:
+    """Send with retries, and keep the verified receipt. Raises ConflictError with code `round_closed` if late."""
+    receipt = connection.fetch_json("PUT", prepared.path, Receipt, prepared.content)
+    _verify_receipt(receipt, connection.credentials, prepared.round_id, prepared.digest)
+    LedgerStore(state_directory).save_receipt(prepared.sequence, receipt)
+    return receipt
+
+
+def compute_content_digest(summary: Summary) -> str:
+    """Return the digest of everything in `summary` but the round, the sequence number and the receipt."""
+    return compute_digest(replace(summary, round_id=0, ledger_sequence=0, latest_receipt=None).to_bytes())
+
+
+def apply_federation_floors(session: LedgerSession, settings: ReleaseSettings) -> ReleaseSettings:
+    """The coordinator may raise the floors, never lower them."""
+    return replace(
+        settings,
+        min_centroid_size=max(settings.min_centroid_size, session.status.min_centroid_size),
+        min_cell_size=max(settings.min_cell_size, session.status.min_cell_size),
+    )
+
+
+def load_pending_upload(
+    session: LedgerSession, header: LedgerHeader, source: LogSource, settings: ReleaseSettings
+) -> PreparedUpload | None:
+    """Return the bytes that an earlier run prepared for the open round, unless they may no longer be sent."""
+    open_round = session.status.open_round
+    release = header.releases[-1] if header.releases else None
+    if not (open_round and release and release.round_id == open_round.round_id):
+        return None
+    path = session.store.get_upload_path(release.sequence)
+    content = path.read_bytes() if path.exists() else b""
+    if (compute_digest(content), _compute_exclusion_digest(source)) != (
+        release.upload_digest,
+        release.exclusion_digest,
+    ):
+        return None
+    try:
+        Summary.from_bytes(content).validate(settings.min_centroid_size, settings.min_cell_size)
+    except InvalidSummaryError:
+        return None
+    return PreparedUpload(release.round_id, release.sequence, content)
+
+
+def create_round_summary(
+    session: LedgerSession, ledger: Ledger, source: LogSource, settings: ReleaseSettings
+) -> tuple[Summary, ReleaseStatistics]:
+    """Update `ledger` in memory and return the summary for the open round, or with round_id=0 if none is open."""
+    status, open_round = session.status, session.status.open_round
+    firm_id, pool = session.connection.credentials.name, (open_round or status).models
+    summary, statistics = create_summary(ledger, source, firm_id, pool, status.embedding_space, settings)
+    round_id = open_round.round_id if open_round else 0
+    return replace(summary, round_id=round_id, latest_receipt=session.find_latest_receipt(ledger.header)), statistics
+
+
+def _prepare_upload(
+    session: LedgerSession,
+    header: LedgerHeader,
+    source: LogSource,
+    settings: ReleaseSettings,
+    approved_digest: str | None,
+) -> PreparedUpload:
+    if session.status.open_round is None:
+        raise RetryLaterError(_describe_closed_round(session, header), "no_open_round")
+    settings = apply_federation_floors(session, settings)
+    if prepared := load_pending_upload(session, header, source, settings):
+        _check_approval(Summary.from_bytes(prepared.content), approved_digest)
+    else:
+        ledger = session.store.load_ledger()
+        summary, statistics = create_round_summary(session, ledger, source, settings)
+        _check_approval(summary, approved_digest)
+        prepared = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
+        header = ledger.header
+        header.append_release(
+            "upload",
+            round_id=prepared.round_id,
+            upload_digest=prepared.digest,
+            exclusion_digest=_compute_exclusion_digest(source),
+        )
+        session.store.save_ledger(ledger)
+        session.store.save_upload(prepared.sequence, prepared.content)
+    session.advance_ledger(header)
+    return prepared
+
+
+def _recover_receipt(session: LedgerSession, header: LedgerHeader) -> bool:
+    """Store the receipt of an upload whose acknowledgement was lost. Return whether there was one."""
+    release: Release | None = session.find_acknowledged_release(header)
+    receipt = session.status.latest_receipt
+    if not (release and receipt) or session.store.load_receipt(release.sequence):
+        return False
+    _verify_receipt(receipt, session.connection.credentials, release.round_id, release.upload_digest)
+    session.store.save_receipt(release.sequence, receipt)
+    return True
+
+
+def _verify_receipt(receipt: Receipt, credentials: Credentials, round_id: int, upload_digest: str | None) -> None:
+    receipt.verify(credentials.public_key)
+    if (receipt.round_id, receipt.firm_id, receipt.upload_digest) != (round_id, credentials.name, upload_digest):
+        raise SignatureError(
+            f"the receipt is for round_id={receipt.round_id} and upload_digest={receipt.upload_digest}, "
+            f"expected {round_id} and {upload_digest}"
+        )
+
+
+def _check_approval(summary: Summary, approved_digest: str | None) -> None:
+    if approved_digest is not None and approved_digest != (digest := compute_content_digest(summary)):
+        raise ConflictError(
+            f"the upload has content_digest={digest}, but approved_digest={approved_digest}; nothing was sent. "
+            "The log or the settings changed after the preview",
+            "not_approved",
+        )
+
+
+def _compute_exclusion_digest(source: LogSource) -> str:
+    return compute_digest(msgspec.json.encode(sorted(map(int, get_excluded_hashes(source)))))
+
+
+def _describe_closed_round(session: LedgerSession, header: LedgerHeader) -> str:
+    release = next((release for release in reversed(header.releases) if release.kind == "upload"), None)
+    if release is None:
+        return "no round is open"
+    outcome = "was acknowledged" if session.store.load_receipt(release.sequence) else "was too late and is not counted"
+    return f"no round is open; the upload for round_id={release.round_id} {outcome}"
