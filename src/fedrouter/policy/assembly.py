@@ -5,15 +5,17 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit, logit
+from scipy.special import expit
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.effects import sum_cells
 from fedrouter.policy.evidence import Evidence
+from fedrouter.policy.reference import invert_quality_link
 from fedrouter.policy.regions import Metric, Regions
 from fedrouter.policy.regression import MIN_COST, Regression
 from fedrouter.policy.settings import is_evidence_thin
 from fedrouter.policy.shrinkage import Floats
+from fedrouter.policy.smoothing import fit_smoothing_matrix
 
 # A query is unfamiliar if its score is below this share of the mean score of its region's queries.
 _FAMILIAR_SCORE_RATIO = 0.4
@@ -39,9 +41,10 @@ def assemble_arrays(
     weights /= weights.sum()
     sample_counts, firm_counts = _count_evidence(quality)
     (scores, deviations), (log_costs, _) = executor.map(_average_trees, (quality, cost))
-    qualities, costs = expit(scores), np.exp(np.minimum(log_costs, 20))
+    smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
+    qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
     costs[costs < 2 * MIN_COST] = 0
-    margins = _compute_margins(quality, scores, deviations, sample_counts, firm_counts)
+    margins = smoothing_matrix @ _compute_margins(quality, scores, deviations, sample_counts, firm_counts)
     margins = _append_mean_row(margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
 
@@ -62,7 +65,7 @@ def assemble_arrays(
         slope_groups=np.append(design.region_groups, design.region_groups.max() + 1).astype(np.int32),
         quality_slopes=convert_slopes(quality),
         cost_slopes=convert_slopes(cost),
-        quality_scores=np.vstack([scores, logit(np.clip(weights @ qualities, 1e-6, 1 - 1e-6))]).astype(np.float32),
+        quality_scores=invert_quality_link(_append_mean_row(qualities, weights).astype(np.float64)).astype(np.float32),
         quality_margins=margins,
         costs=_append_mean_row(costs, weights),
         sample_counts=np.minimum(np.rint(sample_counts), 2**32 - 1).astype(np.uint32),

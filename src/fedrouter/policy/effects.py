@@ -41,10 +41,11 @@ class RegionEffects:
         self._covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
         self.scores = np.tile(initial_scores, (design.region_count, 1))
         self.variances, self.precisions, self.weighted_sums = np.zeros((3, *self.scores.shape))
+        self.cell_responses, self.cell_weights = np.zeros((2, len(design.counts)), np.float32)
         self.values: Cells = initial_scores.astype(np.float32)[design.models]
 
     def update(self, residuals: Cells, weights: Cells) -> None:
-        design = self._design
+        design, self.cell_responses, self.cell_weights = self._design, residuals.copy(), weights
         self.precisions = sum_cells(design.region_models, weights, *self.scores.shape)
         self.weighted_sums = sum_cells(design.region_models, weights * residuals, *self.scores.shape)
         posterior = self.infer(0, self.precisions, self.weighted_sums)

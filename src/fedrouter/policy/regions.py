@@ -21,6 +21,8 @@ MIN_REGION_FIRM_COUNT = 3
 _MAX_FIT_ROW_COUNT = 131072
 _MAX_COVARIANCE_ROW_COUNT = 16384
 _MAX_WHITENED_COUNT = 64
+# Fewer centroids do not determine slopes, so the metric stays Euclidean.
+_MIN_CENTROIDS_PER_DIMENSION = 8
 
 
 class Metric(NamedTuple):
@@ -118,6 +120,8 @@ def _fit_metric(
     executor: Executor,
 ) -> Metric:
     """Shorten the directions in which centroids vary most within regions: slopes model those better than splits."""
+    if len(centroids) < _MIN_CENTROIDS_PER_DIMENSION * centroids.shape[1]:
+        return Metric(centroids[:0], np.zeros(0, np.float32))
     rows = slice(None, None, 1 + len(centroids) // _MAX_COVARIANCE_ROW_COUNT)
     sample, sample_weights = np.ascontiguousarray(centroids[rows]), weights[rows]
     cluster_count = max(1, min(region_count, len(sample) // 16))

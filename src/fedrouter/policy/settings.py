@@ -18,7 +18,7 @@ class PolicySettings:
     slope_floor: float = 0.1
     tree_count: int = 4
     branching: float = 5.0
-    covariance_prior_count: float = 4.0
+    covariance_prior_count: float = 0.5
     iteration_count: int = 10
     min_firm_deviation: float = 0.03
     margin_deviations: float = 0.3
@@ -30,11 +30,12 @@ class PolicySettings:
     max_group_count: int = 48
     min_feature_gain: float = 0.3
     has_selection_term: bool = True
-    max_surprise: float = 1.0
+    max_surprise: float = 1.5
     has_leverage_correction: bool = True
     min_derivative: float = 0.05
     full_reliability: float = 0.6
     slope_variance: float = 1e-5
+    has_smoothing: bool = True
     seed: int = 0
 
 
