@@ -18,7 +18,7 @@ from fedrouter.simulation.scoring import compute_upper_hull
 
 FIRM_COUNT = 10
 COST_WEIGHTS = np.geomspace(1e-2, 1e7, 100).tolist()
-TUNING_SEEDS, REPORTED_SEEDS = range(5), range(101, 106)
+TUNING_SEEDS, REPORTED_SEEDS = range(5), range(301, 306)
 TARGET_SCORE = 0.728
 _TASK_CONCENTRATION, _MODEL_CONCENTRATION, _TRAINING_SHARE = 0.6, 0.45, 0.75
 
