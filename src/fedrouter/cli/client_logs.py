@@ -1,0 +1,170 @@
+"""`fedrouter client check|evaluate|blend`: commands that read a log and send nothing from it.
+
+Libraries are imported inside each command, so that the other client commands start quickly.
+"""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.messages import FederationStatus
+from fedrouter.formats.table import TableData, decode_table
+from fedrouter.transport import CoordinatorConnection
+
+if TYPE_CHECKING:
+    from fedrouter.client.evaluation.comparison import EvaluationReport
+
+LogArgument = Annotated[list[Path], typer.Argument(metavar="LOG...", help="Log files or directories.")]
+LogConfigOption = Annotated[Path | None, typer.Option("--log-config", help="TOML file of import settings.")]
+OptionalCredentials = Annotated[
+    Path | None, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
+]
+TableOption = Annotated[Path | None, typer.Option("--table", help="Table file. Default: the latest published table.")]
+CacheOption = Annotated[Path | None, typer.Option("--state-directory", help="Reuse the text embeddings cached here.")]
+
+_RETRY_SECONDS = 5.0
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("check")(run_check)
+    app.command("evaluate")(run_evaluation)
+    app.command("blend")(write_blend)
+
+
+def run_check(
+    log: LogArgument,
+    log_config: LogConfigOption = None,
+    credentials: OptionalCredentials = None,
+    models: Annotated[str | None, typer.Option(help="Comma-separated pool. Default: the federation's.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Report a log's problems by row number. With --credentials, also check it against the federation."""
+    from fedrouter.client.logs import open_log
+    from fedrouter.client.logs.check import check_log
+
+    source, names, space = open_log(log, log_config), _split_names(models), None
+    if credentials:
+        with CoordinatorConnection(load_credentials(credentials), _RETRY_SECONDS) as connection:
+            status = connection.fetch_json("GET", "/v1/federation", FederationStatus)
+        names, space = names or [model.name for model in status.models], status.embedding_space
+    result = check_log(source, names, space)
+    lines = [format_value({key: value for key, value in msgspec.to_builtins(result).items() if key != "problems"})]
+    for problem in result.problems:
+        lines.append(f"{'invalid' if problem.is_invalid else 'skipped'}: {problem.code}, row_count={problem.row_count}")
+        lines += [f"  {problem.description}", f"  first at {', '.join(problem.first_rows)}"]
+    print_result(result, as_json, "\n".join(lines))
+    raise typer.Exit(0 if result.is_ready else 1)
+
+
+def run_evaluation(
+    log: LogArgument,
+    log_config: LogConfigOption = None,
+    credentials: OptionalCredentials = None,
+    table_path: TableOption = None,
+    state_directory: CacheOption = None,
+    cost_weight: Annotated[float | None, typer.Option(min=0, help="Quality points per USD. Default: 10.")] = None,
+    budget: Annotated[float | None, typer.Option(min=0, help="Find the cost_weight for this USD per query.")] = None,
+    min_quality: Annotated[float | None, typer.Option(min=0, max=1, help="Find it for this mean quality.")] = None,
+    allowed_models: Annotated[str | None, typer.Option(help="Comma-separated models that may be chosen.")] = None,
+    plot: Annotated[Path | None, typer.Option(help="Write the frontier as a PNG, SVG or PDF file.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Compare the shared table with the firm's own router and its best single model on held-out rows."""
+    from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
+    from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
+    from fedrouter.client.logs import open_log
+    from fedrouter.policy.table import DEFAULT_COST_WEIGHT
+
+    has_target, names, recommendation = (
+        budget is not None or min_quality is not None,
+        _split_names(allowed_models),
+        None,
+    )
+    if has_target and cost_weight is not None:
+        raise typer.BadParameter("--cost-weight excludes --budget and --min-quality")
+    if plot and plot.suffix.lower() not in (".png", ".svg", ".pdf"):
+        raise typer.BadParameter("--plot must end in .png, .svg or .pdf")
+    table = _load_table(table_path, credentials)
+    if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
+        raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
+    data = hold_out_rows(open_log(log, log_config, cache_directory=state_directory), table)
+    if has_target:
+        recommendation = recommend_cost_weight(table, data.rows, budget, min_quality, names)
+        cost_weight = recommendation.cost_weight
+    report = compare_routers(data, DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight, names)
+    if plot:
+        from fedrouter.client.evaluation.plot import save_frontier_plot
+
+        save_frontier_plot(report, plot)
+    recommendation_fields = {"recommendation": msgspec.to_builtins(recommendation)}
+    text = _format_report(report) + (f"\n{format_value(recommendation_fields)}" if recommendation else "")
+    print_result(msgspec.to_builtins(report) | recommendation_fields, as_json, text)
+
+
+def write_blend(
+    log: LogArgument,
+    output: Annotated[Path, typer.Option(help="Blend file to write. It holds embeddings: keep it inside the firm.")],
+    log_config: LogConfigOption = None,
+    credentials: OptionalCredentials = None,
+    table_path: TableOption = None,
+    state_directory: CacheOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a sample of the log that `router serve --blend` combines with this and every later table."""
+    from fedrouter.client.evaluation.sampling import create_blend
+    from fedrouter.client.logs import open_log
+
+    header = _load_table(table_path, credentials).header
+    source = open_log(log, log_config, cache_directory=state_directory)
+    blend = create_blend(source, header.models, header.embedding_space)
+    blend.save(output)
+    print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
+
+
+def _split_names(names: str | None) -> list[str] | None:
+    return None if names is None else [name.strip() for name in names.split(",") if name.strip()]
+
+
+def _load_table(table_path: Path | None, credentials_path: Path | None) -> TableData:
+    """Read or download a table. With credentials, its signature is verified."""
+    credentials = load_credentials(credentials_path) if credentials_path else None
+    if table_path:
+        return decode_table(table_path.read_bytes(), credentials.public_key if credentials else None)[0]
+    if credentials is None:
+        raise typer.BadParameter("give --credentials or --table")
+    with CoordinatorConnection(credentials, _RETRY_SECONDS) as connection:
+        version = connection.fetch_json("GET", "/v1/federation", FederationStatus).table_version
+        if version is None:
+            raise RetryLaterError("the federation has not published a table yet", "no_table")
+        return decode_table(connection.send_request("GET", f"/v1/tables/{version}").content, credentials.public_key)[0]
+
+
+def _format_report(report: "EvaluationReport") -> str:
+    rows = [
+        {
+            "router": result.router,
+            "quality": str(result.quality),
+            "USD per query": str(result.cost),
+            "utility": str(result.utility),
+            "shared table's gain": str(result.shared_table_gain) if index else None,
+            "unmeasurable": f"{result.unmeasurable_share:.1%}",
+        }
+        for index, result in enumerate(report.results)
+    ]
+    origin = {
+        "later_than_table": "all later than the table",
+        "random": "drawn at random; if they were uploaded, the table has seen them, which favors it slightly",
+    }
+    return (
+        f"Table {report.table_version} at cost_weight={report.results[0].cost_weight:g}, with 95% intervals.\n"
+        f"Held out: {report.held_out_row_count} of {report.row_count} rows, {origin[report.held_out_rows]}.\n"
+        f"Models: {', '.join(report.measured_models)}. Best single model: {report.best_single_model}.\n\n"
+        f"{format_value(rows)}\n\n"
+        f"Unrestricted, the table sends {report.untried_share:.1%} of queries to models that this log lacks. "
+        f"It predicts {report.predicted_gain_from_untried_models:+.4f} more utility from them; the log cannot measure that."
+    )

@@ -1,0 +1,203 @@
+"""The shared table against the firm's own router and its best single model, on held-out rows."""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from functools import partial
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.evaluation import local_router
+from fedrouter.client.evaluation.estimator import Estimate, OutcomeEstimator, estimate_propensities
+from fedrouter.client.evaluation.sampling import Rows, RowSampler, read_rows
+from fedrouter.client.evaluation.shrinkage import Floats
+from fedrouter.client.log_source import LogBatch, LogSource
+from fedrouter.errors import InvalidLogError, NoEligibleModelError
+from fedrouter.formats.table import TableData
+from fedrouter.policy.clustering import assign_clusters, fit_clusters
+from fedrouter.policy.reference import Estimates, choose_models, compute_estimates
+from fedrouter.policy.table import check_parameters
+
+ROUTER_NAMES = ("shared_table", "own_router", "best_single_model")
+FRONTIER_COST_WEIGHTS = (0.0, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 3000.0)
+MIN_ROW_COUNT = 400
+MIN_LATER_ROW_COUNT = 2000
+_MAX_SAMPLE_VALUE_COUNT = 100_000_000
+_MAX_VALIDATION_ROW_COUNT = 20_000
+_MIN_MODEL_ROW_COUNT = 10
+_CHUNK_ROW_COUNT = 20_000
+
+
+class RouterResult(msgspec.Struct, frozen=True):
+    """Means per query. `shared_table_gain` is the shared table's utility minus this router's, on the same rows."""
+
+    router: str
+    cost_weight: float
+    quality: Estimate
+    cost: Estimate
+    utility: Estimate
+    shared_table_gain: Estimate
+    unmeasurable_share: float
+
+
+class EvaluationReport(msgspec.Struct, frozen=True, kw_only=True):
+    """All routers choose among `measured_models`. `untried_share` of the table's free decisions go to other models."""
+
+    table_version: int
+    row_count: int
+    held_out_row_count: int
+    held_out_rows: Literal["later_than_table", "random"]
+    measured_models: list[str]
+    best_single_model: str
+    untried_share: float
+    predicted_gain_from_untried_models: float
+    results: list[RouterResult]
+    frontier: list[RouterResult]
+
+
+@dataclass(frozen=True, repr=False)
+class HeldOutData:
+    """Held-out rows with every router's estimates. `models` are the m tried models, as indices into the pool."""
+
+    table: TableData
+    row_count: int
+    rows: Rows
+    is_later_than_table: bool
+    models: NDArray[np.intp]
+    table_estimates: Estimates
+    estimator: OutcomeEstimator
+    own_estimates: Floats  # [2, n, m]; quality and cost.
+
+    def choose_models(self, cost_weight: float, allowed_models: Collection[str] | None) -> list[NDArray[np.int64]]:
+        """Return each router's choices [n] as indices into `models`."""
+        names = self.get_measured_models(allowed_models)
+        is_allowed = [self.table.header.models[index].name in names for index in self.models]
+        utility = np.where(is_allowed, self.own_estimates[0] - cost_weight * self.own_estimates[1], -np.inf)
+        shared_choices = np.searchsorted(
+            self.models, choose_models(self.table, self.table_estimates, cost_weight, names)
+        )
+        return [shared_choices, utility.argmax(axis=1), np.full(len(utility), utility.mean(axis=0).argmax())]
+
+    def get_measured_models(self, allowed_models: Collection[str] | None) -> list[str]:
+        tried_names = [self.table.header.models[index].name for index in self.models]
+        names = [name for name in tried_names if allowed_models is None or name in allowed_models]
+        if not names:
+            raise NoEligibleModelError(f"allowed_models has none of the log's models {tried_names}")
+        return names
+
+
+def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
+    """Read the log twice: to sample the held-out rows, then to fit the firm's own router to all the others."""
+    read_log = partial(read_rows, source, table.header.models, table.header.embedding_space)
+    sample_size = min(_MAX_SAMPLE_VALUE_COUNT // table.header.embedding_space.dimension, 400_000)
+    earlier_sampler, later_sampler, row_count = RowSampler(sample_size), RowSampler(sample_size // 4), 0
+    for rows in read_log():
+        # A version is no earlier than the time of publication, so the table cannot have seen a later row.
+        is_later = rows.timestamps_ms > table.header.version
+        earlier_sampler.add_rows(rows.select(~is_later))
+        later_sampler.add_rows(rows.select(is_later))
+        row_count += len(rows)
+    sample, held_out = earlier_sampler.get_rows(), later_sampler.get_rows()
+    is_later_than_table = len(held_out) >= MIN_LATER_ROW_COUNT and len(sample) >= MIN_ROW_COUNT
+    if not is_later_than_table:
+        earlier_sampler.add_rows(held_out)
+        sample = earlier_sampler.get_rows()
+        held_out, sample = sample.select(sample.keys % 4 == 0), sample.select(sample.keys % 4 != 0)
+    validation = sample.select(np.flatnonzero((sample.keys >> 2) % 10 == 0)[:_MAX_VALIDATION_ROW_COUNT])
+    models = np.flatnonzero(np.bincount(sample.model_indices) >= _MIN_MODEL_ROW_COUNT)
+    held_out, validation = (rows.select(np.isin(rows.model_indices, models)) for rows in (held_out, validation))
+    if row_count < MIN_ROW_COUNT or len(np.unique(held_out.keys)) < 20 or not len(validation):
+        raise InvalidLogError(f"the log has row_count={row_count} usable rows, expected {MIN_ROW_COUNT} distinct ones")
+    cluster_count = int(
+        np.clip(len(sample) // local_router.MIN_ROWS_PER_CLUSTER, 1, local_router.MAX_LOCAL_CLUSTER_COUNT)
+    )
+    points = sample.select(slice(local_router.SAMPLE_ROWS_PER_CLUSTER * cluster_count)).compute_unit_queries()
+    centers = fit_clusters(points, cluster_count).centers
+
+    def read_training_batches() -> Iterator[LogBatch]:
+        reserved_keys = np.unique(np.concatenate([held_out.keys, validation.keys]))
+        for rows in read_log():
+            is_reserved = reserved_keys.take(np.searchsorted(reserved_keys, rows.keys), mode="clip") == rows.keys
+            is_too_late = is_later_than_table & (rows.timestamps_ms > table.header.version)
+            rows = rows.select(~is_reserved & ~is_too_late & np.isin(rows.model_indices, models))
+            if len(rows):
+                yield LogBatch(rows.compute_unit_queries(), rows.model_indices, rows.quality, rows.cost)
+
+    assign = partial(assign_clusters, centers=centers)
+    statistics = local_router.LogStatistics(read_training_batches(), models, centers, assign)
+    own_estimates, cluster_counts = _predict_own_outcomes(statistics, validation, held_out)
+    chunks = [held_out.queries[start : start + 2048].astype(np.float32) for start in range(0, len(held_out), 2048)]
+    estimates = Estimates(*map(np.concatenate, zip(*map(partial(compute_estimates, table), chunks), strict=True)))
+    shared_estimates = np.stack([estimates.quality[:, models], estimates.cost[:, models]])
+    means = [entry.mean(axis=2) for entry in (own_estimates, shared_estimates)]
+    features = np.column_stack([column for quality, cost in means for column in (quality, np.log(cost + 1e-12))])
+    logged_models = np.searchsorted(models, held_out.model_indices)
+    estimator = OutcomeEstimator(
+        np.unique(held_out.keys, return_inverse=True)[1],
+        logged_models,
+        np.stack([held_out.quality, held_out.cost]),
+        # Only the own router predicts outcomes: it has not seen these rows, and its errors do not favor the table.
+        own_estimates,
+        estimate_propensities(cluster_counts, features, logged_models),
+    )
+    return HeldOutData(table, row_count, held_out, is_later_than_table, models, estimates, estimator, own_estimates)
+
+
+def _predict_own_outcomes(
+    statistics: local_router.LogStatistics, validation: Rows, rows: Rows
+) -> tuple[Floats, Floats]:
+    """Return [2, n, m] estimates of the candidates with the least validation error, and [n, m] cluster counts."""
+    cells = np.arange(len(validation)), np.searchsorted(statistics.models, validation.model_indices)
+    qualities, costs = statistics.predict_candidates(validation.compute_unit_queries())
+    quality_index = np.argmin([np.square(entry[cells] - validation.quality).sum() for entry in qualities])
+    prices = statistics.prices[cells[1]]
+    cost_index = np.argmin([np.square((entry[cells] - validation.cost) / prices).sum() for entry in costs])
+    estimates, counts = [], []
+    for start in range(0, len(rows), _CHUNK_ROW_COUNT):
+        queries = rows.select(slice(start, start + _CHUNK_ROW_COUNT)).compute_unit_queries()
+        qualities, costs = statistics.predict_candidates(queries)
+        estimates.append(np.stack([qualities[quality_index], costs[cost_index]]))
+        counts.append(statistics.counts[statistics.assign_clusters(queries)])
+    return np.concatenate(estimates, axis=1), np.concatenate(counts)
+
+
+def compare_routers(
+    data: HeldOutData, cost_weight: float, allowed_models: Collection[str] | None = None
+) -> EvaluationReport:
+    check_parameters(cost_weight, 0, 0)
+    table, estimates, names = data.table, data.table_estimates, data.get_measured_models(allowed_models)
+    free_choices = choose_models(table, estimates, cost_weight, allowed_models)
+    shared_choices, _, single_choices = (data.models[choices] for choices in data.choose_models(cost_weight, names))
+    utility, rows = estimates.quality - cost_weight * estimates.cost, np.arange(len(data.rows))
+    return EvaluationReport(
+        table_version=table.header.version,
+        row_count=data.row_count,
+        held_out_row_count=len(data.rows),
+        held_out_rows="later_than_table" if data.is_later_than_table else "random",
+        measured_models=names,
+        best_single_model=table.header.models[single_choices[0]].name,
+        untried_share=float(np.mean(~np.isin(free_choices, data.models))),
+        predicted_gain_from_untried_models=float(np.mean(utility[rows, free_choices] - utility[rows, shared_choices])),
+        results=_score_routers(data, cost_weight, names),
+        frontier=[result for weight in FRONTIER_COST_WEIGHTS for result in _score_routers(data, weight, names)],
+    )
+
+
+def _score_routers(data: HeldOutData, cost_weight: float, names: list[str]) -> list[RouterResult]:
+    estimator, all_choices = data.estimator, data.choose_models(cost_weight, names)
+    outcomes = [estimator.estimate_outcomes(choices) for choices in all_choices]
+    utilities = [quality - cost_weight * cost for quality, cost in outcomes]
+    return [
+        RouterResult(
+            name,
+            cost_weight,
+            estimator.estimate_mean(outcome[0]),
+            estimator.estimate_mean(outcome[1]),
+            estimator.estimate_mean(utility),
+            estimator.estimate_mean(utilities[0] - utility),
+            estimator.compute_unmeasurable_share(choices),
+        )
+        for name, choices, outcome, utility in zip(ROUTER_NAMES, all_choices, outcomes, utilities, strict=True)
+    ]

@@ -1,0 +1,99 @@
+"""A uniform sample of a log's queries, in bounded memory."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource
+from fedrouter.errors import InvalidLogError
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
+from fedrouter.policy.blend import Blend, BlendHeader
+from fedrouter.policy.reference import quantize_embeddings
+
+BLEND_ROW_COUNT = 32768
+_CHUNK_ROW_COUNT = 512
+
+
+@dataclass(frozen=True, repr=False)
+class Rows:
+    """n rows. `keys` is a hash of the query, so the evaluations of one query are always selected together."""
+
+    queries: NDArray[np.int8]  # [n, dimension]; as a routing node quantizes them.
+    keys: NDArray[np.uint64]
+    model_indices: NDArray[np.int32]
+    quality: NDArray[np.float64]
+    cost: NDArray[np.float64]  # USD at the latest price.
+    timestamps_ms: NDArray[np.int64]
+
+    def __len__(self) -> int:
+        return len(self.keys)
+
+    def select(self, selection: Any) -> "Rows":
+        return Rows(*(array[selection] for array in vars(self).values()))
+
+    def compute_unit_queries(self) -> NDArray[np.float32]:
+        values = self.queries.astype(np.float32)
+        values /= np.sqrt(np.einsum("ij,ij->i", values, values))[:, None]
+        return values
+
+
+def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> Iterator[Rows]:
+    """Yield the log's rows. A row without a timestamp counts as being at the latest price."""
+    for batch in source.read_batches([model.name for model in pool], space):
+        starts = range(0, len(batch.cost), _CHUNK_ROW_COUNT)
+        queries = np.concatenate([quantize_embeddings(batch.embeddings[i : i + _CHUNK_ROW_COUNT]) for i in starts])
+        keys = np.fromiter(map(xxhash.xxh3_64_intdigest, queries), np.uint64, len(queries))
+        times = np.full(len(keys), UNKNOWN_TIMESTAMP) if batch.timestamps_ms is None else batch.timestamps_ms
+        cost = batch.cost.copy()
+        for index, model in enumerate(pool):
+            previous_factor = 1.0
+            for change in model.price_changes:
+                is_earlier = (batch.model_indices == index) & (times >= 0) & (times < change.effective_time_ms)
+                cost[is_earlier] *= change.factor / previous_factor
+                previous_factor = change.factor
+        yield Rows(queries, keys, batch.model_indices, batch.quality, cost, times)
+
+
+class RowSampler:
+    """Keeps the rows with the smallest keys, so the sample does not depend on the order of the log."""
+
+    def __init__(self, max_row_count: int) -> None:
+        self._max_row_count = max_row_count
+        self._parts: list[Rows] = []
+        self._max_key = np.uint64(2**64 - 1)
+
+    def add_rows(self, rows: Rows) -> None:
+        self._parts.append(rows.select(rows.keys <= self._max_key))
+        if sum(map(len, self._parts)) > 1.5 * self._max_row_count:
+            self._parts = [self.get_rows()]
+            self._max_key = self._parts[0].keys[-1]
+
+    def get_rows(self) -> Rows:
+        """Return the sample in ascending order of key."""
+        if not self._parts:
+            raise InvalidLogError("the log has no usable row; `fedrouter client check` shows why")
+        rows = Rows(*map(np.concatenate, zip(*(vars(part).values() for part in self._parts), strict=True)))
+        return rows.select(np.argsort(rows.keys, kind="stable")[: self._max_row_count])
+
+
+def create_blend(
+    source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, max_row_count: int = BLEND_ROW_COUNT
+) -> Blend:
+    """Sample the log. One row per query and model is kept, because repeats are not independent evidence."""
+    sampler = RowSampler(max_row_count)
+    for rows in read_rows(source, pool, space):
+        sampler.add_rows(rows)
+    rows = sampler.get_rows()
+    rows = rows.select(np.unique(rows.keys + rows.model_indices.astype(np.uint64), return_index=True)[1])
+    price_factors = np.array([model.price_factor for model in pool])
+    return Blend(
+        BlendHeader(tuple(model.name for model in pool), space),
+        rows.queries,
+        rows.model_indices.astype(np.uint8),
+        rows.quality.astype(np.float32),
+        (rows.cost / price_factors[rows.model_indices]).astype(np.float32),
+    )
