@@ -20,7 +20,13 @@ from fedrouter.cluster.info import (
     ProcessRole,
     load_cluster_info,
 )
-from fedrouter.cluster.layout import FEDROUTER_COMMAND, create_layout, get_coordinator_directory, get_store_directory
+from fedrouter.cluster.layout import (
+    FEDROUTER_COMMAND,
+    create_layout,
+    create_router_process,
+    get_coordinator_directory,
+    get_store_directory,
+)
 from fedrouter.cluster.ports import release_ports, reserve_port
 from fedrouter.cluster.processes import (
     create_start_error,
@@ -64,7 +70,8 @@ def start_cluster(
     """Create the cluster in `directory`, or restart those of its processes that are down. Return when they listen.
 
     A new cluster defaults to one routing node with one worker, and to one coordinator, or three if `replicated`.
-    For an existing cluster, each argument is None or the value that the cluster was created with.
+    For an existing cluster, each argument is None or the value that the cluster was created with, except that
+    `worker_count` and `router_arguments` may change while no routing node runs.
     """
     arguments = {
         "models": None if models is None else tuple(model.name for model in parse_model_pool(models)),
@@ -83,7 +90,7 @@ def start_cluster(
         if settings is not None and not (path / INFO_FILE_NAME).exists():
             create_layout(path, settings).save()
         cluster = load_cluster_info(path)
-        _check_settings(cluster, path, given_settings)
+        _apply_settings(cluster, path, given_settings)
         is_new = all(process.pid is None for process in cluster.processes)
         try:
             _start_missing_processes(cluster)
@@ -141,15 +148,20 @@ def _create_settings(directory: Path, given_settings: dict[str, Any]) -> Cluster
     return settings
 
 
-def _check_settings(cluster: ClusterInfo, directory: Path, given_settings: dict[str, Any]) -> None:
+def _apply_settings(cluster: ClusterInfo, directory: Path, given_settings: dict[str, Any]) -> None:
     if cluster.directory != str(directory):
         raise ConflictError(f"the cluster was created in directory={cluster.directory!r} and cannot run elsewhere")
-    for name, value in given_settings.items():
-        if value != getattr(cluster.settings, name):
-            raise ConflictError(
-                f"the cluster in {directory} was created with {name}={getattr(cluster.settings, name)!r}, not "
-                f"{value!r}; omit the option to restart it, or choose another directory"
-            )
+    changes = {name: value for name, value in given_settings.items() if value != getattr(cluster.settings, name)}
+    for name, value in changes.items():
+        difference = f"the cluster in {directory} has {name}={getattr(cluster.settings, name)!r}, not {value!r}"
+        if name not in ("worker_count", "router_arguments"):
+            raise ConflictError(f"{difference}; omit the option to restart it, or choose another directory")
+        if any(map(find_group_leader, cluster.get_processes("router"))):
+            raise ConflictError(f"{difference}; stop the cluster to change that")
+    if changes:
+        cluster.settings = msgspec.structs.replace(cluster.settings, **changes)
+        for process in cluster.get_processes("router"):
+            process.argv = create_router_process(directory, cluster.settings, process.name, process.ports[0]).argv
 
 
 def _spawn_missing_processes(cluster: ClusterInfo, infos: Sequence[ProcessInfo]) -> dict[str, psutil.Process]:
@@ -231,9 +243,15 @@ def _enroll_routers(cluster: ClusterInfo, coordinator_leaders: dict[str, psutil.
     from fedrouter.coordinator.admin_client import AdminClient
 
     _wait_for_processes(cluster, coordinator_leaders)
-    with contextlib.closing(AdminClient(load_credentials(cluster.admin_credentials))) as admin:
-        for router in routers:
-            admin.add_node(router.name).save(router.credentials)
+    with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
+        # Saved before the call, so that an interrupted launcher repeats it with the same tokens.
+        pending_paths = [Path(f"{router.credentials}.pending") for router in routers]
+        for router, path in zip(routers, pending_paths, strict=True):
+            if not path.exists():
+                admin.create_credentials("node", router.name).save(path)
+        admin.enrol_members(dict.fromkeys(map(load_credentials, pending_paths)))
+    for path in pending_paths:
+        path.rename(path.with_suffix(""))
 
 
 def _stop_processes(cluster: ClusterInfo) -> list[str]:

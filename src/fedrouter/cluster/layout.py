@@ -11,6 +11,7 @@ from fedrouter.formats.files import create_private_directory, write_file_atomica
 
 # `-P` keeps the working directory off `sys.path`.
 FEDROUTER_COMMAND = (sys.executable, "-P", "-m", "fedrouter")
+_TOKEN_PATH = "credentials/router-token"
 
 
 def get_coordinator_directory(directory: Path) -> Path:
@@ -57,6 +58,18 @@ def create_store_processes(directory: Path) -> list[ProcessInfo]:
     return processes
 
 
+def _get_credentials_path(directory: Path, name: str) -> Path:
+    return directory / "credentials" / f"{name}.json"
+
+
+def create_router_process(directory: Path, settings: ClusterSettings, name: str, port: int) -> ProcessInfo:
+    arguments: list[object] = ["router", "serve", "--credentials", _get_credentials_path(directory, name)]
+    arguments += ["--data-directory", directory / name, "--host", LOOPBACK_HOST, "--port", port]
+    arguments += ["--workers", settings.worker_count, "--token-file", directory / _TOKEN_PATH]
+    arguments += ["--name", name, *settings.router_arguments]
+    return _describe_process(directory, name, "router", directory / name, [port], arguments)
+
+
 def create_layout(directory: Path, settings: ClusterSettings) -> ClusterInfo:
     """Write the files that need no running process, and return the cluster with nothing started."""
     processes = create_store_processes(directory) if settings.replicated else []
@@ -73,17 +86,12 @@ def create_layout(directory: Path, settings: ClusterSettings) -> ClusterInfo:
 
     # One token for all routing nodes, because a client that fails over between them sends the same one.
     token = secrets.token_urlsafe(32)
-    credentials_directory = create_private_directory(directory / "credentials")
-    token_path = credentials_directory / "router-token"
-    write_file_atomically(token_path, token.encode())
+    create_private_directory(directory / "credentials")
+    write_file_atomically(directory / _TOKEN_PATH, token.encode())
     for index in range(settings.router_count):
         name, port = f"router-{index}", allocate_port(directory)
-        credentials_path = credentials_directory / f"{name}.json"
-        arguments = ["router", "serve", "--credentials", credentials_path, "--data-directory", directory / name]
-        arguments += ["--host", LOOPBACK_HOST, "--port", port, "--workers", settings.worker_count]
-        arguments += ["--token-file", token_path, "--name", name, *settings.router_arguments]
-        processes.append(_describe_process(directory, name, "router", directory / name, [port], arguments))
-        url = f"http://{LOOPBACK_HOST}:{port}"
+        processes.append(create_router_process(directory, settings, name, port))
+        url, credentials_path = f"http://{LOOPBACK_HOST}:{port}", _get_credentials_path(directory, name)
         routers.append(RouterInfo(name=name, url=url, token=token, credentials=str(credentials_path)))
     return ClusterInfo(
         directory=str(directory),

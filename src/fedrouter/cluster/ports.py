@@ -53,7 +53,7 @@ def reserve_port(port: int, directory: Path) -> bool:
 def allocate_port(directory: Path) -> int:
     """Reserve and return a free port."""
     # SystemRandom, because test processes that seed the global generator would all try the same ports.
-    for port in random.SystemRandom().sample(PORT_RANGE, 200):
+    for port in random.SystemRandom().choices(PORT_RANGE, k=200):
         if is_port_free(port) and reserve_port(port, directory):
             return port
     raise ClusterError(f"found no free loopback port from {PORT_RANGE.start} to {PORT_RANGE.stop - 1}")

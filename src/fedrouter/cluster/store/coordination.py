@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from fedrouter.cluster.store.configuration import NodeConfiguration
+from fedrouter.cluster.store.configuration import NodeAddress, NodeConfiguration
 from fedrouter.cluster.store.election import DiskState, Promotion
 from fedrouter.cluster.store.etcd_client import Entry, EtcdClient, create_http_client
 
@@ -60,6 +60,10 @@ class Coordination:
         self._name = configuration.name
         self._etcd = EtcdClient(create_http_client(configuration), [configuration.address, *configuration.peers])
 
+    def get_etcd_nodes(self) -> list[NodeAddress]:
+        """Return all nodes, first the one whose etcd member answered last."""
+        return list(self._etcd.nodes)
+
     def read_state(self) -> SharedState:
         return SharedState(*self._etcd.read_prefix(_PREFIX))
 
@@ -95,8 +99,7 @@ class Coordination:
 
     def record_promotion(self, state: SharedState, timeline: int) -> bool:
         """Record this node's promotion, if it holds the leader lock and no other was recorded since `state`."""
-        previous_entry = state.entries.get(_PROMOTION_KEY)
         return self._etcd.compare_and_set(
-            {_LEADER_KEY: self._name.encode(), _PROMOTION_KEY: previous_entry.value if previous_entry else None},
+            {_LEADER_KEY: self._name.encode(), _PROMOTION_KEY: state.entries[_PROMOTION_KEY].value},
             {_PROMOTION_KEY: msgspec.json.encode(Promotion(self._name, timeline))},
         )

@@ -64,10 +64,12 @@ def find_promotion_obstacle(
     if candidate.name not in servers:
         return "the local server does not answer"
     position = servers[candidate.name].position
-    if last_promotion and last_promotion.name == candidate.name:
+    if last_promotion is None:
+        return "etcd has been reset, and no election has followed"
+    if last_promotion.name == candidate.name:
         if last_promotion.is_pending:
             return None
-    elif last_promotion and last_promotion.timeline > position.timeline:
+    elif last_promotion.timeline > position.timeline:
         # A second promotion would give two different histories the same timeline number.
         return f"{last_promotion.name} may have started timeline={last_promotion.timeline}"
     # Any two nodes include one that holds each acknowledged commit. A peer that still follows the previous primary

@@ -44,17 +44,19 @@ class EtcdClient:
 
     def __init__(self, http_client: httpx.Client, nodes: Sequence[NodeAddress]) -> None:
         self._http_client = http_client
-        self._urls = deque(node.etcd_client_url for node in nodes)
+        # The node that answered last comes first.
+        self.nodes = deque(nodes)
 
     def send_request(self, path: str, body: Mapping[str, object] | None = None) -> Any:
-        for _ in range(len(self._urls)):
+        for _ in range(len(self.nodes)):
+            url = self.nodes[0].etcd_client_url + path
             try:
-                response = self._http_client.request("GET" if body is None else "POST", self._urls[0] + path, json=body)
+                response = self._http_client.request("GET" if body is None else "POST", url, json=body)
                 return response.raise_for_status().json()
             except (httpx.HTTPError, ssl.SSLError) as error:
-                failure = f"{self._urls[0]}: {type(error).__name__}: {error}"
-                self._urls.rotate(-1)
-        raise RetryLaterError(f"etcd request {path} failed; last at {failure}")
+                failure = f"{url}: {type(error).__name__}: {error}"
+                self.nodes.rotate(-1)
+        raise RetryLaterError(f"no etcd member reached a quorum; last tried {failure}")
 
     def has_agreed_version(self) -> bool:
         """A new cluster reports version 3.0 until its leader has reached every member."""
@@ -101,9 +103,10 @@ class EtcdClient:
         reply = self.send_request("/v3/kv/lease/timetolive", {"ID": lease_id})
         return int(reply.get("grantedTTL", 0)) - int(reply.get("TTL", 0))
 
-    def replace_member(self, peer_url: str) -> None:
-        """Remove the member at `peer_url`, and add one with a new ID that has never voted."""
+    def replace_member(self, peer_url: str) -> list[str]:
+        """Replace the member at `peer_url` by one with a new ID. Return the peer URLs of all members."""
         for member in self.send_request("/v3/cluster/member/list", {})["members"]:
             if peer_url in member["peerURLs"]:
                 self.send_request("/v3/cluster/member/remove", {"ID": member["ID"]})
-        self.send_request("/v3/cluster/member/add", {"peerURLs": [peer_url]})
+        members = self.send_request("/v3/cluster/member/add", {"peerURLs": [peer_url]})["members"]
+        return [url for member in members for url in member["peerURLs"]]

@@ -1,20 +1,23 @@
-"""Runs an etcd member whose disk may be current, outdated or empty.
+"""Runs an etcd member that never starts on its previous data.
 
-Raft assumes that a member never forgets. One that did either panics, or wins an election and erases committed
-entries. So a member rejoins under a new ID with an empty disk whenever the other two have a quorum. It uses its own
-disk only when another member is starting too, because then no quorum can form without one of them.
+Raft assumes that a member never forgets. One on an old disk either panics, or wins an election and erases committed
+entries. So a starting member joins the quorum of the other two under a new ID. If no quorum is left, all three form
+a new, empty cluster, and the PostgreSQL supervisors rebuild its content from their disks.
 """
 
 import contextlib
-import enum
+import hashlib
 import http.server
 import logging
+import secrets
 import shutil
 import ssl
+import subprocess
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import httpx
 
@@ -23,32 +26,21 @@ from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client, 
 from fedrouter.cluster.store.programs import find_program, run_child
 from fedrouter.errors import RetryLaterError
 
-_STATE_PATH = "/fedrouter/state"
+_NONCE_PATH = "/fedrouter/nonce"
 _POLL_INTERVAL_SECONDS = 0.25
-_JOIN_TIMEOUT_SECONDS = 10.0
-# After a failed start, the other waiting member goes first: this one's disk may hold an obsolete member list.
-_RETRY_DELAY_SECONDS = 3.0
+_HEALTH_INTERVAL_SECONDS = 1.0
+_MAX_FAILED_HEALTH_CHECKS = 6
+# etcd's graceful stop only hands over the leadership, and blocks if the others are stopping too.
+_STOP_TIMEOUT_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
 
-class MemberState(enum.StrEnum):
-    UNREACHABLE = "unreachable"
-    WAITING_EMPTY = "waiting_empty"
-    WAITING_WITH_DATA = "waiting_with_data"
-    RUNNING = "running"
+class Membership(NamedTuple):
+    """`cluster_token` identifies a new cluster, and is None for joining one."""
 
-
-def may_start_without_quorum(has_data: bool, peer_states: Sequence[MemberState], required_peer_count: int) -> bool:
-    """Return whether a member may start on its own disk, given that its peers have no quorum without it."""
-    reachable_states = [state for state in peer_states if state is not MemberState.UNREACHABLE]
-    if len(reachable_states) < required_peer_count:
-        return False
-    if has_data:
-        # Two running peers are about to elect a leader.
-        return any(state is not MemberState.RUNNING for state in peer_states)
-    # With data on both peers this disk was lost. Otherwise the cluster is new.
-    return MemberState.WAITING_EMPTY in peer_states
+    nodes: list[NodeAddress]
+    cluster_token: str | None
 
 
 class EtcdSupervisor:
@@ -60,59 +52,68 @@ class EtcdSupervisor:
         self._listen_host = listen_host
         self._required_peer_count = required_peer_count
         self._http_client = create_http_client(configuration)
-        self._peers = EtcdClient(self._http_client, configuration.peers)
-        self._earliest_start_time = 0.0
+        self._local_client = EtcdClient(self._http_client, [configuration.address])
+        self._peer_client = EtcdClient(self._http_client, configuration.peers)
 
     def run_server(self) -> None:
-        """Wait until this member may start, and run it until it exits or fails to join."""
-        cluster_state = self._prepare_start()
-        logger.info("etcd_starting", extra={"cluster_state": cluster_state})
-        local_client = EtcdClient(self._http_client, [self._configuration.address])
-        with run_child(self._create_command(cluster_state)) as child:
-            deadline = time.monotonic() + _JOIN_TIMEOUT_SECONDS
-            while child.poll() is None and time.monotonic() < deadline:
-                if local_client.has_quorum():
-                    logger.info("etcd_joined")
-                    child.wait()
-                time.sleep(_POLL_INTERVAL_SECONDS)
-        self._earliest_start_time = time.monotonic() + _RETRY_DELAY_SECONDS
-        raise RetryLaterError(f"etcd stopped with exit_status={child.returncode}")
-
-    def _prepare_start(self) -> str:
-        """Return etcd's `--initial-cluster-state`, which it ignores if its disk has data."""
-        member_directory = self._data_directory / "member"
-        has_data = any(member_directory.glob("wal/*.wal"))
-        logged_states = None
-        with self._announce_state(MemberState.WAITING_WITH_DATA if has_data else MemberState.WAITING_EMPTY):
-            while not self._peers.has_quorum():
-                states = [self._fetch_state(peer) for peer in self._configuration.peers]
-                may_start = may_start_without_quorum(has_data, states, self._required_peer_count)
-                if may_start and time.monotonic() >= self._earliest_start_time:
-                    # The other waiting members then reach the same verdict, and all start together.
-                    time.sleep(2 * _POLL_INTERVAL_SECONDS)
-                    return "new"
-                if states != logged_states:
-                    logger.info("etcd_waiting_for_peers", extra={"peer_states": states})
-                    logged_states = states
-                time.sleep(_POLL_INTERVAL_SECONDS)
-        # Delete first: after a crash between the two steps, a removed member's disk would count as data.
-        if member_directory.exists():
+        """Wait until this member can start, and run it for as long as it can be part of a quorum."""
+        if (member_directory := self._data_directory / "member").exists():
             shutil.rmtree(member_directory)
-        self._peers.replace_member(self._configuration.address.etcd_peer_url)
-        return "existing"
+        membership = self._wait_for_membership()
+        logger.info("etcd_starting", extra={"is_new_cluster": membership.cluster_token is not None})
+        with run_child(self._create_command(membership), stop_timeout_seconds=_STOP_TIMEOUT_SECONDS) as child:
+            reason = self._watch_member(child)
+        logger.warning("etcd_stopped", extra={"reason": reason})
+        if reason == "exited":
+            raise RetryLaterError(f"etcd exited with exit_status={child.returncode}")
 
-    def _fetch_state(self, peer: NodeAddress) -> MemberState:
-        try:
-            response = self._http_client.get(peer.etcd_peer_url + _STATE_PATH)
-        except (httpx.HTTPError, ssl.SSLError):
-            return MemberState.UNREACHABLE
-        return MemberState(response.text) if response.is_success else MemberState.RUNNING
+    def _wait_for_membership(self) -> Membership:
+        logger.info("etcd_waiting_for_quorum_or_all_nodes")
+        nonce = secrets.token_hex(16)
+        with self._announce_nonce(nonce):
+            while not self._peer_client.has_quorum():
+                if peer_nonces := self._fetch_waiting_peers():
+                    nonces = {self._configuration.address: nonce, **peer_nonces}
+                    # The peers read the same nonces meanwhile. One that is too slow joins the other two later.
+                    time.sleep(3 * _POLL_INTERVAL_SECONDS)
+                    token = hashlib.sha256("".join(sorted(nonces.values())).encode()).hexdigest()
+                    return Membership(list(nonces), token)
+                time.sleep(_POLL_INTERVAL_SECONDS)
+        peer_urls = self._peer_client.replace_member(self._configuration.address.etcd_peer_url)
+        return Membership([node for node in self._configuration.nodes if node.etcd_peer_url in peer_urls], None)
+
+    def _watch_member(self, child: "subprocess.Popen[bytes]") -> str:
+        """Return the reason to stop."""
+        has_joined, failed_check_count = False, 0
+        while child.poll() is None:
+            time.sleep(_HEALTH_INTERVAL_SECONDS)
+            if self._local_client.has_quorum():
+                has_joined, failed_check_count = True, 0
+            elif has_joined and self._fetch_waiting_peers():
+                return "quorum_lost"
+            # A member that is only cut off keeps running: a peer may need it for a quorum when the network heals.
+            elif not has_joined or self._peer_client.has_quorum():
+                failed_check_count += 1
+                if failed_check_count > _MAX_FAILED_HEALTH_CHECKS:
+                    return "cannot_join"
+        return "exited"
+
+    def _fetch_waiting_peers(self) -> dict[NodeAddress, str]:
+        """Return the peers' nonces if enough of them are waiting and none runs etcd, or else nothing."""
+        nonces = {}
+        for peer in self._configuration.peers:
+            with contextlib.suppress(httpx.HTTPError, ssl.SSLError):
+                response = self._http_client.get(peer.etcd_peer_url + _NONCE_PATH)
+                if not response.is_success:
+                    return {}
+                nonces[peer] = response.text
+        return nonces if len(nonces) >= self._required_peer_count else {}
 
     @contextlib.contextmanager
-    def _announce_state(self, state: MemberState) -> Iterator[None]:
+    def _announce_nonce(self, nonce: str) -> Iterator[None]:
         """Answer on the peer port while etcd does not, so that the peers can tell waiting from unreachable."""
 
-        class StateHandler(http.server.BaseHTTPRequestHandler):
+        class NonceHandler(http.server.BaseHTTPRequestHandler):
             timeout = 5.0
 
             def handle(self) -> None:
@@ -120,16 +121,16 @@ class EtcdSupervisor:
                     super().handle()
 
             def do_GET(self) -> None:
-                self.send_response_only(200 if self.path == _STATE_PATH else 503)
-                self.send_header("Content-Length", str(len(state)))
+                self.send_response_only(200 if self.path == _NONCE_PATH else 503)
+                self.send_header("Content-Length", str(len(nonce)))
                 self.end_headers()
-                self.wfile.write(state.encode())
+                self.wfile.write(nonce.encode())
 
             def log_message(self, format: str, *args: object) -> None:
                 """Running peers send Raft messages many times per second."""
 
         address = (self._listen_host, self._configuration.address.etcd_peer_port)
-        with http.server.ThreadingHTTPServer(address, StateHandler) as server:
+        with http.server.ThreadingHTTPServer(address, NonceHandler) as server:
             context = create_tls_context(self._configuration, ssl.Purpose.CLIENT_AUTH)
             server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
             threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
@@ -138,7 +139,7 @@ class EtcdSupervisor:
             finally:
                 server.shutdown()
 
-    def _create_command(self, cluster_state: str) -> list[object]:
+    def _create_command(self, membership: Membership) -> list[object]:
         configuration, address = self._configuration, self._configuration.address
         options: dict[str, object] = {
             "name": configuration.name,
@@ -147,8 +148,9 @@ class EtcdSupervisor:
             "advertise-client-urls": address.etcd_client_url,
             "listen-peer-urls": f"https://{self._listen_host}:{address.etcd_peer_port}",
             "initial-advertise-peer-urls": address.etcd_peer_url,
-            "initial-cluster": ",".join(f"{node.name}={node.etcd_peer_url}" for node in configuration.nodes),
-            "initial-cluster-state": cluster_state,
+            "initial-cluster": ",".join(f"{node.name}={node.etcd_peer_url}" for node in membership.nodes),
+            "initial-cluster-state": "new" if membership.cluster_token else "existing",
+            "initial-cluster-token": membership.cluster_token or "unused",
             "pre-vote": "true",
             "auto-compaction-retention": "1h",
             # The check delays a replacement until the peers have been connected for 5 s. The supervisor has just

@@ -2,9 +2,10 @@
 
 import shlex
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
-from fedrouter.cluster.store.configuration import REPLICATION_USER_NAME, SUPERUSER_NAME, NodeConfiguration
+from fedrouter.cluster.store.configuration import REPLICATION_USER_NAME, SUPERUSER_NAME, NodeAddress, NodeConfiguration
 from fedrouter.cluster.store.coordination import PATRONI_SCOPE
 from fedrouter.cluster.store.programs import find_postgres_directory
 
@@ -38,7 +39,10 @@ _SHARED_SETTINGS = {
 }
 
 
-def create_patroni_settings(configuration: NodeConfiguration, data_path: Path, listen_host: str) -> dict[str, object]:
+def create_patroni_settings(
+    configuration: NodeConfiguration, data_path: Path, listen_host: str, etcd_nodes: Sequence[NodeAddress]
+) -> dict[str, object]:
+    """Patroni exits unless the first of `etcd_nodes` answers at its start."""
     address = configuration.address
     ca_path, certificate_path, key_path = configuration.ca_path, configuration.certificate_path, configuration.key_path
     # verify-ca: Patroni reaches its own server at `listen_host`, which need not be the name in the certificate.
@@ -49,7 +53,7 @@ def create_patroni_settings(configuration: NodeConfiguration, data_path: Path, l
         "name": configuration.name,
         "log": {"deduplicate_heartbeat_logs": True, "traceback_level": "DEBUG"},
         "etcd3": {
-            "hosts": [f"{node.host}:{node.etcd_client_port}" for node in configuration.nodes],
+            "hosts": [f"{node.host}:{node.etcd_client_port}" for node in etcd_nodes],
             "protocol": "https",
             # Keeps this list of hosts. The member list is incomplete while a member is being replaced.
             "use_proxies": True,

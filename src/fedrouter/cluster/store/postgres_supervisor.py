@@ -49,7 +49,9 @@ class PostgresSupervisor:
         self._prepare_start()
         # It names a process of an earlier boot or of another machine.
         (self._data.path / "postmaster.pid").unlink(missing_ok=True)
-        settings = create_patroni_settings(self._configuration, self._data.path, self._listen_host)
+        settings = create_patroni_settings(
+            self._configuration, self._data.path, self._listen_host, self._coordination.get_etcd_nodes()
+        )
         environment = create_postgres_environment({"PATRONI_CONFIGURATION": msgspec.json.encode(settings).decode()})
         with contextlib.ExitStack() as outer_stack:
             command = [sys.executable, "-P", "-m", "patroni"]

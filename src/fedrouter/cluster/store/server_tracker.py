@@ -19,6 +19,7 @@ class StopReason(enum.StrEnum):
     DEPOSED = "deposed"
     CANNOT_FOLLOW = "cannot_follow"
     NO_PRIMARY = "no_primary"
+    NEW_ETCD_CLUSTER = "new_etcd_cluster"
 
 
 class ServerTracker:
@@ -42,7 +43,9 @@ class ServerTracker:
         if local and local.start_time != self._start_time:
             # The disk may have been replaced while Patroni restarted the server.
             self._start_time, self._catch_up_target = local.start_time, None
-        if local and local.is_primary and shared.promotion and shared.promotion.name != self._name:
+        if shared.promotion is None:
+            return StopReason.NEW_ETCD_CLUSTER
+        if local and local.is_primary and shared.promotion.name != self._name:
             return StopReason.DEPOSED
         if primary is None:
             return self._record_missing_primary(shared)

@@ -1,0 +1,62 @@
+# One coordinator, one routing node and Prometheus on one Linux machine:
+#   MODELS=small,medium,large docker compose --file deploy/compose.yaml up --build
+# All three use the host's network and listen on loopback only. Any other address needs TLS.
+name: fedrouter
+
+x-fedrouter: &fedrouter
+  build:
+    context: ..
+    dockerfile: deploy/Dockerfile
+  network_mode: host
+  init: true
+
+services:
+  initialize:
+    <<: *fedrouter
+    entrypoint: [sh, -c]
+    command:
+      - test -f /data/admin.json || fedrouter coordinator init --directory /data --models "$$MODELS"
+    environment:
+      MODELS: ${MODELS:-}
+    volumes: ["coordinator:/data"]
+
+  coordinator:
+    <<: *fedrouter
+    command: [coordinator, serve, --directory, /data]
+    volumes: ["coordinator:/data", "cache:/cache"]
+    depends_on:
+      initialize: {condition: service_completed_successfully}
+    restart: unless-stopped
+
+  enroll:
+    <<: *fedrouter
+    entrypoint: [sh, -c]
+    command:
+      - >-
+        test -f /credentials/node.json ||
+        fedrouter admin --credentials /data/admin.json node add router-0 --output /credentials/node.json
+    volumes: ["coordinator:/data:ro", "credentials:/credentials"]
+    depends_on: [coordinator]
+
+  router:
+    <<: *fedrouter
+    command: [router, serve, --credentials, /credentials/node.json, --data-directory, /data, --floor-directory, /floor]
+    # Never restore the volume `floor` from a backup: it detects a restored data directory.
+    volumes: ["router:/data", "credentials:/credentials:ro", "floor:/floor", "cache:/cache"]
+    depends_on:
+      enroll: {condition: service_completed_successfully}
+    restart: unless-stopped
+
+  prometheus:
+    image: prom/prometheus:v2.42.0
+    network_mode: host
+    command: [--config.file=/etc/prometheus/prometheus.yml, --web.listen-address=127.0.0.1:9090]
+    volumes: ["./prometheus:/etc/prometheus:ro"]
+    restart: unless-stopped
+
+volumes:
+  cache:
+  coordinator:
+  credentials:
+  floor:
+  router:

@@ -1,0 +1,103 @@
+groups:
+  - name: fedrouter-coordinator
+    rules:
+      - alert: CoordinatorDown
+        expr: up{job="fedrouter-coordinator"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Routing continues, and rounds need one running coordinator."
+      - alert: StoreUnavailable
+        expr: fedrouter_coordinator_store_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot commit. For a replicated store, run `fedrouter cluster status`."
+      - alert: StoreRestored
+        expr: max(fedrouter_coordinator_restore_alarm) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The store is older than a signed receipt or table. Nothing is published until `fedrouter admin recover`."
+      - alert: RoundRefused
+        expr: max(fedrouter_coordinator_last_round_refused) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The last round published no table. `fedrouter admin round show` gives the reason."
+      - alert: RoundBelowCoverage
+        expr: >-
+          max(fedrouter_coordinator_round_state{state="open"}) == 1
+          and max(fedrouter_coordinator_round_coverage_ratio) < 0.6
+          and max(fedrouter_coordinator_round_deadline_timestamp_seconds) - time() < 900
+        labels: {severity: warning}
+        annotations:
+          summary: "The round ends within 15 minutes and covers less than 60% of the sample weight."
+      - alert: RoundNotFinishing
+        expr: max(fedrouter_coordinator_round_state{state="sealed"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A sealed round has been neither published nor refused for 5 minutes."
+      - alert: TableOutdated
+        expr: min(fedrouter_coordinator_table_age_seconds) > 3 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "No table was published for 3 days. Set this threshold to three round intervals."
+      - alert: RoutingNodesLagging
+        expr: min(fedrouter_coordinator_nodes{state="lagging"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} routing nodes serve an older table. `fedrouter admin node list` names them."
+      - alert: CoordinatorErrors
+        expr: sum by (instance) (rate(fedrouter_coordinator_requests_total{code="internal_error"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails requests with internal errors. Its log has the cause."
+  - name: fedrouter-router
+    rules:
+      - alert: RouterDown
+        expr: up{job="fedrouter-router"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: RouterNotReady
+        expr: fedrouter_router_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no table at or above its version floor, and replies 503."
+      - alert: RouterOutOfContact
+        expr: time() - fedrouter_router_last_sync_timestamp_seconds > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not reached a coordinator for 5 minutes, and serves its last table."
+      - alert: RouterBehindPeers
+        expr: fedrouter_router_table_version < scalar(max(fedrouter_router_table_version))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves an older table than another node."
+      - alert: RouterAuditFailing
+        expr: increase(fedrouter_router_audit_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log. Check the free disk space."
+      - alert: RouterOverloaded
+        expr: rate(fedrouter_router_shed_requests_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds requests. Add workers or nodes."
+      - alert: RouterWorkersRestarting
+        expr: increase(fedrouter_router_worker_starts_total[10m]) > 2 * fedrouter_router_workers
+        labels: {severity: warning}
+        annotations:
+          summary: "Workers of {{ $labels.instance }} keep exiting."
+      - alert: RouterUnfamiliarQueries
+        expr: rate(fedrouter_router_unfamiliar_decisions_total[15m]) > 0.2 * rate(fedrouter_router_decisions_total[15m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 20% of the queries at {{ $labels.instance }} are far from every region. Check the embedder."

@@ -1,0 +1,14 @@
+# The cooperative scrapes its coordinators, and each firm its own routing nodes.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: fedrouter-coordinator
+    static_configs:
+      - targets: ["127.0.0.1:8600"]
+  - job_name: fedrouter-router
+    static_configs:
+      - targets: ["127.0.0.1:8700"]

@@ -1,0 +1,68 @@
+"""The files in deploy/ name only commands, options and metrics that exist."""
+
+import contextlib
+import importlib
+import re
+import shlex
+from pathlib import Path
+
+import httpx
+import pytest
+import typer.main
+import yaml
+
+from fedrouter.client.uploader import upload_log
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.simulation.world import create_world
+from tests.support.cluster import wait_until
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+
+
+def list_commands():
+    """Return the arguments after `fedrouter` of each systemd unit and Compose service."""
+    commands = {}
+    for path in sorted(DEPLOY_DIRECTORY.glob("systemd/*.service")):
+        [line] = re.findall(r"^ExecStart=(.*) \$ARGUMENTS$", path.read_text().replace("\\\n", ""), re.MULTILINE)
+        commands[path.name] = shlex.split(line)[1:]
+    for name, service in yaml.safe_load((DEPLOY_DIRECTORY / "compose.yaml").read_text())["services"].items():
+        if "entrypoint" in service:
+            commands[name] = shlex.split(service["command"][0].partition("|| fedrouter")[2])
+        elif "build" in service:
+            commands[name] = service["command"]
+    return commands
+
+
+@pytest.mark.parametrize("name", list_commands())
+def test_command_line_parses(name):
+    group, *arguments = list_commands()[name]
+    command = typer.main.get_command(importlib.import_module(f"fedrouter.cli.{group}").app)
+    while hasattr(command, "commands"):
+        command_name = next(argument for argument in arguments if argument in command.commands)
+        command, arguments = command.commands[command_name], arguments[arguments.index(command_name) + 1 :]
+    # Raises UsageError for an unknown or missing option.
+    assert command.make_context(name, arguments).params
+
+
+def test_alerts_use_only_exported_series(create_cluster, tmp_path):
+    world = create_world(firm_count=1)
+    cluster = create_cluster(world.models)
+    with contextlib.closing(AdminClient(load_credentials(cluster.admin_credentials))) as admin:
+        credentials = admin.add_firm("firm-0", 500)
+        admin.open_round()
+        upload_log(world.get_log(0, row_count=2000), credentials, tmp_path / "state")
+        assert admin.close_round().state == "published"
+    rules = (DEPLOY_DIRECTORY / "prometheus" / "alerts.yml").read_text()
+    # The label `code` takes the value `internal_error` only after such an error.
+    expected_series = set(re.findall(r'fedrouter_\w+(?:\{state="\w+")?', rules))
+    assert len(expected_series) > 10
+
+    def fetch_missing_series():
+        urls = (cluster.coordinator_urls[0], cluster.routers[0].url)
+        text = "\n".join(httpx.get(f"{url}/metrics", timeout=60).text for url in urls)
+        return {series for series in expected_series if not re.search(rf"^{re.escape(series)}[ {{}}]", text, re.M)}
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not fetch_missing_series(), 30, interval_seconds=0.5)
+    assert fetch_missing_series() == set()

@@ -1,0 +1,235 @@
+"""Each test is one way in which Patroni and etcd alone lose an acknowledged commit or stop for good."""
+
+import contextlib
+import functools
+import signal
+import ssl
+
+import httpx
+import psycopg
+import pytest
+
+from fedrouter.cluster.processes import kill_group, poll_until, send_signal, spawn_process, stop_groups
+from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
+from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.cluster.store.service import create_unprivileged_command
+from fedrouter.errors import RetryLaterError
+from tests.support.cluster import wait_until
+from tests.support.replicated_store import ALL_NAMES, NODE_INDEXES, get_machine_names, run_replicated_store
+
+pytestmark = pytest.mark.replicated
+
+# More than a socket buffer holds, so that a paused receiver really lacks the record.
+LARGE_BYTE_COUNT = 10_000_000
+
+
+@pytest.fixture(scope="module")
+def shared_store(tmp_path_factory):
+    with run_replicated_store(tmp_path_factory.mktemp("store")) as store:
+        yield store
+
+
+@pytest.fixture
+def store(shared_store):
+    shared_store.start_processes(*ALL_NAMES)
+    shared_store.write_records(1)
+    return shared_store
+
+
+def read_log(store, name):
+    with open(store.get_process(name).log_path) as log_file:
+        return log_file.read()
+
+
+def test_failover_despite_a_large_unreplicated_commit_and_rejoin_on_empty_disks(store):
+    primary, *standbys = store.wait_until_healthy()
+    send_signal([process for index in standbys for process in store.find_wal_sender(primary, index)], signal.SIGSTOP)
+    assert not store.try_write(LARGE_BYTE_COUNT)
+    store.kill_processes(*get_machine_names(primary))
+    store.write_records(3)
+    store.erase_disks(*get_machine_names(primary))
+    store.start_processes(*get_machine_names(primary))
+    assert store.find_lost_ids() == set()
+
+
+def test_deposed_primary_that_keeps_running_loses_no_commit(store):
+    primary, *standbys = store.wait_until_healthy()
+    servers = find_server_processes(store.get_data_path(f"postgres-{primary}") / "pgdata")
+    supervisors = [process for process in store.find_processes(f"postgres-{primary}") if process not in servers]
+    with store.write_continuously(interval_seconds=0.01), store.pause_processes(supervisors):
+        wait_until(lambda: len(store.fetch_status().primary_indexes) == 2, 90, interval_seconds=0.5)
+        store.write_records(3)
+    assert store.find_lost_ids() == set()
+    assert store.wait_until_healthy()[0] in standbys
+
+
+def test_primary_machine_returns_at_once_on_old_disks(store):
+    primary, lagging, _ = store.wait_until_healthy()
+    store.save_disks(*get_machine_names(primary))
+    send_signal(store.find_wal_sender(primary, lagging), signal.SIGSTOP)
+    store.write_records(20)
+    store.kill_processes(*get_machine_names(primary))
+    store.restore_disks(*get_machine_names(primary))
+    store.start_processes(*get_machine_names(primary))
+    assert store.find_lost_ids() == set()
+
+
+def test_primary_disk_is_replaced_under_a_running_patroni(store):
+    primary, *_ = store.wait_until_healthy()
+    name = f"postgres-{primary}"
+    store.save_disks(name)
+    store.write_records(20)
+    with store.pause_processes(store.find_processes(name)):
+        send_signal(find_server_processes(store.get_data_path(name) / "pgdata"), signal.SIGKILL)
+        store.restore_disks(name)
+        with contextlib.suppress(PermissionError):
+            create_unprivileged_command(store.get_data_path(name))
+    assert store.find_lost_ids() == set()
+
+
+def test_lagging_standby_is_not_promoted_with_the_vote_of_an_old_disk(store):
+    primary, lagging, restored = store.wait_until_healthy()
+    store.save_disks(f"postgres-{restored}")
+    send_signal(store.find_wal_sender(primary, lagging), signal.SIGSTOP)
+    store.write_records(20)
+    store.kill_processes(f"postgres-{restored}")
+    store.restore_disks(f"postgres-{restored}")
+    # Only the primary still holds the records.
+    store.kill_processes(f"postgres-{primary}")
+    store.start_processes(f"postgres-{restored}")
+    refusal_count = read_log(store, f"postgres-{lagging}").count("promotion_refused")
+    wait_until(
+        lambda: store.try_write() or read_log(store, f"postgres-{lagging}").count("promotion_refused") > refusal_count,
+        90,
+        interval_seconds=0.5,
+    )
+    assert store.fetch_status().primary_indexes == []
+    store.start_processes(f"postgres-{primary}")
+    assert store.find_lost_ids() == set()
+
+
+def test_standby_older_than_the_retained_wal_is_copied(store):
+    primary, standby, _ = store.wait_until_healthy()
+    [(needed_segment,)] = store.execute_statement(primary, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+    store.kill_processes(f"postgres-{standby}")
+    store.execute_statement(primary, "ALTER SYSTEM SET wal_keep_size = 0")
+    store.execute_statement(primary, "SELECT pg_reload_conf()")
+
+    def remove_old_wal():
+        store.write_records(1)
+        store.execute_statement(primary, "SELECT pg_switch_wal()")
+        store.execute_statement(primary, "CHECKPOINT")
+        return (needed_segment,) not in store.execute_statement(primary, "SELECT name FROM pg_ls_waldir()")
+
+    wait_until(remove_old_wal)
+    store.execute_statement(primary, "ALTER SYSTEM RESET wal_keep_size")
+    store.execute_statement(primary, "SELECT pg_reload_conf()")
+    store.start_processes(f"postgres-{standby}")
+    assert store.find_lost_ids() == set()
+
+
+def test_orderly_stop_of_one_node_after_another(store):
+    primary, *standbys = store.wait_until_healthy()
+    with store.write_continuously():
+        for name in (*(f"postgres-{index}" for index in (*standbys, primary)), *ALL_NAMES[3:]):
+            assert stop_groups([store.get_process(name)]) == [name]
+    assert store.find_processes(*ALL_NAMES) == []
+    store.start_processes(*ALL_NAMES)
+    assert store.find_lost_ids() == set()
+
+
+def test_all_machines_crash_and_the_primary_returns_on_old_disks(store):
+    primary, lagging, current = store.wait_until_healthy()
+    store.save_disks(*get_machine_names(primary))
+    send_signal(store.find_wal_sender(primary, lagging), signal.SIGSTOP)
+    store.write_records(20)
+    store.kill_processes(*ALL_NAMES)
+    store.restore_disks(*get_machine_names(primary))
+    # The two outdated servers form a majority, and must still wait for the third.
+    store.start_processes(*(name for name in ALL_NAMES if name != f"postgres-{current}"))
+    wait_until(lambda: all(node.etcd_has_quorum for node in store.fetch_status().nodes), 90, interval_seconds=0.5)
+    assert not poll_until(store.try_write, 5, interval_seconds=0.5)
+    store.start_processes(f"postgres-{current}")
+    assert store.find_lost_ids() == set()
+    assert store.wait_until_healthy()[0] == current
+
+
+def test_etcd_leader_returns_on_an_old_disk_while_a_follower_lags(store):
+    store.wait_until_healthy()
+    with create_http_client(store.configuration) as http_client:
+        clients = [EtcdClient(http_client, [node]) for node in store.configuration.nodes]
+        statuses = [client.send_request("/v3/maintenance/status", {}) for client in clients]
+        [leader] = [index for index in NODE_INDEXES if statuses[index]["header"]["member_id"] == statuses[0]["leader"]]
+        lagging, current = (index for index in NODE_INDEXES if index != leader)
+
+        def write_key(key):
+            with contextlib.suppress(RetryLaterError):
+                return clients[leader].compare_and_set({}, {key: bytes(500_000)})
+
+        store.save_disks(f"etcd-{leader}")
+        keys = {f"/test/{index:02}" for index in range(LARGE_BYTE_COUNT // 500_000)}
+        with store.pause_processes(store.find_processes(f"etcd-{lagging}")):
+            for key in keys:
+                wait_until(functools.partial(write_key, key))
+            store.kill_processes(f"etcd-{leader}")
+            send_signal(current_processes := store.find_processes(f"etcd-{current}"), signal.SIGSTOP)
+        with store.pause_processes(current_processes):
+            store.restore_disks(f"etcd-{leader}")
+            store.start_processes(f"etcd-{leader}")
+            # The two outdated members form a majority, and must not elect a leader.
+            assert not poll_until(clients[lagging].has_quorum, 6, interval_seconds=0.5)
+        assert store.find_lost_ids() == set()
+        for client in clients:
+            assert all(client.read_prefix(key)[0] for key in keys)
+
+
+def test_two_etcd_members_restart_while_the_databases_run(store):
+    store.wait_until_healthy()
+    with store.write_continuously():
+        store.kill_processes("etcd-0", "etcd-1")
+        store.start_processes("etcd-0", "etcd-1")
+        wait_until(lambda: "new_etcd_cluster" in read_log(store, "postgres-2"), 90)
+        store.wait_until_healthy()
+    assert store.find_lost_ids() == set()
+
+
+def test_every_link_requires_authentication(store):
+    primary, *_ = store.wait_until_healthy()
+    address = store.configuration.nodes[primary]
+    for overrides, message in (({"password": "wrong"}, "password authentication"), ({"sslmode": "disable"}, "pg_hba")):
+        with pytest.raises(psycopg.OperationalError, match=message):
+            psycopg.connect(store.url, **overrides)
+    with psycopg.connect(store.url, require_auth="scram-sha-256") as connection:
+        assert connection.execute("SELECT rolsuper FROM pg_roles WHERE rolname = current_user").fetchone() == (False,)
+
+    anonymous_context = ssl.create_default_context(cafile=store.configuration.ca_path)
+    with create_http_client(store.configuration) as node_client:
+        for port, path in (
+            (address.patroni_port, "/liveness"),
+            (address.etcd_client_port, "/version"),
+            (address.etcd_peer_port, "/version"),
+        ):
+            url = f"https://{address.host}:{port}{path}"
+            assert node_client.get(url, timeout=30).status_code == 200
+            with pytest.raises((httpx.TransportError, ssl.SSLError)):
+                httpx.get(url, verify=anonymous_context, trust_env=False)
+
+
+def test_operator_recovers_from_two_nodes_and_the_third_joins_later(store):
+    store.wait_until_healthy()
+    store.write_records(5)
+    store.kill_processes(*ALL_NAMES)
+    store.erase_disks(*get_machine_names(0))
+    names = [name for index in (1, 2) for name in get_machine_names(index)]
+    processes = [store.get_process(name) for name in names]
+    try:
+        for process in processes:
+            process.argv.append("--allow-missing-node")
+            spawn_process(process)
+        store.write_records(1)
+        store.start_processes(*get_machine_names(0))
+        assert store.find_lost_ids() == set()
+    finally:
+        for process in processes:
+            kill_group(process)
+        store.kill_processes(*ALL_NAMES)

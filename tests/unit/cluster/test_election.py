@@ -1,0 +1,130 @@
+"""The rules for votes, promotions and restarts of the replicated store."""
+
+import msgspec
+import pytest
+
+from fedrouter.cluster.store.configuration import parse_node_addresses
+from fedrouter.cluster.store.coordination import SharedState
+from fedrouter.cluster.store.election import (
+    NO_DATA,
+    DiskState,
+    Promotion,
+    ServerState,
+    WalPosition,
+    find_promotion_obstacle,
+    select_most_advanced,
+)
+from fedrouter.cluster.store.etcd_client import Entry
+from fedrouter.cluster.store.server_tracker import (
+    MAX_POLLS_WITHOUT_PRIMARY,
+    MAX_STALLED_POLLS,
+    ServerTracker,
+    StopReason,
+)
+
+_, CANDIDATE, _ = parse_node_addresses(["a", "b", "c"])
+LAST_PROMOTION = Promotion("store-0", timeline=2)
+
+
+def create_server(lsn, timeline=2, is_primary=False, has_vote=True, upstreams=("b:7430",), start_time="1"):
+    return ServerState(
+        position=WalPosition(timeline, lsn),
+        is_primary=is_primary,
+        has_vote=has_vote,
+        upstreams=frozenset(upstreams),
+        start_time=start_time,
+    )
+
+
+def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=()):
+    values = {f"supervisors/disks/{name}": None for name in announcing_names}
+    if promotion:
+        values["supervisors/promotion"] = promotion
+    entries = {
+        f"/service/fedrouter/{key}": Entry(msgspec.json.encode(value), revision, None) for key, value in values.items()
+    }
+    return SharedState(entries, revision)
+
+
+@pytest.mark.parametrize(
+    ("peer", "is_allowed"),
+    [
+        pytest.param(create_server(100), True, id="equal"),
+        pytest.param(create_server(99, upstreams=()), True, id="behind"),
+        pytest.param(create_server(500, timeline=1), True, id="earlier_timeline"),
+        pytest.param(create_server(101), False, id="ahead"),
+        pytest.param(create_server(50, timeline=3), False, id="later_timeline"),
+        pytest.param(create_server(99, has_vote=False), False, id="not_caught_up"),
+        pytest.param(create_server(99, upstreams=("a:7430", "b:7430")), False, id="follows_previous_primary"),
+        pytest.param(create_server(99, is_primary=True), False, id="primary"),
+        pytest.param(None, False, id="unreachable"),
+    ],
+)
+def test_promotion_needs_the_vote_of_a_peer(peer, is_allowed):
+    servers = {"store-1": create_server(100, upstreams=("a:7430",))} | ({"store-2": peer} if peer else {})
+    assert (find_promotion_obstacle(CANDIDATE, servers, LAST_PROMOTION) is None) == is_allowed
+
+
+def test_candidate_without_a_vote_needs_both_peers():
+    servers = {"store-1": create_server(100, has_vote=False), "store-2": create_server(100)}
+    assert "voters=['store-2']" in find_promotion_obstacle(CANDIDATE, servers, LAST_PROMOTION)
+    assert find_promotion_obstacle(CANDIDATE, servers | {"store-0": create_server(90)}, LAST_PROMOTION) is None
+
+
+def test_timeline_number_is_not_used_twice():
+    servers = {"store-1": create_server(100), "store-2": create_server(100)}
+    assert "timeline=3" in find_promotion_obstacle(CANDIDATE, servers, Promotion("store-0", timeline=3))
+    assert "reset" in find_promotion_obstacle(CANDIDATE, servers, None)
+
+
+def test_election_permits_one_promotion_of_its_winner():
+    servers = {"store-1": create_server(100, has_vote=False)}
+    assert find_promotion_obstacle(CANDIDATE, servers, Promotion("store-1", 3, is_pending=True)) is None
+    assert find_promotion_obstacle(CANDIDATE, servers, Promotion("store-1", 3)) is not None
+    assert find_promotion_obstacle(CANDIDATE, servers, Promotion("store-2", 3, is_pending=True)) is not None
+
+
+def test_election_orders_by_timeline_then_lsn_then_role():
+    disks = {"a": DiskState(WalPosition(2, 900), True), "b": DiskState(WalPosition(3, 100), False)}
+    assert select_most_advanced(disks | {"c": DiskState(NO_DATA, False)}) == "b"
+    assert select_most_advanced(disks | {"c": DiskState(WalPosition(3, 101), False)}) == "c"
+    assert select_most_advanced(disks | {"c": DiskState(WalPosition(3, 100), True)}) == "c"
+
+
+@pytest.fixture
+def tracker():
+    return ServerTracker("store-1", required_peer_count=2, max_unanswered_polls=5)
+
+
+def test_vote_needs_the_position_that_the_primary_had_after_the_start(tracker):
+    shared = create_shared_state()
+    tracker.record_poll(create_server(50), shared, create_server(100, is_primary=True))
+    assert tracker.voting_start_time is None
+    tracker.record_poll(create_server(100), shared, create_server(200, is_primary=True))
+    assert tracker.voting_start_time == "1"
+    tracker.record_poll(create_server(150, start_time="2"), shared, create_server(200, is_primary=True))
+    assert tracker.voting_start_time != "2"
+
+
+@pytest.mark.parametrize(("lsn_step", "primary_lsn", "is_stalled"), [(0, 900, True), (1, 900, False), (0, 50, False)])
+def test_only_a_standby_that_is_behind_and_makes_no_progress_is_copied(tracker, lsn_step, primary_lsn, is_stalled):
+    primary = create_server(primary_lsn, is_primary=True)
+    reasons = [
+        tracker.record_poll(create_server(50 + index * lsn_step), create_shared_state(), primary)
+        for index in range(MAX_STALLED_POLLS + 2)
+    ]
+    assert reasons == [None] * (MAX_STALLED_POLLS + 1) + [StopReason.CANNOT_FOLLOW if is_stalled else None]
+
+
+def test_server_stops_when_it_is_deposed_or_etcd_is_new(tracker):
+    assert tracker.record_poll(create_server(1, is_primary=True), create_shared_state(), None) == StopReason.DEPOSED
+    assert tracker.record_poll(create_server(1), create_shared_state(None), None) == StopReason.NEW_ETCD_CLUSTER
+
+
+@pytest.mark.parametrize(("names", "reason"), [(["store-0", "store-2"], StopReason.NO_PRIMARY), (["store-2"], None)])
+def test_server_gives_up_its_vote_only_if_all_nodes_can_hold_an_election(tracker, names, reason):
+    reasons = [
+        tracker.record_poll(create_server(1), create_shared_state(revision=revision, announcing_names=names), None)
+        for revision in range(MAX_POLLS_WITHOUT_PRIMARY + 1)
+    ]
+    assert reasons == [None] * MAX_POLLS_WITHOUT_PRIMARY + [reason]
