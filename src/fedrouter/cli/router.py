@@ -1,5 +1,7 @@
 """`fedrouter router`: run a routing node."""
 
+import gc
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -53,6 +55,9 @@ def serve_router(
     as_json: JsonOption = False,
 ) -> None:
     """Follow the coordinator and serve decisions until SIGTERM."""
+    # Collections would take a third of the time of these imports, and a node has no use for BLAS threads.
+    gc.disable()
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fedrouter.router.http.listeners import create_tls_context
     from fedrouter.router.server import RouterServer
 
@@ -71,4 +76,5 @@ def serve_router(
     )
     server = RouterServer(settings, host, port, workers, token_file, create_tls_context(host, tls_certificate, tls_key))
     print_result({"url": server.url, "token_file": server.token_path}, as_json)
+    gc.enable()
     server.run()

@@ -39,7 +39,7 @@ class _NodeMember:
     def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
         self._pid = os.getpid()
         self._state = SharedState(settings.data_directory)
-        self.follower = TableFollower(settings, self._state)
+        self.follower = TableFollower(settings, self._state, loader.prepare_table)
         self.engine = DecisionEngine(settings, self._state, loader, create_counters(1)[0])
         threading.Thread(target=self.follower.run, name="fedrouter-sync", daemon=True).start()
 

@@ -49,8 +49,8 @@ class RouterServer:
         self.token_path = token_path or directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
         self._state = SharedState(directory)
-        self._follower = TableFollower(settings, self._state)
         self._loader = TableLoader(settings)
+        self._follower = TableFollower(settings, self._state, self._loader.prepare_table)
         self._counters = create_counters(worker_count)
         warm_up_kernels()
         # The supervisor keeps every listener open, so connections to a killed worker wait for its replacement.

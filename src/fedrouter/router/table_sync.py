@@ -10,6 +10,7 @@ Invariants:
 import logging
 import random
 import threading
+from collections.abc import Callable
 from io import FileIO
 from typing import NamedTuple
 
@@ -42,7 +43,9 @@ class _SignedTable(NamedTuple):
 class TableFollower:
     """Any number of processes may run a follower for one data directory. The holder of a file lock does the work."""
 
-    def __init__(self, settings: NodeSettings, state: SharedState) -> None:
+    def __init__(self, settings: NodeSettings, state: SharedState, prepare_table: Callable[[int], None]) -> None:
+        """`prepare_table` is called with each stored version before it becomes active, and may refuse it."""
+        self._prepare_table = prepare_table
         self._settings = settings
         self._words = state.words
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
@@ -159,6 +162,8 @@ class TableFollower:
         version = table.proof.version
         # Persist first: otherwise a restart could load a version below one already served.
         self._store.save_table(version, table.content)
+        if table is not self._table or not self._is_confirmed:
+            self._prepare_table(version)
         for floor in self._floors:
             floor.raise_to(table.proof)
         self._min_version = version

@@ -9,6 +9,8 @@ import pytest
 
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.policy import kernels, reference
+from fedrouter.policy.blend import Blend, BlendHeader, apply_blend
+from fedrouter.policy.table import RoutingTable
 from fedrouter.router.audit import writer
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
@@ -52,6 +54,23 @@ def test_single_batch_and_explored_decisions_replay_across_tables(publisher, ope
     report = replay()
     assert (report.is_verified, report.replayed_count, report.table_versions, report.gaps) == (True, 5002, [5, 6], [])
     assert {stat.S_IMODE(path.stat().st_mode) for path in (directory / "audit").iterdir()} == {0o600}
+
+
+def test_blended_decisions_name_the_blend_and_replay_without_its_file(publisher, open_router, replay, tmp_path):
+    table, embeddings = publisher.tables[5], create_embeddings(2000)
+    model_indices = np.resize(np.uint8([0, 1]), 2000)
+    header, costs = BlendHeader(table.models, table.embedding_space), np.full(2000, 0.01, "f4")
+    blend = Blend(header, reference.quantize_embeddings(embeddings), model_indices, model_indices.astype("f4"), costs)
+    blend.save(tmp_path / "firm.blend")
+    expected_models = RoutingTable(apply_blend(table.data, blend)).route_batch(embeddings).models
+    assert expected_models != table.route_batch(embeddings).models
+    for _ in range(2):
+        with open_router(blend_path=tmp_path / "firm.blend") as router:
+            batch = router.route_batch(embeddings)
+        assert (batch.models, batch.table_version, batch.blend_digest) == (expected_models, 5, blend.digest)
+        next((tmp_path / "data/blends").glob("*.blended")).write_bytes(b"damaged")
+    (tmp_path / "firm.blend").unlink()
+    assert (replay().is_verified, replay().replayed_count) == (True, 4000)
 
 
 def test_id_finds_the_quantized_query(open_router, directory):
