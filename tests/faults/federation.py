@@ -57,6 +57,13 @@ class Federation:
         with CoordinatorConnection(firm, retry_seconds) as connection:
             return connection.fetch_json("PUT", path, Receipt, content)
 
+    def stall_upload(self, firm, report):
+        """Send half of an upload. Return the open connection and the other half."""
+        content, connection = self.encode_summary(firm, report), connect_to(self.cluster.coordinator_urls[0])
+        head = encode_request_head("PUT", f"/v1/rounds/{report.round_id}/upload", firm.token, len(content))
+        connection.sendall(head + content[: len(content) // 2])
+        return connection, content[len(content) // 2 :]
+
     def publish_round(self, seed=0):
         """Return the version of a new table, once every routing node serves it."""
         report = self.admin.open_round()

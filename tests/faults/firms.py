@@ -136,7 +136,7 @@ class ClientFirm:
         with self.lock:
             # An attempt with an unknown outcome may have reset the ledger too.
             self._writer.record_event(LedgerReset(firm_id=self.name, end_time=time.monotonic()))
-            is_reset = self._run_command("reset-ledger", "--yes")[0] == 0
+            is_reset = self._run_command("reset-ledger", "--force")[0] == 0
             if is_reset:
                 self.append_rows(300)
             return is_reset

@@ -13,20 +13,11 @@ import pytest
 from fedrouter.errors import ConflictError
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
-from tests.faults.federation import DIMENSION, Federation, connect_to, encode_request_head
+from tests.faults.federation import DIMENSION, Federation
 from tests.faults.processes import create_trigger_environment
 from tests.support.cluster import wait_until
 
 STORES = [pytest.param(False, id="sqlite"), pytest.param(True, id="replicated", marks=pytest.mark.replicated)]
-
-
-def stall_upload(federation, firm, report):
-    """Send half of an upload. Return the open connection and the other half."""
-    content = federation.encode_summary(firm, report)
-    connection = connect_to(federation.cluster.coordinator_urls[0])
-    head = encode_request_head("PUT", f"/v1/rounds/{report.round_id}/upload", firm.token, len(content))
-    connection.sendall(head + content[: len(content) // 2])
-    return connection, content[len(content) // 2 :]
 
 
 def get_manifest_digests(federation, report):
@@ -38,7 +29,7 @@ def test_stalled_firms_delay_neither_the_others_nor_the_end_of_the_round(create_
     stalled_firms, other_firms = federation.firms[:80], federation.firms[80:]
     report = federation.admin.open_round(deadline_seconds=30)
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as executor:
-        stalled_uploads = [stall_upload(federation, firm, report) for firm in stalled_firms]
+        stalled_uploads = [federation.stall_upload(firm, report) for firm in stalled_firms]
         connections = [stack.enter_context(connection) for connection, _ in stalled_uploads]
         receipts = list(executor.map(lambda firm: federation.send_upload(firm, report, retry_seconds=0), other_firms))
         assert federation.admin.get_round().state == "open", "80% coverage must not seal the round"

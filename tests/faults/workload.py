@@ -14,7 +14,7 @@ import sys
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import msgspec
@@ -33,6 +33,8 @@ from tests.support.cluster import wait_until
 
 EXTRA_MODEL = "d"
 RAW_FIRM_COUNT = 12
+# These raw firms send within RACE_SECONDS of the seal. Whether they count often decides the outcome.
+LATE_FIRM_COUNT, RACE_SECONDS = 3, 0.1
 CLIENT_FIRM_COUNT = 2
 QUERY_COUNT = 1024
 RECOVERY_TIMEOUT_SECONDS = 150.0
@@ -170,23 +172,31 @@ class Workload:
         if status.latest_round and not status.latest_round.is_finished:
             operator.close_round(status.latest_round.round_id, timeout_seconds=5)
             return
-        duration_seconds, has_short_deadline = rng.choice([0.2, 0.5, 1.0, 2.0, 3.0]), rng.random() < 0.3
+        duration_seconds, has_short_deadline = rng.choice([0.3, 1.0, 2.0, 3.0]), rng.random() < 0.25
         report = operator.open_round(duration_seconds if has_short_deadline else 30)
         self._open_round_id = report.round_id
         self._round_count += 1
-        participation = 0.5 if self._round_count % 4 == 0 else 0.97
-        for firm in self.raw_firms:
-            if rng.random() < participation:
-                delay_seconds = duration_seconds * (rng.uniform(0.95, 1.05) if rng.random() < 0.2 else rng.random() / 2)
-                for upload in firm.plan_uploads(report.round_id, report.models, rng):
-                    self._executor.submit(firm.send_upload, *upload, delay_seconds)
-        self._stop_event.wait(duration_seconds)
+        firms = rng.sample(self.raw_firms, RAW_FIRM_COUNT // 2 if self._round_count % 5 == 0 else RAW_FIRM_COUNT)
+        early_uploads = self._submit_uploads(firms[LATE_FIRM_COUNT:], report, duration_seconds / 2)
+        self._stop_event.wait(duration_seconds - (RACE_SECONDS if has_short_deadline else 0))
+        if not has_short_deadline:
+            wait(early_uploads, timeout=5)
+        self._submit_uploads(firms[:LATE_FIRM_COUNT], report, RACE_SECONDS)
+        self._stop_event.wait(rng.random() * RACE_SECONDS)
         self._open_round_id = None
         if not has_short_deadline:
             operator.seal_round(report.round_id)
         if status.latest_table and self._round_count % 3 == 0:
             self._change_table(status)
         operator.wait_for_round(report.round_id, timeout_seconds=5)
+
+    def _submit_uploads(self, firms, report, max_delay_seconds):
+        futures = []
+        for firm in firms:
+            delay_seconds = self._rng.random() * max_delay_seconds
+            uploads = firm.plan_uploads(report.round_id, report.models, self._rng)
+            futures += [self._executor.submit(firm.send_upload, *upload, delay_seconds) for upload in uploads]
+        return futures
 
     def _change_table(self, status):
         """Publish without a round, at a time when a build may be running."""
