@@ -10,7 +10,7 @@ from fedrouter.coordinator import backup, settings
 from fedrouter.formats.federation import DEFAULT_DIMENSION, DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
 from fedrouter.logging_setup import configure_logging
 
-DEFAULT_PORT = 8700
+DEFAULT_PORT = 8600
 
 app = typer.Typer(help="Initialize, run and back up a coordinator.", no_args_is_help=True)
 

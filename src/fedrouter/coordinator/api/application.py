@@ -11,6 +11,7 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
 from fedrouter.coordinator.api.admin_api import create_admin_endpoints
+from fedrouter.coordinator.api.console_routes import add_console_routes
 from fedrouter.coordinator.api.endpoints import Endpoint, create_openapi_document
 from fedrouter.coordinator.api.member_api import MemberApi
 from fedrouter.coordinator.api.requests import authenticate_token, create_json_response, get_bearer_token
@@ -56,6 +57,7 @@ def create_application(
     application.add_route("/readyz", get_readiness)
     application.add_route("/metrics", get_metrics)
     application.add_route("/openapi.json", get_openapi)
+    add_console_routes(application, follower)
     return application
 
 

@@ -4,7 +4,7 @@ import asyncio
 from typing import Any
 
 import msgspec
-from uvicorn.protocols.http.httptools_impl import STATUS_LINE, HttpToolsProtocol
+from uvicorn.protocols.http.httptools_impl import STATUS_LINE, HttpToolsProtocol, RequestResponseCycle
 
 from fedrouter.formats.messages import ErrorDetail, ErrorReply
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
@@ -25,6 +25,7 @@ class LimitedHttpProtocol(HttpToolsProtocol):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._timer: asyncio.TimerHandle | None = None
+        self._running_cycle: RequestResponseCycle | None = None
         self._is_reading_headers = False
         self._header_size = 0
         self._idle_size = 0
@@ -35,6 +36,7 @@ class LimitedHttpProtocol(HttpToolsProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._cancel_timer()
+        self._abandon_request()
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -63,17 +65,34 @@ class LimitedHttpProtocol(HttpToolsProtocol):
 
     def on_response_complete(self) -> None:
         super().on_response_complete()
-        if self.cycle.response_complete:
+        if self.transport.is_closing():
+            self._close_connection()
+        elif self.cycle.response_complete:
             self._start_idle_timer()
 
     def send_400_response(self, msg: str) -> None:
         self._send_error(400, "invalid_request", "the request is not valid HTTP/1.1")
 
+    def _start_asgi_task(self, cycle: RequestResponseCycle, app: Any) -> None:
+        self._running_cycle = cycle
+        super()._start_asgi_task(cycle, app)
+
+    def _abandon_request(self) -> None:
+        """Uvicorn notifies only the last pipelined request, so the running one would write to a closed transport."""
+        if (cycle := self._running_cycle) is not None and not cycle.response_complete:
+            cycle.disconnected = True
+            cycle.message_event.set()
+
     def _refuse_headers(self) -> None:
         self._send_error(431, "too_large", f"the request's headers exceed {MAX_HEADER_SIZE} bytes")
 
     def _send_error(self, http_status: int, code: str, message: str) -> None:
-        if not self.transport.is_closing():
+        cycle = self._running_cycle
+        if cycle is not None and not cycle.more_body and not cycle.response_complete:
+            # The bad bytes follow a complete request, which takes effect. It gets its reply, and then the close.
+            cycle.keep_alive = False
+            self.parser = None  # type: ignore[assignment]
+        elif not self.transport.is_closing():
             body = msgspec.json.encode(ErrorReply(ErrorDetail(code, message)))
             headers = b"content-type: application/json\r\nconnection: close\r\ncontent-length: %d\r\n\r\n" % len(body)
             self.transport.write(STATUS_LINE[http_status] + headers + body)
@@ -85,6 +104,7 @@ class LimitedHttpProtocol(HttpToolsProtocol):
 
     def _close_connection(self) -> None:
         self._cancel_timer()
+        self._abandon_request()
         self.transport.close()
         self._timer = self.loop.call_later(FLUSH_TIMEOUT_SECONDS, self.transport.abort)
 

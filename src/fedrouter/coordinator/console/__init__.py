@@ -1,0 +1,1 @@
+"""The read-only web console: server-rendered pages with no script and no outside asset."""

@@ -1,0 +1,120 @@
+"""The console's pages. Each loads its data in a store thread and renders a template with escaping on."""
+
+from collections.abc import Callable, Mapping
+from datetime import UTC, datetime
+from functools import lru_cache
+from typing import Any
+
+import jinja2
+import msgspec
+
+from fedrouter.coordinator.console import charts
+from fedrouter.coordinator.store.federation import get_status
+from fedrouter.coordinator.store.members import list_firms
+from fedrouter.coordinator.store.nodes import list_nodes
+from fedrouter.coordinator.store.rounds import get_round, list_rounds
+from fedrouter.coordinator.store.tables import list_tables, read_table_content
+from fedrouter.coordinator.store.transactions import Store
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.admin_messages import Page, Request, RoundSelector
+from fedrouter.formats.federation import MIN_COVERAGE_PERCENT, NonNegativeInteger
+from fedrouter.formats.table import TableData, decode_table
+from fedrouter.policy.comparison import compare_tables, describe_table
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
+
+Context = dict[str, Any]
+
+LISTED_ENTRY_COUNT = 200
+_MAX_LINEAGE_LENGTH = 10_000
+
+
+class _Parameters(msgspec.Struct, frozen=True):
+    round_id: NonNegativeInteger | None = None
+    version: NonNegativeInteger | None = None
+    cost_weight: float = DEFAULT_COST_WEIGHT
+
+
+def format_duration(seconds: float) -> str:
+    for unit, unit_seconds in (("d", 86400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * unit_seconds:
+            return f"{seconds / unit_seconds:.0f} {unit}"
+    return f"{max(seconds, 0):.0f} s"
+
+
+_environment = jinja2.Environment(
+    loader=jinja2.PackageLoader(__package__),
+    autoescape=True,
+    undefined=jinja2.StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+)
+_environment.globals.update(charts=charts, min_coverage_percent=MIN_COVERAGE_PERCENT)
+_environment.filters.update(
+    count="{:,}".format,
+    duration=format_duration,
+    percent="{:.1%}".format,
+    time=lambda time_ms: f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d %H:%M:%S}",
+    usd_per_thousand=lambda cost: f"${1000 * cost:,.2f}" if cost >= 1e-4 else f"${1000 * cost:.2g}",
+)
+
+
+def render_error(message: str) -> str:
+    return _environment.get_template("error.html").render(message=message, status=None, section="")
+
+
+class Console:
+    """`pages` maps a route to (section, template, loader)."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._get_table = lru_cache(maxsize=2)(self._read_table)
+        self.pages: dict[str, tuple[str, str, Callable[[_Parameters], Context]]] = {
+            "/console": ("", "overview", self._load_overview),
+            "/console/rounds": ("rounds", "rounds", lambda _: {"rounds": self._list_recent(list_rounds)}),
+            "/console/rounds/{round_id}": ("rounds", "round", self._load_round),
+            "/console/tables": ("tables", "tables", lambda _: {"tables": self._list_recent(list_tables)}),
+            "/console/tables/{version}": ("tables", "table", self._load_table),
+            "/console/firms": ("firms", "firms", lambda _: {"firms": store.run(list_firms, Request())}),
+            "/console/nodes": ("nodes", "nodes", lambda _: {"nodes": store.run(list_nodes, Request())}),
+        }
+
+    def render_page(self, route: str, values: Mapping[str, str]) -> str:
+        """`values` holds the path and query parameters."""
+        try:
+            parameters = msgspec.convert(values, _Parameters, strict=False)
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"invalid URL parameter: {error}") from error
+        section, template, load_context = self.pages[route]
+        context = {"status": self._store.run(get_status, Request()), "now_ms": self._store.clock(), "section": section}
+        return _environment.get_template(f"{template}.html").render(context | load_context(parameters))
+
+    def _list_recent(self, target: Any, limit: int = LISTED_ENTRY_COUNT) -> Any:
+        return self._store.run(target, Page(limit))
+
+    def _read_table(self, version: int) -> TableData:
+        return decode_table(self._store.run(read_table_content, version))[0]
+
+    def _load_overview(self, parameters: _Parameters) -> Context:
+        context = {"rounds": self._list_recent(list_rounds, 6), "nodes": self._store.run(list_nodes, Request())}
+        if tables := self._list_recent(list_tables, 1):
+            description = describe_table(self._get_table(tables[0].version), parameters.cost_weight)
+            context |= {"description": description, "chart": charts.create_frontier_chart(description)}
+        return context
+
+    def _load_round(self, parameters: _Parameters) -> Context:
+        return {"round": self._store.run(get_round, RoundSelector(parameters.round_id))}
+
+    def _load_table(self, parameters: _Parameters) -> Context:
+        assert parameters.version is not None
+        data, cost_weight = self._get_table(parameters.version), parameters.cost_weight
+        records = self._list_recent(list_tables, _MAX_LINEAGE_LENGTH)
+        parent = next((record for record in records if record.digest == data.header.parent_digest), None)
+        description = describe_table(data, cost_weight)
+        return {
+            "record": next((record for record in records if record.version == parameters.version), None),
+            "description": description,
+            "chart": charts.create_frontier_chart(description),
+            "comparison": None
+            if parent is None
+            else compare_tables(self._get_table(parent.version), data, cost_weight),
+        }
