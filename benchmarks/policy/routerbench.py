@@ -10,6 +10,7 @@ import numpy as np
 from benchmarks.policy import routerbench_protocol as protocol
 from benchmarks.policy.routerbench_protocol import COST_WEIGHTS, DataSet, FirmLog, compute_score
 from benchmarks.policy.run import add_settings_option, parse_settings
+from fedrouter.client.evaluation.shrinkage import sum_cells
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
@@ -18,7 +19,6 @@ from fedrouter.policy.clustering import assign_clusters, fit_clusters
 from fedrouter.policy.settings import PolicySettings
 from fedrouter.policy.table import RoutingTable
 from fedrouter.simulation.baselines.pooled import estimate_pooled_means
-from fedrouter.simulation.baselines.shrinkage import sum_cells
 from fedrouter.simulation.scoring import choose_models, get_model_indices
 
 # The paper's cluster counts.

@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from benchmarks.policy import cache, incremental, pool_changes, regret, results, robustness, thin_regions
+from benchmarks.policy import blend, cache, incremental, pool_changes, regret, results, robustness, thin_regions
 from benchmarks.policy.cases import REPORTED_SEEDS, SIZES, TUNING_SEEDS, Case, parse_seeds
 from benchmarks.policy.context import Context
 from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
@@ -21,6 +21,7 @@ from fedrouter.simulation.workers import create_worker_pool
 EXPERIMENTS = {
     "regret": regret.measure_regret,
     "firms": regret.measure_firm_gains,
+    "blend": blend.measure_blend,
     "dropout": robustness.measure_dropout,
     "bad-firms": robustness.measure_bad_firms,
     "thin-regions": thin_regions.measure_thin_regions,

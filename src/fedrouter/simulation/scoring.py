@@ -83,6 +83,11 @@ def choose_models(
     return np.stack([(quality - cost_weight * cost).argmax(axis=1) for cost_weight in cost_weights])
 
 
+def compute_total_utility(choices: NDArray[np.intp], utilities: Floats) -> float:
+    """Return the utility of `choices` [w, n], given true `utilities` [w, n, model_count]."""
+    return float(np.take_along_axis(utilities, choices[:, :, None], axis=2).sum())
+
+
 def choose_table_models(
     table: RoutingTable, embeddings: NDArray[np.float32], cost_weights: Sequence[float] = FRONTIER_COST_WEIGHTS
 ) -> NDArray[np.intp]:

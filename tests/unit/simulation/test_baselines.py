@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
+from fedrouter.client.evaluation.shrinkage import estimate_prices, shrink_means
 from fedrouter.policy.clustering import assign_clusters
 from fedrouter.simulation import baselines
 from fedrouter.simulation.baselines.pooled import estimate_pooled_means
 from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows
-from fedrouter.simulation.baselines.shrinkage import estimate_prices, shrink_means
 from fedrouter.simulation.scoring import TEST_QUERY_COUNT, choose_models, score_choices
 from fedrouter.simulation.world import create_world
 

@@ -1,114 +1,33 @@
 """The strongest router that a firm can fit to its own log: k-means, ridge regression or a blend of the two."""
 
-from collections.abc import Iterator
 from concurrent.futures import Executor
 
 import numpy as np
-from numpy.typing import NDArray
-from scipy import linalg
 
-from fedrouter.policy.clustering import create_membership_matrix
+from fedrouter.client.evaluation.local_router import LogStatistics
 from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows
-from fedrouter.simulation.baselines.shrinkage import (
-    QUALITY_PRIOR_COUNTS,
-    Floats,
-    compute_means,
-    compute_total_utility,
-    create_levels,
-    estimate_prices,
-    generate_cost_candidates,
-    shrink_means,
-    sum_cells,
-)
 from fedrouter.simulation.scoring import (
     COST_WEIGHTS,
     TEST_QUERY_COUNT,
+    Floats,
     Score,
     choose_models,
+    compute_total_utility,
     concatenate_scores,
     score_choices,
 )
 from fedrouter.simulation.workers import map_firms
 from fedrouter.simulation.world import World
 
-# Candidate penalties of (the slope that all models share, each model's own slope), per unit of embedding variance.
-_RIDGE_PENALTIES = ((1, 8), (4, 32), (4, 512), (32, 512))
 _MIN_MODEL_ROW_COUNT = 10
-_MIN_RELATIVE_COST = 0.1
-
-
-class _LogStatistics:
-    """Sufficient statistics of one log, for the m models that the firm tried. Their size is bounded."""
-
-    def __init__(self, world: World, firm_index: int) -> None:
-        self.models = world.firms[firm_index].tried_models
-        centers = fit_local_clusters(world, firm_index).centers
-        self.center_index, self.levels, self.origin = CenterIndex(centers), create_levels(centers), centers.mean(axis=0)
-        shape, dimension = (len(centers), len(self.models)), centers.shape[1]
-        cell_sums = np.zeros((3, *shape))
-        self.embedding_sums = np.zeros((*shape, dimension))
-        self.gram_matrices = np.zeros((shape[1], dimension, dimension))
-        self.moments = np.zeros((2, shape[1], dimension))
-        for batch in read_rows(world, firm_index):
-            labels = self.center_index.assign_clusters(batch.embeddings)
-            columns = np.searchsorted(self.models, batch.model_indices)
-            cell_sums += sum_cells(labels, columns, (batch.quality, batch.cost), shape)
-            targets = np.array([batch.quality, batch.cost], np.float32)
-            for column in range(shape[1]):
-                rows = np.flatnonzero(columns == column)
-                design = batch.embeddings[rows]
-                design -= self.origin
-                self.embedding_sums[:, column] += create_membership_matrix(labels[rows], shape[0]) @ design
-                self.gram_matrices[column] += design.T @ design
-                self.moments[:, column] += targets[:, rows] @ design
-        self.counts, self.target_sums = cell_sums[0], cell_sums[1:]
-        # The targets are quality, and cost as a multiple of the model's price.
-        self.prices = estimate_prices(self.counts, self.target_sums[1])
-        self.target_sums[1] /= self.prices
-        self.moments[1] /= self.prices[:, None]
-
-    def generate_slopes(self) -> Iterator[Floats]:
-        """Yield slopes [2, m, dimension]: zero, then ridge fits over the whole log and within clusters."""
-        yield np.zeros(self.moments.shape)
-        cell_sums = self.counts, self.embedding_sums, self.target_sums
-        log_sums = self.counts.sum(0)[None], self.embedding_sums.sum(0)[None], self.target_sums.sum(1)[:, None]
-        variance = np.einsum("mii", self.gram_matrices).sum() / self.counts.sum()
-        identity = max(variance, 1e-6) * np.eye(self.moments.shape[2])
-        for counts, embedding_sums, target_sums in (log_sums, cell_sums):
-            means = compute_means(embedding_sums, counts[:, :, None]).swapaxes(0, 1)
-            grams = self.gram_matrices - embedding_sums.transpose(1, 2, 0) @ means
-            moments = self.moments - np.einsum("tkm,mkd->tmd", target_sums, means)
-            for shared_penalty, model_penalty in _RIDGE_PENALTIES:
-                shared_slopes = _solve_ridge(grams.sum(axis=0) + shared_penalty * identity, moments.sum(axis=1))
-                own_slopes = [
-                    _solve_ridge(gram + model_penalty * identity, moments[:, column] - shared_slopes @ gram)
-                    for column, gram in enumerate(grams)
-                ]
-                yield shared_slopes[:, None] + np.stack(own_slopes, axis=1)
-
-    def predict_candidates(self, embeddings: NDArray[np.float32]) -> tuple[list[Floats], list[Floats]]:
-        """Return each candidate's estimates [n, m] of quality, and of cost in USD."""
-        labels, design = self.center_index.assign_clusters(embeddings), (embeddings - self.origin).astype(np.float64)
-        qualities, costs = [], []
-        for slopes in self.generate_slopes():
-            residual_sums = self.target_sums - np.einsum("kmd,tmd->tkm", self.embedding_sums, slopes)
-            quality_terms, cost_terms = design @ slopes[0].T, design @ slopes[1].T
-            # The last prior leaves no cluster effect, which gives plain ridge regression.
-            for prior_counts in (*QUALITY_PRIOR_COUNTS, (1e9, 1e9)):
-                means = shrink_means(self.counts, residual_sums[0], self.levels, prior_counts)
-                qualities.append(quality_terms + means[labels])
-            for means in generate_cost_candidates(self.counts, residual_sums[1], self.levels):
-                costs.append(self.prices * np.maximum(cost_terms + means[labels], _MIN_RELATIVE_COST))
-        return qualities, costs
-
-
-def _solve_ridge(matrix: Floats, moments: Floats) -> Floats:
-    return np.asarray(linalg.cho_solve(linalg.cho_factor(matrix, check_finite=False), moments.T, check_finite=False).T)
 
 
 def score_local_router(world: World, firm_index: int) -> Score:
-    """Fit 63 estimators of quality and 45 of cost in one pass over the log, and score the best pair."""
-    statistics = _LogStatistics(world, firm_index)
+    """Fit every candidate estimator of quality and of cost in one pass over the log, and score the best pair."""
+    centers, tried_models = fit_local_clusters(world, firm_index).centers, world.firms[firm_index].tried_models
+    statistics = LogStatistics(
+        read_rows(world, firm_index), tried_models, centers, CenterIndex(centers).assign_clusters
+    )
     queries = world.sample_queries(firm_index, TEST_QUERY_COUNT)
     qualities, costs = statistics.predict_candidates(queries.embeddings)
     row_counts = statistics.counts.sum(axis=0)

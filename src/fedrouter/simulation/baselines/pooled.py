@@ -12,25 +12,25 @@ from numpy.typing import NDArray
 from scipy import sparse
 from threadpoolctl import threadpool_limits
 
-from fedrouter.policy.clustering import compute_cluster_means, create_membership_matrix, fit_clusters
-from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows, sample_embeddings
-from fedrouter.simulation.baselines.shrinkage import (
+from fedrouter.client.evaluation.shrinkage import (
     QUALITY_PRIOR_COUNTS,
     Floats,
     compute_means,
-    compute_total_utility,
     create_levels,
     estimate_prices,
     generate_cost_candidates,
     shrink_means,
     sum_cells,
 )
+from fedrouter.policy.clustering import compute_cluster_means, create_membership_matrix, fit_clusters
+from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows, sample_embeddings
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.scoring import (
     COST_WEIGHTS,
     TEST_QUERY_COUNT,
     Score,
     choose_models,
+    compute_total_utility,
     concatenate_scores,
     score_choices,
 )

@@ -8,15 +8,17 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from fedrouter.client.evaluation.local_router import (
+    MAX_LOCAL_CLUSTER_COUNT,
+    MIN_ROWS_PER_CLUSTER,
+    SAMPLE_ROWS_PER_CLUSTER,
+)
 from fedrouter.client.log_source import LogBatch
 from fedrouter.policy.clustering import Clustering, compute_squared_norms, fit_clusters
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
 from fedrouter.policy.matrix_product import create_matrix_product
 from fedrouter.simulation.world import World
 
-_MAX_LOCAL_CLUSTER_COUNT = 256
-_MIN_ROWS_PER_CLUSTER = 40
-_SAMPLE_ROWS_PER_CLUSTER = 100
 _CHUNK_ROW_COUNT = 64
 # Queries spread further than centers do; larger values are clipped.
 _QUERY_RANGE_FACTOR = 1.5
@@ -49,8 +51,8 @@ def sample_embeddings(world: World, firm_index: int, count: int) -> NDArray[np.f
 
 def fit_local_clusters(world: World, firm_index: int) -> Clustering:
     """Cluster a sample of the firm's log. The labels are those of the sample."""
-    cluster_count = int(np.clip(world.row_counts[firm_index] // _MIN_ROWS_PER_CLUSTER, 1, _MAX_LOCAL_CLUSTER_COUNT))
-    return fit_clusters(sample_embeddings(world, firm_index, _SAMPLE_ROWS_PER_CLUSTER * cluster_count), cluster_count)
+    cluster_count = int(np.clip(world.row_counts[firm_index] // MIN_ROWS_PER_CLUSTER, 1, MAX_LOCAL_CLUSTER_COUNT))
+    return fit_clusters(sample_embeddings(world, firm_index, SAMPLE_ROWS_PER_CLUSTER * cluster_count), cluster_count)
 
 
 class CenterIndex:
