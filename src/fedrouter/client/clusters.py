@@ -98,7 +98,7 @@ class ClusterSet:
         return (np.cumsum(is_used) - 1)[labels], distances, sums[is_used], masses[is_used]
 
     def _add_rows(self, rows: EncodedRows, indices: Array, labels: Array, center_count: int) -> tuple[Array, Array]:
-        sums = sum_embeddings(rows.embeddings, indices, labels, center_count)
+        sums = sum_embeddings(rows, indices, labels, center_count, self._executor)
         masses = np.bincount(labels, minlength=center_count).astype(np.float64)
         sums[: len(self._sums)] += self._sums
         masses[: len(self._masses)] += self._masses

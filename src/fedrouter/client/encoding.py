@@ -25,6 +25,9 @@ _MIN_SESSION_ROW_COUNT = 2048
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
 _INDEX_BIT_COUNT = 9
 _SCORE_SCALE = 2.0**19
+_MIN_SQUARED_NORM = 1e-24
+# The int32 sums of this many int16 rows cannot overflow.
+_SUM_ROW_COUNT = 8192
 
 
 class EncodedRows(NamedTuple):
@@ -122,20 +125,27 @@ class CenterAssigner:
         return (keys & (2**_INDEX_BIT_COUNT - 1)).astype(np.intp), rows.squared_norms[indices] - scores
 
 
-@njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+@njit(cache=True, nogil=True, fastmath={"reassoc", "contract"}, error_model="numpy")
 def _quantize_rows(
     source: Array, origin: Array, embeddings: Array, quantized: Array, scales: Array, squared_norms: Array
 ) -> None:
     dimension = source.shape[1]
     offsets = np.empty(dimension, np.float32)
     for row in range(len(source)):
-        # Float64, because the square of a finite float32 can overflow or underflow.
-        total = 0.0
+        total = np.float32(0)
         for column in range(dimension):
-            total += np.float64(source[row, column]) * np.float64(source[row, column])
-        factor = FIXED_POINT_SCALE / np.sqrt(total)
-        for column in range(dimension):
-            embeddings[row, column] = np.int32(np.rint(source[row, column] * factor))
+            total += source[row, column] * source[row, column]
+        if _MIN_SQUARED_NORM < total < 1 / _MIN_SQUARED_NORM:
+            factor = np.float32(FIXED_POINT_SCALE / np.sqrt(np.float64(total)))
+            for column in range(dimension):
+                embeddings[row, column] = np.int32(np.rint(source[row, column] * factor))
+        else:
+            # The square of a finite float32 can overflow or underflow.
+            wide_total = 0.0
+            for column in range(dimension):
+                wide_total += np.float64(source[row, column]) ** 2
+            for column in range(dimension):
+                embeddings[row, column] = np.rint(source[row, column] * (FIXED_POINT_SCALE / np.sqrt(wide_total)))
         largest, squared_norm = np.int32(1), np.float32(0)
         for column in range(dimension):
             offset = np.int32(np.int32(embeddings[row, column]) - np.int32(origin[column]))
@@ -160,18 +170,25 @@ def _find_best_keys(products: Array, factors: Array, biases: Array, keys: Array)
 
 
 @njit(cache=True, nogil=True)
-def _add_rows(sums: Array, embeddings: Array, indices: Array, labels: Array, weights: Array) -> None:
+def add_rows(sums: Array, embeddings: Array, indices: Array, labels: Array, weights: Array | None) -> None:
+    """Add each fixed-point `embeddings[indices[i]]`, times `weights[i]` if given, to the integers `sums[labels[i]]`."""
     for position in range(len(indices)):
-        target, source, weight = sums[labels[position]], embeddings[indices[position]], weights[position]
-        for column in range(len(source)):
-            target[column] += weight * source[column]
+        label, index = np.uint64(labels[position]), np.uint64(indices[position])
+        weight = 1 if weights is None else weights[position]
+        for column in range(embeddings.shape[1]):
+            sums[label, column] += weight * embeddings[index, column]
 
 
 def sum_embeddings(
-    embeddings: NDArray[np.int16], indices: Array, labels: Array, label_count: int, weights: Array | None = None
-) -> NDArray[np.float64]:
-    """Return [label_count, dimension] sums of the fixed-point `embeddings[indices]`. The additions are exact."""
-    sums = np.zeros((label_count, embeddings.shape[1]))
-    factors = np.ones(len(indices)) if weights is None else weights.astype(np.float64)
-    _add_rows(sums, embeddings, indices, labels.astype(np.intp, copy=False), factors)
-    return sums / FIXED_POINT_SCALE
+    rows: EncodedRows, indices: Array, labels: Array, label_count: int, executor: Executor | None
+) -> Array:
+    """Return the exact [label_count, dimension] sums of the unit embeddings at `indices`."""
+    starts = range(0, len(indices), _SUM_ROW_COUNT)
+    sums = np.zeros((len(starts), label_count, rows.embeddings.shape[1]), np.int32)
+
+    def add_chunk(start: int) -> None:
+        chunk = slice(start, start + _SUM_ROW_COUNT)
+        add_rows(sums[start // _SUM_ROW_COUNT], rows.embeddings, indices[chunk], labels[chunk], None)
+
+    run_tasks(executor, add_chunk, starts)
+    return np.asarray(sums.sum(axis=0, dtype=np.float64) / FIXED_POINT_SCALE)

@@ -1,11 +1,10 @@
 """One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import fields
 from functools import cache
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -13,26 +12,17 @@ import xxhash
 from threadpoolctl import ThreadpoolController
 
 from fedrouter.client.clusters import ClusterSet
-from fedrouter.client.encoding import EncodedRows, RowEncoder, compute_origin
+from fedrouter.client.encoding import EncodedRows
 from fedrouter.client.groups import freeze_groups
 from fedrouter.client.ledger import NO_INDEX, Array, GrowableArray, Ledger, Segment, get_bytes
 from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource
 from fedrouter.client.query_index import QueryIndex, register_rows
 from fedrouter.client.retirement import erase_frozen_sums
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.windows import Window, read_windows
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
-# 32,768 rows at dimension 256. Windows do not depend on the reader's batches, so neither does the result.
-_WINDOW_VALUE_COUNT = 1 << 23
-_MIN_WINDOW_ROW_COUNT, _MAX_WINDOW_ROW_COUNT = 8192, 32768
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-
-
-class _Window(NamedTuple):
-    """Consecutive rows. `columns` holds the other fields of LogBatch, with a default for each missing value."""
-
-    embedding_parts: list[Array]
-    columns: dict[str, Array]
 
 
 def ingest_log(
@@ -59,11 +49,9 @@ def ingest_log(
         stack.enter_context(_get_thread_pool_controller().limit(limits=1, user_api="blas"))
         executor = stack.enter_context(ThreadPoolExecutor(thread_count)) if thread_count > 1 else None
         ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, executor)
-        windows = _collect_windows(batches, ingestion.window_row_count)
-        if executor:
-            windows = _prefetch_windows(windows, stack.enter_context(ThreadPoolExecutor(1)))
+        reader = stack.enter_context(ThreadPoolExecutor(1)) if executor else None
         kept_row_count = ledger.rows.count
-        for window in windows:
+        for window in read_windows(ledger, batches, reader, executor):
             ingestion.add_window(window, bar_queries)
             if settings.report_progress:
                 settings.report_progress(ledger.rows.count, row_count_estimate)
@@ -124,43 +112,6 @@ def _keep_segments(ledger: Ledger, fingerprints: set[bytes]) -> None:
     ledger.header.segments, ledger.rows.count = kept_segments, kept_count
 
 
-def _collect_windows(batches: Iterable[LogBatch], window_row_count: int) -> Iterator[_Window]:
-    parts: list[tuple[LogBatch, slice]] = []
-    free_count = window_row_count
-    for batch in batches:
-        start = 0
-        while start < len(batch.quality):
-            end = min(start + free_count, len(batch.quality))
-            parts.append((batch, slice(start, end)))
-            free_count, start = free_count - (end - start), end
-            if free_count == 0:
-                yield _create_window(parts)
-                parts, free_count = [], window_row_count
-    if parts:
-        yield _create_window(parts)
-
-
-def _create_window(parts: list[tuple[LogBatch, slice]]) -> _Window:
-    columns = {}
-    for name in (field.name for field in fields(LogBatch) if field.name != "embeddings"):
-        default = np.int64(-1) if name == "timestamps_ms" else np.uint64(0)
-        columns[name] = np.concatenate(
-            [
-                np.full(rows.stop - rows.start, default) if (values := getattr(batch, name)) is None else values[rows]
-                for batch, rows in parts
-            ]
-        )
-    return _Window([batch.embeddings[rows] for batch, rows in parts], columns)
-
-
-def _prefetch_windows(windows: Iterator[_Window], executor: Executor) -> Iterator[_Window]:
-    """Read the next window while the caller processes the current one."""
-    future = executor.submit(next, windows, None)
-    while (window := future.result()) is not None:
-        future = executor.submit(next, windows, None)
-        yield window
-
-
 class _Ingestion:
     def __init__(
         self,
@@ -173,10 +124,7 @@ class _Ingestion:
     ) -> None:
         self._ledger, self._pool, self._settings, self._now_ms = ledger, pool, settings, now_ms
         self._executor = executor
-        dimension = ledger.group_means.buffer.shape[1]
-        self.window_row_count = min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
         self._min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
-        self._encoder: RowEncoder | None = None
         self._index = QueryIndex(ledger, total_row_count)
         self._clusters = ClusterSet(ledger, settings, executor)
         self._repeated_queries: list[Array] = []
@@ -188,12 +136,8 @@ class _Ingestion:
         waiting_times = ledger.queries.values["time_seconds"][ledger.waiting_queries.values]
         ledger.drop_waiting_queries(waiting_times < self._min_time_seconds)
 
-    def add_window(self, window: _Window, bar_queries: bool) -> None:
-        ledger, columns = self._ledger, window.columns
-        if not ledger.origin.count:
-            ledger.origin.replace(compute_origin(window.embedding_parts))
-        self._encoder = self._encoder or RowEncoder(ledger.origin.values, self.window_row_count, self._executor)
-        rows = self._encoder.encode_rows(window.embedding_parts)
+    def add_window(self, window: Window, bar_queries: bool) -> None:
+        ledger, rows, columns = self._ledger, window.rows, window.columns
         query_indices = self._index.identify_rows(rows.signatures, columns["query_id_hashes"])
         is_new = self._append_rows(columns, query_indices)
         self._append_identifiers(columns, query_indices, is_new)
@@ -254,7 +198,7 @@ class _Ingestion:
 
     def _group_queries(self, rows: EncodedRows, query_indices: Array, is_new: Array) -> None:
         queries = self._ledger.queries.values
-        is_eligible = ~queries["is_barred"][query_indices] & (queries["group"][query_indices] == NO_INDEX)
+        is_eligible = (queries["is_barred"][query_indices] == 0) & (queries["group"][query_indices] == NO_INDEX)
         row_indices = np.flatnonzero(is_eligible)
         if not is_new[row_indices].all():
             row_indices = np.sort(row_indices[np.unique(query_indices[row_indices], return_index=True)[1]])

@@ -27,9 +27,10 @@ WAITING = -2
 FIXED_POINT_SCALE = 32767
 SIGNATURE_WORD_COUNT = 4
 
-# `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query.
+# `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A barred
+# query is never released. Flags are as wide as alignment needs: NumPy indexes unaligned fields several times slower.
 QUERY_DTYPE = np.dtype(
-    [("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4"), ("is_barred", "?")]
+    [("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4"), ("is_barred", "<u4")]
 )
 # `quality` and `cost` are the means of `row_count` rows when the cell was frozen or corrected.
 EVALUATION_DTYPE = np.dtype(
@@ -42,7 +43,7 @@ EVALUATION_DTYPE = np.dtype(
 ROW_DTYPE = np.dtype([("evaluation", "<i4"), ("quality", "<f4"), ("cost", "<f4")])
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
 _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
-GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "?")])
+GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 CELL_DTYPE = np.dtype([*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")])
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
 

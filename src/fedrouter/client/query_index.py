@@ -25,7 +25,7 @@ _INDEX_MASK = np.uint64(MAX_QUERY_COUNT)
 _KEY_MASK = ~_INDEX_MASK
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _MAX_LOAD_FACTOR = 0.7
-_FILTER_BIT_COUNT = 23
+_FILTER_BIT_COUNT = 22
 _MAX_FILTERED_WINDOW_COUNT = 8
 _PREFETCH_ROW_COUNT = 64
 
@@ -59,7 +59,8 @@ class QueryIndex:
                 stored_count = SIGNATURE_WORD_COUNT * known.count + self._ledger.query_ids.count
                 expected_count = max(keys_per_row * self._expected_row_count, stored_count + stored_count // 2)
                 self._table = np.zeros(0, np.uint64)
-                self._table = self._build_table(np.zeros(0, np.uint8), key_count, expected_count)
+                key_filter = np.ones(2**_FILTER_BIT_COUNT if known.count else 0, np.bool_)
+                self._table = self._build_table(key_filter, key_count, expected_count)
             table = self._table
         known.reserve(len(signatures))
         query_indices = np.empty(len(signatures), np.int32)
@@ -69,7 +70,7 @@ class QueryIndex:
         self._entry_count += added_count
         return query_indices
 
-    def _build_table(self, key_filter: NDArray[np.uint8], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
+    def _build_table(self, key_filter: NDArray[np.bool_], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
         while True:
             table = np.zeros(int((entry_capacity + spare_count) / _MAX_LOAD_FACTOR) + 2, np.uint64)
             self._entry_count = _insert_known_queries(
@@ -113,30 +114,31 @@ def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     return 1
 
 
-def _create_filter(signatures: Array, id_hashes: Array) -> NDArray[np.uint8]:
-    """Return a bitmap over the leading bits of the rows' keys."""
+def _create_filter(signatures: Array, id_hashes: Array) -> NDArray[np.bool_]:
+    """Return which values the leading bits of the rows' keys take."""
     words = np.column_stack([signatures, id_hashes]) ^ np.arange(SIGNATURE_WORD_COUNT + 1, dtype=np.uint64)
     is_set = np.zeros(2**_FILTER_BIT_COUNT, np.bool_)
     is_set[(words * _HASH_MULTIPLIER) >> np.uint64(64 - _FILTER_BIT_COUNT)] = True
-    return np.packbits(is_set, bitorder="little")
+    return is_set
 
 
 @njit(cache=True, nogil=True)
 def _insert_known_queries(table: Array, signatures: Array, query_ids: Array, key_filter: Array, capacity: int) -> int:
-    """Insert the keys that pass `key_filter`, or all if it is empty. Stop once their count exceeds `capacity`."""
-    words = signatures.reshape(-1)
+    """Insert the keys that pass `key_filter`. Stop once their count exceeds `capacity`."""
     count = 0
-    for position in range(len(words) + len(query_ids)):
-        if position < len(words):
-            key, query = _compute_key(words[position], position & 3), position >> 2
-        else:
-            record = query_ids[position - len(words)]
-            key, query = _compute_key(record["hash"], SIGNATURE_WORD_COUNT), record["query"]
-        bit = key >> np.uint64(64 - _FILTER_BIT_COUNT)
-        if len(key_filter) == 0 or (key_filter[bit >> np.uint64(3)] >> (bit & np.uint64(7))) & np.uint64(1):
-            count += _insert_entry(table, key, query)
+    for query in range(len(signatures)):
+        for index in range(SIGNATURE_WORD_COUNT):
+            key = _compute_key(signatures[query, index], index)
+            if key_filter[key >> np.uint64(64 - _FILTER_BIT_COUNT)]:
+                count += _insert_entry(table, key, query)
+                if count > capacity:
+                    return count
+    for position in range(len(query_ids)):
+        key = _compute_key(query_ids[position]["hash"], SIGNATURE_WORD_COUNT)
+        if key_filter[key >> np.uint64(64 - _FILTER_BIT_COUNT)]:
+            count += _insert_entry(table, key, query_ids[position]["query"])
             if count > capacity:
-                break
+                return count
     return count
 
 

@@ -60,7 +60,7 @@ def find_live_evidence(ledger: Ledger, row_counts: Array, edited_fields: Array, 
         (is_present, group_votes, cell_votes, sums),
     )
     return LiveEvidence(
-        (group_votes >= 0) & ~groups["is_erased"],
+        (group_votes >= 0) & (groups["is_erased"] == 0),
         (cell_votes >= 0) & ~cells["is_erased"],
         sums[:, 0],
         sums[:, 1],

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
-from fedrouter.client.encoding import sum_embeddings
+from fedrouter.client.encoding import add_rows
 from fedrouter.client.ingestion import ingest_log
-from fedrouter.client.ledger import Array, Ledger
+from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.retirement import LiveEvidence, erase_frozen_sums, find_live_evidence, find_tagged_queries
@@ -74,7 +74,7 @@ def summarize_with_ledger(
     settings: ReleaseSettings = DEFAULT_SETTINGS,
 ) -> Summary:
     """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
-    space = embedding_space or detect_embedding_space(source)
+    space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
     summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)[0]
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
@@ -161,9 +161,10 @@ def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str]
     group_labels = cluster_indices[groups["cluster"]]
     labels, group_sizes = group_labels[live_groups], groups["size"][live_groups]
     sizes = np.bincount(labels, group_sizes, cluster_count)
-    sums = sum_embeddings(ledger.group_means.values, live_groups, labels, cluster_count, group_sizes)
+    sums = np.zeros((cluster_count, header.embedding_space.dimension), np.int64)
+    add_rows(sums, ledger.group_means.values, live_groups, labels, group_sizes)
     is_released = (sizes >= settings.min_centroid_size) & sums.any(axis=1)
-    centroids = (sums[is_released] / sizes[is_released, None]).astype(np.float32)
+    centroids = (sums[is_released] / (FIXED_POINT_SCALE * sizes[is_released, None])).astype(np.float32)
     # Retired evidence stops holding a cluster in place. A cluster without any is merged in the next pass.
     waiting_labels = cluster_indices[ledger.queries.values["cluster"][ledger.waiting_queries.values]]
     ledger.cluster_masses.replace(np.maximum(sizes + np.bincount(waiting_labels, minlength=cluster_count), 1))

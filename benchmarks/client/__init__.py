@@ -1,0 +1,1 @@
+"""Benchmarks of the client: summarizing speed, memory and cluster quality."""

@@ -1,0 +1,165 @@
+"""Time, memory and inertia of `summarize_log` on a Parquet log, against faiss and scikit-learn.
+
+    python -m benchmarks.client.summarize [--rows 2000000] [--cores 4] [--repeats 3] [--no-peers]
+
+Every run is a new process on the same cores, with the log in the page cache. `seconds` starts after the imports and
+a warm-up on a small log; `process_seconds` includes both. The next round's log is the same file written again with
+1% more rows. A peer is compared at its fastest setting whose inertia is within 0.5% of the client's, or else at its
+lowest inertia.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import re
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from fedrouter.cli.output import format_value
+from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE
+
+MODELS = list(MODEL_NAMES[:POOL_SIZE])
+# (sample size, iterations). The third is close to the default of faiss.
+PEER_SETTINGS = [(8192, 5), (16384, 10), (65536, 10), (65536, 25), (262144, 25)]
+INERTIA_TOLERANCE = 1.005
+# 32,768 rows.
+BATCHES_PER_ROW_GROUP = 4
+
+
+def measure_run(contender, log_path, work_directory, sample_size, iteration_count):
+    """Run in a child process. The inertia of unit vectors follows from the centroids and sizes."""
+    small_path = work_directory / "small.parquet"
+    if contender == "fedrouter":
+        from fedrouter import summarize_log
+
+        def summarize(path, state_directory):
+            summary = summarize_log(path, firm_id="firm", models=MODELS, state_directory=state_directory)
+            return summary.centroids, summary.sizes
+    else:
+        from benchmarks.client.peers import import_peer, summarize_with_peer
+
+        train, core_count = import_peer(contender), len(os.sched_getaffinity(0))
+
+        def summarize(path, state_directory):
+            settings = (sample_size, iteration_count) if path == log_path else (512, 1)
+            return summarize_with_peer(train, path, MODELS, *settings, core_count)
+
+    with tempfile.TemporaryDirectory(dir=work_directory) as directory:
+        summarize(small_path, directory)
+    start, cpu_start = time.perf_counter(), time.process_time()
+    centroids, sizes = summarize(log_path, work_directory / "state")
+    return {
+        "seconds": time.perf_counter() - start,
+        "cpu_seconds": time.process_time() - cpu_start,
+        "peak_mib": int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]) / 1024,
+        "inertia": 1 - float(sizes @ np.square(centroids, dtype=np.float64).sum(axis=1) / sizes.sum()),
+        "query_count": int(sizes.sum()),
+    }
+
+
+def run_child(contender, log_path, work_directory, setting=(0, 0)):
+    arguments = [contender, str(log_path), str(work_directory), *map(str, setting)]
+    start = time.perf_counter()
+    output = subprocess.check_output([sys.executable, "-m", __spec__.name, "--child", *arguments])
+    return {**json.loads(output), "process_seconds": time.perf_counter() - start}
+
+
+def describe_runs(name, runs):
+    seconds = [run["seconds"] for run in runs]
+    medians = {key: round(statistics.median(run[key] for run in runs), 4) for key in runs[0]}
+    return {"run": name, **medians, "range": f"{min(seconds):.2f}-{max(seconds):.2f}"}
+
+
+def write_parquet(log, path):
+    """Write with PyArrow's default encodings, in row groups small enough for the peers to use every core."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    tables = (
+        pa.table(
+            {
+                "embedding": pa.FixedSizeListArray.from_arrays(batch.embeddings.ravel(), batch.embeddings.shape[1]),
+                "model": pa.array(MODELS).take(batch.model_indices),
+                "quality": batch.quality,
+                "cost": batch.cost,
+            }
+        )
+        for batch in log.read_batches(MODELS, log.world.embedding_space)
+    )
+    pending = list(itertools.islice(tables, BATCHES_PER_ROW_GROUP))
+    with pq.ParquetWriter(path, pending[0].schema) as writer:
+        while pending:
+            writer.write_table(pa.concat_tables(pending))
+            pending = list(itertools.islice(tables, BATCHES_PER_ROW_GROUP))
+
+
+def write_logs(directory, options):
+    from fedrouter.simulation.world import create_world
+
+    world = create_world(options.family, seed=options.seed)
+    row_counts = {"small": 5000, "first": options.rows, "next": options.rows * 101 // 100}
+    with ThreadPoolExecutor() as executor:
+        paths = {directory / f"{name}.parquet": row_count for name, row_count in row_counts.items()}
+        logs = {path: world.get_log(options.firm, row_count) for path, row_count in paths.items() if not path.exists()}
+        list(executor.map(write_parquet, logs.values(), logs))
+    # Otherwise the first fsync of a run would wait for the logs to be written back.
+    os.sync()
+
+
+def run_benchmark(directory, options):
+    write_logs(directory, options)
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
+    log_path, runs, peer_settings = directory / "first.parquet", {}, {}
+    for repeat in range(options.repeats):
+        subprocess.run(["rm", "-rf", directory / "state"], check=True)
+        runs.setdefault("first round", []).append(run_child("fedrouter", log_path, directory))
+        runs.setdefault("next round", []).append(run_child("fedrouter", directory / "next.parquet", directory))
+        for peer in () if options.no_peers else ("faiss", "scikit-learn"):
+            for setting in PEER_SETTINGS if repeat == 0 else {PEER_SETTINGS[0], peer_settings[peer]}:
+                run = run_child(peer, log_path, directory, setting)
+                runs.setdefault(f"{peer} {setting}", []).append(run)
+                if repeat == 0:
+                    peer_settings[peer] = min(
+                        (setting, peer_settings.get(peer, setting)), key=lambda s: runs[f"{peer} {s}"][0]["inertia"]
+                    )
+                    if run["inertia"] <= INERTIA_TOLERANCE * runs["first round"][0]["inertia"]:
+                        break
+    rows = {name: describe_runs(name, values) for name, values in runs.items()}
+    print(format_value(list(rows.values())))
+    seconds = rows["first round"]["seconds"]
+    ledger_size = sum(path.stat().st_size for path in (directory / "state").rglob("*") if path.is_file())
+    print(f"log {log_path.stat().st_size / 2**20:.0f} MiB, ledger {ledger_size / 2**20:.0f} MiB")
+    print(
+        f"{1e6 * seconds / options.rows:.2f} us/row; next round {seconds / rows['next round']['seconds']:.1f}x faster"
+    )
+    for peer, setting in peer_settings.items():
+        print(f"{rows[f'{peer} {setting}']['seconds'] / seconds:.2f}x {peer} {setting}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    for name, default in (("rows", 2_000_000), ("cores", 4), ("repeats", 3), ("seed", 7), ("firm", 11)):
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--family", default="default")
+    parser.add_argument("--no-peers", action="store_true")
+    parser.add_argument("--directory", type=Path, help="keep the generated logs here and reuse them")
+    parser.add_argument("--child", nargs=5, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.child:
+        contender, log_path, directory, *setting = options.child
+        print(json.dumps(measure_run(contender, Path(log_path), Path(directory), *map(int, setting))))
+        return
+    with tempfile.TemporaryDirectory() as directory:
+        run_benchmark(options.directory or Path(directory), options)
+
+
+if __name__ == "__main__":
+    main()
