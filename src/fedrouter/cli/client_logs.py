@@ -166,5 +166,5 @@ def _format_report(report: "EvaluationReport") -> str:
         f"Models: {', '.join(report.measured_models)}. Best single model: {report.best_single_model}.\n\n"
         f"{format_value(rows)}\n\n"
         f"Unrestricted, the table sends {report.untried_share:.1%} of queries to models that this log lacks. "
-        f"It predicts {report.predicted_gain_from_untried_models:+.4f} more utility from them; the log cannot measure that."
+        f"It predicts {report.predicted_gain_from_untried_models:+.4f} more utility from them, which is not measurable."
     )

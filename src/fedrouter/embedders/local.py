@@ -61,7 +61,7 @@ class LocalEmbedder(Embedder):
             ):
                 batches.append([])
             batches[-1].append(row)
-        vectors = {}
+        vectors: dict[int, NDArray[np.float32]] = {}
         with ThreadPoolExecutor(self._thread_count, "embedder") as executor:
             results = executor.map(lambda rows: self._run_model([token_ids[row] for row in rows]), batches)
             for rows, result in zip(batches, results, strict=True):

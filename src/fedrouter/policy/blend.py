@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.container import ArraySchema, ContainerFormat
 from fedrouter.formats.federation import EmbeddingSpace, ModelName
 from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
@@ -54,7 +54,7 @@ class Blend:
 
     def __post_init__(self) -> None:
         shape = (self.quality.size,)
-        schema = {
+        schema: ArraySchema = {
             "queries": (np.int8, (*shape, self.header.embedding_space.dimension)),
             "model_indices": (np.uint8, shape),
             "quality": (np.float32, shape),

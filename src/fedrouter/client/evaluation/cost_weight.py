@@ -57,7 +57,7 @@ def recommend_cost_weight(
     if not is_acceptable(outcome) or outcome.expected_quality < (min_quality or 0):
         raise InvalidInputError(
             f"no cost_weight meets budget={budget} and min_quality={min_quality}; the closest, "
-            f"{outcome.cost_weight:g}, gives quality={outcome.expected_quality:.3f} at cost={outcome.expected_cost:.3g}",
+            f"{outcome.cost_weight:g}, has quality={outcome.expected_quality:.3f} at cost={outcome.expected_cost:.3g}",
             "unreachable_target",
         )
     return outcome

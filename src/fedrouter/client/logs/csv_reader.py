@@ -42,30 +42,41 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
     header_index, delimiter, names = _find_header(path, lines, request)
     if header_index + 1 == len(lines):
         return
-    skipped_rows: dict[int, Problem] = {}
+    selected_names, locations = request.select_columns(names), request.find_locations(names)
+    min_field_count = max(names.index(name) for field in request.required_fields for name, _ in locations[field]) + 1
+    # Rows whose field count differs from the header's, by row number.
+    irregular_rows: dict[int, str] = {}
 
-    def skip_row(row: Any) -> str:
-        is_empty = not row.text.strip(f'{_DELIMITERS}" \r\n\x1a')
-        skipped_rows[row.number] = Problem.NONE if is_empty else Problem.MALFORMED_ROW
+    def set_row_aside(row: Any) -> str:
+        irregular_rows[row.number] = row.text
         return "skip"
 
-    def create_batch(batch: pa.RecordBatch, numbers: NDArray[np.int64], unreadable: dict[int, Problem]) -> RawBatch:
-        is_filled = np.zeros(len(numbers), np.bool_)
-        for column in batch.columns:
-            is_filled |= column.is_valid().to_numpy(zero_copy_only=False)
+    def create_batch(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> RawBatch:
+        repaired_rows, unreadable_rows = {}, {}
+        for number, text in texts.items():
+            cells = _split_row(text, delimiter)
+            # Exporters omit trailing empty cells, or end each row with a delimiter.
+            if cells and min_field_count <= len(cells) and not any(cells[len(names) :]) and text.count('"') % 2 == 0:
+                repaired_rows[number] = {name: cell or None for name, cell in zip(names, cells, strict=False)}
+            elif text.strip(f'{_DELIMITERS}" \r\n\x1a'):
+                unreadable_rows[number] = Problem.MALFORMED_ROW
+        if repaired_rows:
+            batch = pa.concat_batches([batch, pa.RecordBatch.from_pylist(list(repaired_rows.values()), batch.schema)])
+            numbers, order = np.unique(np.append(numbers, list(repaired_rows)), return_index=True)
+            batch = batch.take(order)
+        is_filled = np.any([column.is_valid().to_numpy(zero_copy_only=False) for column in batch.columns], axis=0)
         if not is_filled.all():
             batch, numbers = batch.filter(is_filled), numbers[is_filled]
         columns = dict(zip(batch.column_names, batch.columns, strict=True))
-        return RawBatch(Segment(path), numbers, request.extract_fields(columns), unreadable)
+        return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows)
 
-    selected_names = request.select_columns(names)
     reader = pyarrow.csv.open_csv(
         pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower())),
         pyarrow.csv.ReadOptions(
             use_threads=False, block_size=BLOCK_SIZE, skip_rows=header_index + 1, column_names=names, encoding=encoding
         ),
         pyarrow.csv.ParseOptions(
-            delimiter=delimiter, newlines_in_values=True, ignore_empty_lines=False, invalid_row_handler=skip_row
+            delimiter=delimiter, newlines_in_values=True, ignore_empty_lines=False, invalid_row_handler=set_row_aside
         ),
         pyarrow.csv.ConvertOptions(
             include_columns=selected_names,
@@ -77,20 +88,30 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
     next_number = header_index + 2
     with reader:
         for batch in reader:
-            candidates = np.arange(next_number, next_number + batch.num_rows + len(skipped_rows))
-            numbers = candidates[~np.isin(candidates, list(skipped_rows))][: batch.num_rows]
+            candidates = np.arange(next_number, next_number + batch.num_rows + len(irregular_rows))
+            numbers = candidates[~np.isin(candidates, list(irregular_rows))][: batch.num_rows]
             next_number = int(numbers[-1]) + 1 if len(numbers) else next_number
-            passed_rows = {number: skipped_rows.pop(number) for number in list(skipped_rows) if number < next_number}
-            yield partial(create_batch, batch, numbers, {n: problem for n, problem in passed_rows.items() if problem})
-    empty_batch = pa.RecordBatch.from_pylist([], reader.schema)
-    yield partial(create_batch, empty_batch, np.arange(0), {n: p for n, p in skipped_rows.items() if p})
+            while next_number in irregular_rows:
+                next_number += 1
+            texts = {number: irregular_rows.pop(number) for number in list(irregular_rows) if number < next_number}
+            yield partial(create_batch, batch, numbers, texts)
+    if irregular_rows:
+        yield partial(create_batch, pa.RecordBatch.from_pylist([], reader.schema), np.arange(0), irregular_rows)
+
+
+def _split_row(text: str, delimiter: str) -> list[str]:
+    """Return no cell for a row that the csv module refuses, such as one with a cell of over 128 KiB."""
+    try:
+        return next(csv.reader([text], delimiter=delimiter), [])
+    except csv.Error:
+        return []
 
 
 def _find_header(path: Path, lines: list[str], request: FieldRequest) -> tuple[int, str, list[str]]:
     """Return the line index, the delimiter and the cells of the line that names the most requested fields."""
     best_count, best_header = 0, None
-    for (index, line), delimiter in itertools.product(enumerate(lines[:-1] or lines), _DELIMITERS):
-        names = next(csv.reader([line], delimiter=delimiter), [])
+    for (index, line), delimiter in itertools.product(enumerate(lines[: MAX_TITLE_LINE_COUNT + 1]), _DELIMITERS):
+        names = _split_row(line, delimiter)
         field_count = len(request.find_locations(set(names))) if len(names) < 2000 else 0
         if field_count > best_count:
             best_count, best_header = field_count, (index, delimiter, names)

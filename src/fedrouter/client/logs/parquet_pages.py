@@ -21,7 +21,7 @@ from fedrouter.errors import InvalidLogError
 TARGET_VALUE_COUNT = 1 << 21
 _MAX_VALUE_COUNT = 1 << 25
 _MAX_HEADER_SIZE = 512
-_VALUE_TYPES = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
+_VALUE_TYPES: dict[str, np.dtype[Any]] = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
 _CODECS = ("UNCOMPRESSED", "SNAPPY", "ZSTD", "GZIP", "BROTLI")
 # Enumerations and field numbers of parquet.thrift.
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
@@ -74,6 +74,14 @@ class PageRun:
             pa.Array.from_buffers(pa.float32(), start, [None, buffer]), self.dimension
         )
 
+    def has_uniform_first_page(self) -> bool:
+        with self.path.open("rb", buffering=0) as file:
+            try:
+                self._skip_levels(self._read_page(file.fileno(), self.pages[0]), self.pages[0], 0)
+            except InvalidLogError:
+                return False
+        return True
+
     def _read_page(self, descriptor: int, page: Page) -> NDArray[np.uint8]:
         content = os.pread(descriptor, page.compressed_size, page.offset)
         if self.codec != "UNCOMPRESSED" and page.is_compressed:
@@ -101,7 +109,7 @@ class PageRun:
             or np.count_nonzero(repetition_levels) != page.value_count - len(row_starts)
             or definition_levels.min() != self.max_definition_level
         ):
-            raise InvalidLogError(f"{self.path} has embeddings of different dimensions, expected one dimension")
+            raise InvalidLogError(f"{self.path} has embeddings of different dimensions or with a null value")
         return content
 
 
@@ -115,8 +123,8 @@ def plan_page_runs(path: Path, metadata: Any, row_group_index: int, column_index
     chunk = row_group.column(column_index)
     dimension, remainder = divmod(chunk.num_values, max(row_group.num_rows, 1))
     is_supported = chunk.physical_type in _VALUE_TYPES and chunk.compression in _CODECS
-    has_no_null = chunk.is_stats_set and chunk.statistics.has_null_count and chunk.statistics.null_count == 0
-    if not (is_supported and has_no_null and schema.max_repetition_level == 1) or remainder or dimension < 2:
+    null_count = chunk.statistics.null_count if chunk.is_stats_set else None
+    if not (is_supported and schema.max_repetition_level == 1) or null_count or remainder or dimension < 2:
         return None
     offset = get_chunk_offset(chunk)
     runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.num_values
@@ -133,7 +141,10 @@ def plan_page_runs(path: Path, metadata: Any, row_group_index: int, column_index
             value_type, max_level = _VALUE_TYPES[chunk.physical_type], schema.max_definition_level
             runs.append(PageRun(path, pages, dictionary_page, chunk.compression, value_type, max_level, dimension))
             pages, run_value_count = [], 0
-    return None if remaining_count or pages else runs
+    if remaining_count or pages:
+        return None
+    # Without statistics, null rows could make `dimension` a mere mean. Then the first row has another length.
+    return runs if null_count == 0 or runs[0].has_uniform_first_page() else None
 
 
 def _read_page_headers(path: Path, offset: int, end: int) -> Iterator[tuple[int, Page | None]]:

@@ -44,7 +44,9 @@ class ConvertedBatch:
 def create_field_request(config: LogConfig) -> FieldRequest:
     """Return the fields that `RowConverter` needs."""
     preset = PRESETS[config.preset]
-    candidates = dict(preset.columns) | {role: (name,) for role, name in config.columns.items()}
+    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | {
+        role: (name,) for role, name in config.columns.items()
+    }
     if config.embeddings or (config.embedder and not config.embedding_space):
         del candidates["embedding"]  # With an embedder, vectors of an undeclared space must not be mixed in.
     if not config.embedder:
@@ -52,7 +54,9 @@ def create_field_request(config: LogConfig) -> FieldRequest:
     if config.scores:
         del candidates["quality"]
     expected_roles = ["model", "quality", "query" if config.embedder else "embedding", *config.columns]
-    required_fields = [role for role in expected_roles + ["cost"] * (not config.default_costs) if role in candidates]
+    required_fields: list[str] = [
+        role for role in expected_roles + ["cost"] * (not config.default_costs) if role in candidates
+    ]
     for name, join in (("score_key", config.scores), ("embedding_key", config.embeddings)):
         if join:
             default_keys = (join.key, *KEY_COLUMNS) if join.key else KEY_COLUMNS

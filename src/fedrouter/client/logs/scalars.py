@@ -158,7 +158,8 @@ def _convert_identifiers(cells: pa.Array) -> pa.Array:
     if pa.types.is_integer(cells.type):
         return cells.cast(pa.string())
     text = convert_to_text(cells)
-    return pc.replace_substring_regex(text, r"^(\d+)\.0$", r"\1") if pc.any(pc.ends_with(text, ".0")).as_py() else text
+    is_affected = pc.any(pc.or_(pc.ends_with(text, ".0"), pc.ends_with(text, ",0"))).as_py()
+    return pc.replace_substring_regex(text, r"^(\d+)[.,]0$", r"\1") if is_affected else text
 
 
 def normalize_label(value: object) -> str:

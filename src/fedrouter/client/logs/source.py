@@ -1,6 +1,7 @@
 """`FileLog`: the LogSource for files."""
 
 import itertools
+import os
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -246,7 +247,7 @@ def open_log(
     if embedding_space_name and not config.embedding_space and not config.embedder:
         config = replace(config, embedding_space=embedding_space_name)
     try:
-        paths = [Path(entry) for entry in (path if isinstance(path, list | tuple) else [path])]
+        paths = [Path(entry) for entry in ([path] if isinstance(path, str | os.PathLike) else path)]
     except TypeError:
         raise InvalidLogError(f"log has type={type(path).__name__}, expected a path or a list of paths") from None
     return FileLog(paths, config, Path(cache_directory) if cache_directory else None)

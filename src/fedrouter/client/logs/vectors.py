@@ -11,11 +11,19 @@ from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.scalars import convert_to_text, get_string_buffers
 from fedrouter.formats.federation import MAX_DIMENSION
 
-# Lengths below zero are negated Problem codes, or this mark for a cell that is not a list.
-_NOT_A_LIST = -255
-_INVALID, _ELIDED = -int(Problem.INVALID_EMBEDDING), -int(Problem.ELIDED_EMBEDDING)
-_MISSING, _ZERO = -int(Problem.MISSING_EMBEDDING), int(Problem.ZERO_EMBEDDING)
-_NON_FINITE = int(Problem.NON_FINITE_EMBEDDING)
+# Statuses that replace a length. They are literals because Numba's cache does not notice a change in another file.
+_MISSING, _INVALID, _ELIDED, _NON_FINITE, _ZERO, _NOT_A_LIST = -1, -2, -3, -4, -5, -6
+_PROBLEMS_BY_STATUS = np.array(
+    [
+        Problem.NONE,
+        Problem.MISSING_EMBEDDING,
+        Problem.INVALID_EMBEDDING,
+        Problem.ELIDED_EMBEDDING,
+        Problem.NON_FINITE_EMBEDDING,
+        Problem.ZERO_EMBEDDING,
+    ],
+    np.uint8,
+)
 _MAX_EXPONENT = 300
 _POWERS_OF_TEN = np.array([float(f"1e{exponent}") for exponent in range(-_MAX_EXPONENT, _MAX_EXPONENT + 1)])
 _MIN_BASE64_LENGTH = 12
@@ -24,11 +32,11 @@ _MIN_BASE64_LENGTH = 12
 def parse_embeddings(cells: pa.Array, dimension: int) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
     """Return [n, dimension] values and [n] Problem codes. The values of a row with a problem are undefined."""
     values, lengths = _read_cells(cells, dimension)
-    problems = np.maximum(-lengths, 0).astype(np.uint8)
-    mark_rows(problems, lengths != dimension, Problem.WRONG_DIMENSION)
     bits = values.view(np.uint32)
     bits.flags.writeable = False
-    _check_values(bits, problems)
+    _check_values(bits, lengths)
+    problems = _PROBLEMS_BY_STATUS[np.maximum(-lengths, 0)]
+    mark_rows(problems, lengths != dimension, Problem.WRONG_DIMENSION)
     return values, problems
 
 
@@ -92,13 +100,13 @@ def _copy_bytes(content: bytes, output: NDArray[np.float32]) -> int:
 
 
 @numba.njit(cache=True, nogil=True)
-def _check_values(bits: NDArray[np.uint32], problems: NDArray[np.uint8]) -> None:
+def _check_values(bits: NDArray[np.uint32], lengths: NDArray[np.int64]) -> None:
     for row in range(len(bits)):
         largest = np.uint32(0)
         for column in range(bits.shape[1]):
             largest = max(largest, np.uint32(bits[row, column] & 0x7FFFFFFF))
-        if problems[row] == 0:
-            problems[row] = _NON_FINITE if largest >= 0x7F800000 else _ZERO if largest == 0 else 0
+        if lengths[row] == bits.shape[1] and not 0 < largest < 0x7F800000:
+            lengths[row] = _NON_FINITE if largest else _ZERO
 
 
 @numba.njit(cache=True, nogil=True)
@@ -160,7 +168,7 @@ def _parse_list(text: NDArray[np.uint8], output: NDArray[np.float32]) -> int:
                 position = _skip_word(text, end + 1)
                 continue
             is_special = 3 <= end - position <= 8 and (character | 32 == ord("n") or character | 32 == ord("i"))
-            return -_NON_FINITE if is_special else _INVALID
+            return _NON_FINITE if is_special else _INVALID
         position += 1
     if depth != 0 or is_sparse:
         return _INVALID

@@ -1,0 +1,121 @@
+"""Times log import against PyArrow and pandas reading the same file into a float32 matrix and three columns.
+
+python -m benchmarks.logs.import_speed [--rows 2000000] [--text-rows 100000] [--small-rows 2000]
+
+Each reader runs in its own process: one pass over a small file to load code, then the timed passes.
+"""
+
+import argparse
+import json
+import multiprocessing
+import resource
+import statistics
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.json
+import pyarrow.parquet as pq
+
+from fedrouter.client.logs import open_log
+from fedrouter.formats.federation import EmbeddingSpace
+
+MODELS = [f"model-{index}" for index in range(5)]
+DIMENSION = 256
+
+
+def write_file(path, row_count):
+    """Write with each tool's defaults, and return the checksum that every reader must reproduce."""
+    rng = np.random.default_rng(row_count)
+    values = rng.standard_normal(row_count * DIMENSION, np.float32) / 16
+    table = pa.table(
+        {
+            "embedding": pa.ListArray.from_arrays(np.arange(row_count + 1, dtype="i4") * DIMENSION, values),
+            "model": pa.array(MODELS).take(rng.integers(0, len(MODELS), row_count)),
+            "quality": rng.random(row_count),
+            "cost": rng.uniform(0.001, 0.01, row_count),
+        }
+    )
+    if path.suffix == ".parquet":
+        pq.write_table(table, path)
+    elif path.suffix == ".jsonl":
+        table.to_pandas().to_json(path, orient="records", lines=True)
+    else:
+        texts = pc.binary_join(table["embedding"].cast(pa.list_(pa.string())), ",")
+        pyarrow.csv.write_csv(table.set_column(0, "embedding", pc.binary_join_element_wise("[", texts, "]", "")), path)
+    return compute_checksum(values.reshape(-1, DIMENSION))
+
+
+def compute_checksum(matrix):
+    return float(matrix[:, -1].sum(dtype=np.float64))
+
+
+def read_with_fedrouter(path):
+    return sum(compute_checksum(batch.embeddings) for batch in open_log(path).read_batches(MODELS, EmbeddingSpace()))
+
+
+def read_with_pyarrow(path):
+    column = {".parquet": pq.read_table, ".jsonl": pyarrow.json.read_json, ".csv": pyarrow.csv.read_csv}[path.suffix](
+        path
+    )[0]
+    if path.suffix == ".csv":
+        column = pc.split_pattern(pc.utf8_trim(column, "[]"), ",")
+    matrices = (chunk.flatten().cast(pa.float32()).to_numpy().reshape(-1, DIMENSION) for chunk in column.chunks)
+    return sum(map(compute_checksum, matrices))
+
+
+def read_with_pandas(path):
+    if path.suffix == ".csv":
+        column = pd.read_csv(path).embedding.map(json.loads)
+    else:
+        column = (pd.read_parquet(path) if path.suffix == ".parquet" else pd.read_json(path, lines=True)).embedding
+    return compute_checksum(np.array(column.tolist(), np.float32))
+
+
+def time_reader(reader, path, small_path, expected_checksum, repeat_count):
+    reader(small_path)
+    durations = []
+    for _ in range(repeat_count):
+        start = time.perf_counter()
+        checksum = reader(path)
+        durations.append(time.perf_counter() - start)
+        assert abs(checksum - expected_checksum) < 1e-3, (reader.__name__, checksum, expected_checksum)
+    return statistics.median(durations), max(durations), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
+
+
+def run_in_process(function, *arguments):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        return executor.submit(function, *arguments).result()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=2_000_000)
+    parser.add_argument("--text-rows", type=int, default=100_000)
+    parser.add_argument("--small-rows", type=int, default=2000)
+    parser.add_argument("--formats", nargs="+", default=["parquet", "csv", "jsonl"])
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    for suffix in arguments.formats:
+        with tempfile.TemporaryDirectory() as directory:
+            row_counts = arguments.small_rows, arguments.rows if suffix == "parquet" else arguments.text_rows
+            paths = [Path(directory) / f"{row_count}.{suffix}" for row_count in row_counts]
+            for path, row_count in zip(paths, row_counts, strict=True):
+                checksum = run_in_process(write_file, path, row_count)
+                line = f"{path.name} {path.stat().st_size / 1e6:.0f} MB:"
+                for reader in (read_with_fedrouter, read_with_pyarrow, read_with_pandas):
+                    median, worst, memory = run_in_process(
+                        time_reader, reader, path, paths[0], checksum, arguments.repeats
+                    )
+                    line += f" {reader.__name__.split('_')[-1]} {median:.4f} s (worst {worst:.4f}) {memory} MiB;"
+                print(line, flush=True)
+
+
+if __name__ == "__main__":
+    main()

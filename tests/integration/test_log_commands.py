@@ -1,0 +1,71 @@
+"""A firm's first day on a running cluster: a text export, check, upload, evaluate and blend."""
+
+import json
+
+import numpy as np
+import pandas as pd
+
+import fedrouter
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.formats.credentials import load_credentials
+from tests.support.cluster import DEFAULT_MODELS, run_command
+from tests.support.logs import MARKER, serve_embeddings, write_config
+
+
+def write_export(path, row_count=1500):
+    rng = np.random.default_rng(0)
+    models = rng.integers(0, 3, row_count)
+    columns = {
+        "Prompt": [f"{MARKER} question {index}" for index in range(row_count)],
+        "Model": np.array(["Vendor/Small-2026", "medium", "large"])[models],
+        "Stars": rng.binomial(4, np.array([0.3, 0.8, 0.85])[models]) + 1,
+        "Cost": np.array([0.001, 0.004, 0.03])[models],
+    }
+    pd.DataFrame(columns).to_csv(path, sep=";", decimal=",", index=False)
+
+
+def test_text_export_from_check_to_blended_decision(create_cluster, tmp_path):
+    log_path, credentials_path = tmp_path / "export.csv", tmp_path / "firm.json"
+    write_export(log_path)
+    with serve_embeddings() as server:
+        config = f"""columns = {{query = "Prompt", quality = "Stars"}}
+            aliases = {{"vendor/small*" = "small"}}
+            embedder = {{model = "mock", dimension = 8, base_url = "{server.url}"}}\n"""
+
+        def run_client(command, *arguments, config_text=config + "score_range = [1, 5]", expected_status=0):
+            options = "--log-config", write_config(tmp_path, config_text), "--credentials", credentials_path
+            result = run_command("client", command, log_path, *options, *arguments, expected_status=expected_status)
+            assert MARKER not in result.stdout + result.stderr
+            return json.loads(result.stdout) if "--json" in arguments else result.stdout
+
+        embedder = create_embedder(EmbedderSettings(model="mock", dimension=8, base_url=server.url))
+        cluster = create_cluster(DEFAULT_MODELS, dimension=8, embedding_space=embedder.embedding_space.name)
+        state = "--state-directory", tmp_path / "state"
+        with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
+            admin.add_firm("firm", 1500).save(credentials_path)
+            assert "invalid: quality_out_of_range" in run_client("check", config_text=config, expected_status=1)
+            refusal = run_client("check", "--json", config_text=config.replace("mock", "other"), expected_status=1)
+            assert refusal["error"]["code"] == "embedding_space_mismatch"
+            assert run_client("check", "--json")["usable_row_count"] == 1500
+            assert server.inputs == []
+            assert run_client("evaluate", "--json", expected_status=75)["error"]["code"] == "no_table"
+            admin.open_round(600)
+            run_client("upload", *state)
+            version = admin.close_round().table_version
+
+        report = run_client("evaluate", *state, "--plot", tmp_path / "frontier.png", "--budget", 0.005, "--json")
+        assert (report["table_version"], report["best_single_model"]) == (version, "medium")
+        assert abs(report["results"][0]["quality"]["mean"] - 0.8) < 0.06
+        assert report["recommendation"]["expected_cost"] <= 0.005
+        assert (tmp_path / "frontier.png").read_bytes().startswith(b"\x89PNG")
+        blend = run_client("blend", *state, "--output", tmp_path / "firm.blend", "--json")
+        assert len(server.inputs) == 1500  # Each text was embedded once, by the upload.
+        embedding = embedder.embed_texts(["a new question"])[0]
+
+    router = fedrouter.Router(credentials_path, data_directory=tmp_path / "node", blend_path=tmp_path / "firm.blend")
+    try:
+        decision = router.route(embedding, cost_weight=10.0)
+    finally:
+        router.close()
+    assert (decision.model, decision.table_version, decision.blend_digest) == ("medium", version, blend["blend_digest"])

@@ -1,0 +1,102 @@
+import asyncio
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedrouter.embedders import EmbedderSettings, create_embedder, endpoint, extract_query_text
+from fedrouter.embedders.base import EmbedderError
+from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache
+from fedrouter.errors import EmbeddingSpaceError, RetryLaterError
+from tests.support.logs import MARKER, assert_no_marker, compute_mock_vector, serve_embeddings
+
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+
+
+def create_endpoint_embedder(server, **changes):
+    return create_embedder(EmbedderSettings(**{"model": "mock", "dimension": 8, "base_url": server.url} | changes))
+
+
+def compute_expected_vectors(texts):
+    vectors = np.stack([compute_mock_vector(text)[:8] for text in texts])
+    return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
+
+
+def test_query_text_of_parts_null_content_and_tool_messages():
+    parts = [{"type": "text", "text": "one"}, {"type": "image_url", "image_url": {}}, {"type": "text", "text": "two"}]
+    messages = [
+        {"role": "system", "content": "rules"},
+        {"role": "user", "content": "earlier"},
+        {"role": "user", "content": parts},
+        {"role": "assistant", "content": None, "tool_calls": []},
+        {"role": "tool", "content": "result"},
+    ]
+    assert extract_query_text(messages) == "one\ntwo"
+    assert extract_query_text([*messages[:2], {"role": "user", "content": parts[1:2]}]) == "earlier"
+    assert extract_query_text(messages[3:]) == "result"
+    assert extract_query_text([None, {"role": "user", "content": 3}]) == extract_query_text(None) == ""
+
+
+@pytest.mark.parametrize("use_base64", [True, False])
+def test_endpoint_vectors_are_matched_by_index(use_base64, monkeypatch):
+    monkeypatch.setenv("TEST_EMBEDDER_KEY", "key")
+    texts = [f"query {index}" for index in range(70)]
+    with serve_embeddings(use_base64=use_base64) as server:
+        embedder = create_endpoint_embedder(server, api_key_variable="TEST_EMBEDDER_KEY")
+        np.testing.assert_allclose(embedder.embed_texts(texts), compute_expected_vectors(texts), atol=1e-6)
+        np.testing.assert_array_equal(asyncio.run(embedder.embed_texts_async(texts)), embedder.embed_texts(texts))
+    assert server.authorization == "Bearer key"
+
+
+def test_long_and_empty_texts_fit_the_endpoint():
+    contract = "条款" * 50_000
+    with serve_embeddings(max_bytes=8192) as server:
+        assert create_endpoint_embedder(server).embed_texts([contract, "", "\ud800"]).shape == (3, 8)
+    assert server.inputs[0] == contract[:2666]
+
+
+@pytest.mark.parametrize(("statuses", "error_class"), [([400], EmbedderError), ([503] * 3, RetryLaterError)])
+def test_endpoint_error_does_not_quote_the_query(statuses, error_class, monkeypatch):
+    monkeypatch.setattr(endpoint, "RETRY_DELAYS_SECONDS", (0, 0))
+    with serve_embeddings([429, 200, *statuses]) as server:
+        embedder = create_endpoint_embedder(server)
+        assert embedder.embed_texts(["retried"]).shape == (1, 8)
+        with pytest.raises(error_class, match=f"http_status={statuses[0]}") as raised:
+            embedder.embed_texts([MARKER])
+    assert_no_marker(raised.value)
+
+
+def test_identity_covers_model_dimension_and_truncation_but_not_the_address():
+    with serve_embeddings() as server:
+        changes = [{}, {"model": "other"}, {"dimension": 6}, {"max_bytes": 100}, {"base_url": f"{server.url}/x"}]
+        names = [create_endpoint_embedder(server, **entry).embedding_space.name for entry in changes]
+        with pytest.raises(EmbeddingSpaceError, match="dimension=12"):
+            create_endpoint_embedder(server, dimension=16).embed_texts(["x"])
+    assert len(set(names[:4])) == 4
+    assert names[4] == names[0]
+
+
+def test_cache_of_format_version_1_is_reused_within_its_space_only(tmp_path):
+    shutil.copy(FIXTURE_DIRECTORY / "embeddings-v1.sqlite3", tmp_path / FILE_NAME)
+    with serve_embeddings() as server:
+        with EmbeddingCache(create_endpoint_embedder(server), tmp_path) as cache:
+            texts = ["stored", MARKER, MARKER]
+            np.testing.assert_allclose(cache.embed_texts(texts), compute_expected_vectors(texts), atol=1e-6)
+        with EmbeddingCache(create_endpoint_embedder(server, model="other"), tmp_path) as cache:
+            cache.embed_texts(["stored"])
+    assert server.inputs == [MARKER, "stored"]
+    assert MARKER.encode() not in (tmp_path / FILE_NAME).read_bytes()
+
+
+def test_local_model_embeds_by_meaning_without_a_provider():
+    embedder = create_embedder(EmbedderSettings(model="Xenova/all-MiniLM-L6-v2", dimension=256, thread_count=2))
+    texts = ["Terminate the lease early", "End the rental agreement ahead of time", "File a patent", "clause " * 60_000]
+    vectors = embedder.embed_texts(texts)
+    assert vectors[0] @ vectors[1] > vectors[0] @ vectors[2] + 0.3
+    np.testing.assert_allclose(asyncio.run(embedder.embed_texts_async(texts[:1])), vectors[:1], atol=1e-5)
+
+
+def test_missing_local_model_names_the_cause(tmp_path):
+    with pytest.raises(EmbedderError, match="cannot load the embedder model='mine'"):
+        create_embedder(EmbedderSettings(model="mine", directory=tmp_path))

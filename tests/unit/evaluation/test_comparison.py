@@ -1,0 +1,102 @@
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
+from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
+from fedrouter.client.evaluation.estimator import OutcomeEstimator
+from fedrouter.client.evaluation.sampling import create_blend
+from fedrouter.client.logs import open_log
+from fedrouter.errors import InvalidInputError, InvalidLogError
+from fedrouter.policy.reference import choose_models, compute_estimates
+from tests.support.samples import create_table_data
+
+VERSION = 1_800_000_000_000
+MODELS = ("a", "untried", "b", "c")
+TABLE = create_table_data(VERSION, MODELS, dimension=16)
+
+
+def compute_true_quality(embeddings):
+    """The table is right, except that queries with a positive first value are harder for every model."""
+    return compute_estimates(TABLE, embeddings).quality * np.where(embeddings[:, :1] > 0, 0.4, 1)
+
+
+def create_log(path, row_count, later_row_count=0, reverse=False):
+    """Hard queries mostly went to model c, so plain means per model are misleading."""
+    rng = np.random.default_rng(1)
+    embeddings = rng.normal(size=(row_count, 16)).astype(np.float32)
+    prefers_c = (embeddings[:, 0] > 0) & (rng.random(row_count) < 0.7)
+    cells = np.arange(row_count), np.where(prefers_c, 3, rng.choice([0, 2, 3], row_count, p=[0.45, 0.45, 0.1]))
+    columns = {
+        "embedding": list(embeddings),
+        "model": np.array(MODELS)[cells[1]],
+        "quality": rng.random(row_count) < compute_true_quality(embeddings)[cells],
+        "cost": compute_estimates(TABLE, embeddings).cost[cells],
+        "timestamp": VERSION + np.arange(row_count) + 1 - (row_count - later_row_count),
+    }
+    pd.DataFrame(columns)[:: -1 if reverse else 1].to_parquet(path)
+    return open_log(path)
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    return hold_out_rows(create_log(tmp_path_factory.mktemp("log") / "log.parquet", 50_000, 30_000), TABLE)
+
+
+def test_estimator_matches_a_hand_computed_value():
+    estimator = OutcomeEstimator(
+        query_indices=np.arange(2),
+        logged_models=np.array([0, 1]),
+        observed=np.array([[1.0, 0.0], [0.1, 0.1]]),
+        predicted=np.full((2, 2, 2), 0.5),
+        propensities=np.array([[0.25, 0.75], [0.005, 0.995]]),
+    )
+    expected_quality = [2.5, 0.5]  # 0.5 + (1 - 0.5) / 0.25; the second row used another model.
+    assert estimator.estimate_outcomes(np.array([0, 0]))[0].tolist() == expected_quality
+    assert estimator.compute_unmeasurable_share(np.array([0, 0])) == 0.5
+
+
+def test_intervals_cover_the_truth_in_a_confounded_log(data):
+    report = compare_routers(data, 10)
+    assert (report.held_out_rows, report.held_out_row_count) == ("later_than_table", 30_000)
+    true_quality = compute_true_quality(data.rows.queries.astype(np.float32))[:, data.models]
+    for result, choices in zip(report.results, data.choose_models(10, None), strict=True):
+        assert (
+            abs(result.quality.mean - true_quality[np.arange(30_000), choices].mean())
+            < 1.5 * result.quality.margin
+            < 0.03
+        )
+    assert all(result.shared_table_gain.mean > result.shared_table_gain.margin for result in report.results[1:])
+    mean_of_c = data.estimator.estimate_outcomes(np.full(30_000, 2))[0].mean()
+    assert abs(mean_of_c - true_quality[:, 2].mean()) < 0.03
+    assert data.rows.quality[data.rows.model_indices == 3].mean() < true_quality[:, 2].mean() - 0.08
+
+
+def test_untried_share_respects_allowed_models(data):
+    expected_share = np.mean(choose_models(TABLE, data.table_estimates, 10) == 1)
+    assert compare_routers(data, 10).untried_share == expected_share > 0.1
+    restricted = compare_routers(data, 10, ["b"])
+    assert (restricted.untried_share, restricted.best_single_model) == (0, "b")
+
+
+def test_budget_and_quality_floor_give_the_limiting_cost_weight(data):
+    outcome = recommend_cost_weight(TABLE, data.rows, 0.009, None)
+    choices = choose_models(TABLE, data.table_estimates, outcome.cost_weight)
+    assert 0.0085 < data.table_estimates.cost[np.arange(30_000), choices].mean() < 0.0091
+    floor_outcome = recommend_cost_weight(TABLE, data.rows, None, outcome.expected_quality)
+    assert floor_outcome.cost_weight == outcome.cost_weight
+    for budget, min_quality in [(1e-6, None), (None, 0.99), (0.009, outcome.expected_quality + 0.02)]:
+        with pytest.raises(InvalidInputError, match="no cost_weight meets"):
+            recommend_cost_weight(TABLE, data.rows, budget, min_quality)
+
+
+def test_small_logs(tmp_path):
+    assert not hold_out_rows(create_log(tmp_path / "log.parquet", 500), TABLE).is_later_than_table
+    with pytest.raises(InvalidLogError, match="row_count=100"):
+        hold_out_rows(create_log(tmp_path / "log.parquet", 100), TABLE)
+
+
+def test_blend_sample_is_bounded_and_independent_of_row_order(tmp_path):
+    logs = [create_log(tmp_path / f"{reverse}.parquet", 3000, reverse=reverse) for reverse in (False, True)]
+    first, second = (create_blend(log, TABLE.header.models, TABLE.header.embedding_space, 500) for log in logs)
+    assert (len(first.quality), first.digest) == (500, second.digest)
