@@ -1,0 +1,116 @@
+"""Every `fedrouter admin` command, against a coordinator process."""
+
+import json
+
+import pytest
+
+from fedrouter.cli.main import main
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.table import decode_table
+from tests.support.cluster import run_command
+from tests.support.coordinator import run_coordinator
+
+
+@pytest.fixture
+def coordinator(tmp_path):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        yield coordinator
+
+
+@pytest.fixture
+def run_admin(coordinator, monkeypatch, capsys, tmp_path):
+    """Runs a command line in this process, and returns its JSON value, or its text without `--json`."""
+    monkeypatch.chdir(tmp_path)
+
+    def run(line, expected_status=0):
+        arguments = ["fedrouter", "admin", "--credentials", str(coordinator.credentials_path), *line.split()]
+        monkeypatch.setattr("sys.argv", arguments)
+        with pytest.raises(SystemExit) as exit_info:
+            main()
+        output = capsys.readouterr()
+        assert exit_info.value.code == expected_status, output
+        return json.loads(output.out) if "--json" in line else output.out + output.err
+
+    return run
+
+
+def test_enrolment_can_be_repeated_and_never_loses_a_credential(run_admin, coordinator, tmp_path):
+    run_admin("firm add x --sample-weight 5 --output keys/x.json")
+    token = load_credentials(tmp_path / "keys/x.json").token
+    assert (tmp_path / "keys/x.json").stat().st_mode & 0o777 == 0o600
+    assert "another credential" in run_admin("firm add y --sample-weight 5 --output keys/x.json", 1)
+    assert "another credential" in run_admin("node add y --output coordinator/admin.json", 1)
+    (tmp_path / "firms.csv").write_text("Name;Sample weight\nnew;7\nx;9\n")
+    assert len(run_admin("firm import firms.csv --dry-run --json")["firms"]) == 2
+    assert run_admin("firm import firms.csv --output-directory other --json", 1)["error"]["code"] == "conflict"
+    assert list((tmp_path / "other").iterdir()) == []
+    result = run_admin("firm import firms.csv --output-directory keys --json")
+    assert (result["added_count"], result["existing_count"]) == (1, 1)
+    assert load_credentials(tmp_path / "keys/x.json").token == token
+    run_admin("firm set-weight new --sample-weight 8")
+    run_admin("firm revoke x")
+    assert [list(firm.values())[:3] for firm in run_admin("firm list --json")] == [
+        ["new", "active", 8],
+        ["x", "revoked", 9],
+    ]
+    assert run_admin("firm remove x --json")["state"] == "removed"
+    run_admin("node add edge --output edge.json")
+    assert load_credentials(tmp_path / "edge.json").role == "node"
+    assert run_admin("node revoke edge --json")["state"] == "revoked"
+    assert run_admin("node list --json") == []
+
+
+def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
+    assert "no round" in run_admin("round show", 1)
+    assert "no firm" in run_admin("round open", 1)
+    firms = list(coordinator.admin.add_firms({f"firm-{index}": 100 for index in range(25)}).values())
+    round_id = run_admin("round open --deadline-seconds 600 --json")["round_id"]
+    coordinator.upload(firms[0], round_id)
+    assert "The largest 20 of 24 missing_firms" in run_admin("round close", 1)
+    report = run_admin("round close --json", 1)
+    assert [report[key] for key in ("state", "coverage", "upload_count", "table_version")] == ["refused", 0.04, 1, None]
+    assert run_admin(f"round manifest {round_id} --json")["uploads"][0]["firm_id"] == "firm-0"
+
+    version = coordinator.run_round(firms).table_version
+    assert run_admin("round close --json") == run_admin("round show --json")
+    run_admin(f"table download {version} --output table.bin")
+    assert decode_table((tmp_path / "table.bin").read_bytes(), firms[0].public_key)[1].version == version
+    assert sum(model["traffic_share"] for model in run_admin("table show --json")["models"]) == pytest.approx(1)
+    run_admin("model set-price a --factor 1000 --since 2020-01-01")
+    assert run_admin("table diff --json")["changed_traffic_share"] > 0
+    run_admin("model add d --context-tokens 8192")
+    run_admin("model retire b")
+    assert [model["name"] for model in run_admin("model list --json")] == ["a", "c", "d"]
+    run_admin("round open")
+    new_version = run_admin(f"table republish {version} --json")["table_version"]
+    assert run_admin(f"table diff {version} {new_version} --json")["removed_models"] == ["b"]
+    assert run_admin("table list --json")[0]["cause"] == f"republish {version}"
+    run_admin("round open")
+    assert run_admin("round cancel --json")["state"] == "refused"
+    assert [entry["state"] for entry in run_admin("round list --json")] == [
+        "refused",
+        "refused",
+        "published",
+        "refused",
+    ]
+    assert run_admin("recover --json")["table_version"] > new_version
+
+    assert ">= 20" in run_admin("configure --min-centroid-size 19", 1)
+    run_admin("configure --min-cell-size 10 --retained-rounds 1")
+    run_admin("round schedule", 2)
+    run_admin("round schedule --interval-seconds 86400")
+    status = run_admin("status --json")
+    assert (status["min_cell_size"], status["schedule"]["interval_seconds"]) == (10, 86400)
+    assert run_admin("round schedule --off --json") == {"schedule": None}
+
+
+def test_backup_and_restore_commands(run_admin, coordinator, tmp_path):
+    coordinator.admin.add_firm("x", 100)
+    run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
+    coordinator.process.kill()
+    assert "failed" in run_admin("--retry-seconds 0 status", 75)
+    run_command("coordinator", "restore", "--backup", tmp_path / "backup", "--directory", tmp_path / "restored")
+    with run_coordinator(tmp_path / "restored"):
+        assert run_admin("--retry-seconds 0 round open --json", 75)["error"]["code"] == "restore_detected"
+        assert "backup" in run_admin("recover --json")["cleared_alarm"]
+        assert run_admin("round open --json")["firm_count"] == 1

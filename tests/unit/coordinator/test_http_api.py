@@ -1,0 +1,201 @@
+"""One coordinator process, through HTTP."""
+
+import contextlib
+import itertools
+import json
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import jsonschema
+import pytest
+
+from fedrouter.errors import AuthenticationError, InvalidInputError, SignatureError
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.summary import MAX_SUMMARY_SIZE
+from fedrouter.formats.table import decode_table
+from fedrouter.transport import CoordinatorConnection
+from tests.support.cluster import wait_until
+from tests.support.coordinator import run_coordinator
+from tests.support.samples import create_summary
+
+_firm_indices = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def shared_coordinator(tmp_path_factory):
+    with run_coordinator(tmp_path_factory.mktemp("api") / "coordinator") as coordinator:
+        yield coordinator
+        assert "Traceback" not in coordinator.log_path.read_text()
+
+
+@pytest.fixture
+def coordinator(shared_coordinator):
+    """Each test starts without active firms and without an unfinished round."""
+    yield shared_coordinator
+    admin = shared_coordinator.admin
+    if (latest := admin.get_status().latest_round) and not latest.is_finished:
+        admin.close_round()
+    for firm in admin.list_firms():
+        admin.remove_member(firm.name)
+
+
+def add_firms(coordinator, count):
+    return list(coordinator.admin.add_firms({f"firm-{next(_firm_indices)}": 100 for _ in range(count)}).values())
+
+
+def authorize(credentials):
+    return {"authorization": f"Bearer {credentials.token}"}
+
+
+def send_raw(coordinator, data):
+    connection = socket.create_connection(("127.0.0.1", coordinator.port), timeout=60)
+    connection.sendall(data)
+    return connection
+
+
+def create_upload_head(token, round_id, size):
+    lines = f"PUT /v1/rounds/{round_id}/upload HTTP/1.1", "host: x", f"authorization: Bearer {token}"
+    return "\r\n".join([*lines, f"content-length: {size}", "", ""]).encode()
+
+
+def read_status(connection):
+    with connection, connection.makefile("rb") as file:
+        return int(file.readline().split()[1])
+
+
+def poll_table(credentials, served_table=None, wait_seconds=0.0, name="node"):
+    with CoordinatorConnection(credentials, retry_seconds=0) as connection:
+        poll = TablePoll(name, served_table, wait_seconds)
+        return connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=120).content
+
+
+def test_stalled_uploads_delay_nobody_and_the_round_publishes_without_them(coordinator):
+    firms = add_firms(coordinator, 100)
+    round_id = coordinator.admin.open_round().round_id
+    with contextlib.ExitStack() as stack:
+        for firm in firms[:20]:
+            stack.enter_context(send_raw(coordinator, create_upload_head(firm.token, round_id, 9000) + bytes(4000)))
+        with ThreadPoolExecutor(8) as executor:
+            receipts = list(executor.map(lambda firm: coordinator.upload(firm, round_id), firms[20:]))
+        report = coordinator.admin.close_round()
+    assert (report.state, report.coverage, report.upload_count) == ("published", 0.8, len(receipts))
+    assert {firm.name for firm in report.missing_firms} == {firm.name for firm in firms[:20]}
+
+
+def test_refusals_need_no_body(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    assert read_status(send_raw(coordinator, create_upload_head("unknown", 1, 1000))) == 401
+    assert read_status(send_raw(coordinator, create_upload_head(coordinator.admin.credentials.token, 1, 1000))) == 403
+    assert read_status(send_raw(coordinator, create_upload_head(firm.token, 1, MAX_SUMMARY_SIZE + 1))) == 413
+    assert read_status(send_raw(coordinator, create_upload_head(firm.token, 10**30, 1000))) == 400
+    assert read_status(send_raw(coordinator, b"GET /healthz HTTP/1.1\r\nhost: " + b"x" * 20_000 + b"\r\n\r\n")) == 431
+    assert read_status(send_raw(coordinator, b"not HTTP\r\n\r\n")) == 400
+
+
+def test_request_before_malformed_bytes_gets_its_own_reply(coordinator):
+    assert read_status(send_raw(coordinator, b"GET /healthz HTTP/1.1\r\nhost: x\r\n\r\nnot HTTP\r\n")) == 200
+
+
+def test_chunked_body_has_the_same_limit(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    chunks = (bytes(1 << 20) for _ in range(6))
+    reply = coordinator.http.put("/v1/rounds/1/upload", content=chunks, headers=authorize(firm))
+    assert (reply.status_code, reply.json()["error"]["code"]) == (413, "too_large")
+
+
+def test_firm_cannot_upload_for_another_or_use_the_admin_api(coordinator):
+    firm, other = add_firms(coordinator, 2)
+    node = coordinator.admin.add_node("read-only")
+    round_id = coordinator.admin.open_round().round_id
+    content = create_summary(other.name, round_id=round_id).to_bytes()
+    operations = [value for value in vars(api).values() if isinstance(value, api.Operation)]
+    for credentials in (firm, node):
+        replies = [
+            coordinator.http.put(f"/v1/rounds/{round_id}/upload", content=content, headers=authorize(credentials))
+        ]
+        replies += [coordinator.http.post(operation.path, headers=authorize(credentials)) for operation in operations]
+        assert {reply.status_code for reply in replies} == {403}
+    assert coordinator.admin.get_round().upload_count == 0
+
+
+def test_revocation_takes_effect_at_once_and_no_token_is_stored(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    poll_table(firm)
+    coordinator.admin.revoke_member(firm.name)
+    with pytest.raises(AuthenticationError):
+        poll_table(firm)
+    for path in (*coordinator.directory.glob("store.sqlite*"), coordinator.log_path):
+        assert firm.token.encode() not in path.read_bytes()
+
+
+def test_long_polls_return_the_next_table(coordinator):
+    firms = add_firms(coordinator, 3)
+    version = coordinator.run_round(firms).table_version
+    proof = decode_table(poll_table(firms[0]), firms[0].public_key)[1]
+    assert (proof.version, poll_table(firms[0], proof), poll_table(firms[0], proof, 0.3)) == (version, b"", b"")
+    with ThreadPoolExecutor(30) as executor:
+        futures = [executor.submit(poll_table, firms[0], proof, 50, f"node-{index}") for index in range(30)]
+        wait_until(lambda: coordinator.get_metric("waiting_polls") == 30)
+        new_version = coordinator.admin.republish_table(version).version
+        assert {future.result() for future in futures} == {coordinator.admin.download_table(new_version)}
+    wait_until(lambda: sum(node.table_version == version for node in coordinator.admin.list_nodes()) == 31)
+    wait_until(lambda: coordinator.get_metric("table_version") == new_version)
+
+
+def test_forged_proof_raises_no_alarm(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    with pytest.raises(InvalidInputError, match="not signed") as error:
+        poll_table(firm, TableProof(2**50, "0" * 64, bytes(64)))
+    assert (error.value.code, coordinator.admin.get_status().restore_alarm) == (SignatureError.code, None)
+
+
+def test_schedule_opens_rounds_and_deadlines_seal_them(coordinator):
+    add_firms(coordinator, 1)
+    round_count = len(coordinator.admin.list_rounds(1000))
+    coordinator.admin.set_schedule(api.Schedule(interval_seconds=0.5, deadline_seconds=0.2))
+    wait_until(lambda: len(coordinator.admin.list_rounds(1000)) >= round_count + 2)
+    coordinator.admin.set_schedule(None)
+    report = coordinator.admin.list_rounds(2)[1]
+    assert report.state == "refused"
+    assert report.sealed_ms >= report.deadline_ms
+
+
+def test_replies_match_the_openapi_description(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    coordinator.admin.open_round()
+    document = coordinator.http.get("/openapi.json").json()
+    headers = authorize(coordinator.admin.credentials)
+    replies = [coordinator.http.post(entry.path, headers=headers) for entry in (api.GET_ROUND, api.GET_STATUS)]
+    replies += [coordinator.http.get("/v1/federation", headers=value) for value in (authorize(firm), {})]
+    for reply in replies:
+        responses = document["paths"][reply.url.path][reply.request.method.lower()]["responses"]
+        schema = responses.get(str(reply.status_code), responses["default"])["content"]["application/json"]["schema"]
+        jsonschema.validate(reply.json(), {**schema, "components": document["components"]})
+    assert [reply.status_code for reply in replies] == [200, 200, 200, 401]
+    assert {value.path for value in vars(api).values() if isinstance(value, api.Operation)} < set(document["paths"])
+
+
+def test_logs_are_json_lines(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    receipt = coordinator.upload(firm, coordinator.admin.open_round().round_id)
+    entries = [json.loads(line) for line in coordinator.log_path.read_text().splitlines()]
+    assert [entry["upload_digest"] for entry in entries if entry.get("firm") == firm.name] == [receipt.upload_digest]
+
+
+def test_trickled_headers_and_bodies_hit_a_total_deadline(tmp_path):
+    def trickle_until_reply(connection):
+        connection.settimeout(0.1)
+        with connection, contextlib.suppress(ConnectionError):
+            for _ in range(600):
+                connection.sendall(b"x")
+                with contextlib.suppress(TimeoutError):
+                    return connection.recv(4096)
+            pytest.fail("the connection is still open")
+        return b""
+
+    with run_coordinator(tmp_path / "coordinator", header_timeout_seconds=1, body_timeout_seconds=1) as coordinator:
+        (firm,) = add_firms(coordinator, 1)
+        assert trickle_until_reply(send_raw(coordinator, b"GET /healthz HTTP/1.1\r\nhost: ")) == b""
+        assert b" 408 " in trickle_until_reply(send_raw(coordinator, create_upload_head(firm.token, 1, 9000)))

@@ -1,0 +1,134 @@
+"""Backups, restore detection and recovery."""
+
+import shutil
+
+import pytest
+
+from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
+from fedrouter.coordinator.settings import initialize_coordinator
+from fedrouter.coordinator.store import builds, federation, rounds, tables, uploads
+from fedrouter.coordinator.store.recovery import check_proof, recover_store
+from fedrouter.coordinator.store.transactions import RestoreDetectedError
+from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.messages import LedgerAdvance
+from fedrouter.formats.proofs import Receipt, TableProof
+from fedrouter.formats.signatures import generate_private_key
+from tests.support.coordinator import MODELS, get_caller
+from tests.support.samples import create_table_data
+
+
+def get_alarm(driver):
+    return driver.run(federation.get_status, api.Request()).restore_alarm
+
+
+def advance_ledger(driver, expected, new):
+    driver.run(uploads.advance_ledger, get_caller("x"), LedgerAdvance(expected, new, f"{new:064x}"))
+
+
+def test_known_proofs_raise_no_alarm(driver):
+    driver.add_firms(x=100)
+    record = driver.publish_round()
+    receipt = driver.upload("x", record.round_id)
+    check_proof(driver.store, receipt)
+    check_proof(driver.store, driver.read_table(record.version)[1])
+    driver.upload("x", driver.open_round(), latest_receipt=receipt)
+    assert get_alarm(driver) is None
+
+
+@pytest.mark.parametrize("kind", ["table", "other content", "receipt", "receipt in upload"])
+def test_lost_proof_freezes_the_store_until_recovery(driver, kind):
+    driver.add_firms(x=100)
+    old = driver.publish_round()
+    round_id = driver.seal_full_round()
+    # The lost store's clock was an hour ahead.
+    identifier = old.version if kind == "other content" else driver.now_ms + 3_600_000
+    proof = Receipt(identifier, "x", "0" * 64, 1) if "receipt" in kind else TableProof(identifier, "0" * 64)
+    with pytest.raises(RestoreDetectedError, match=str(identifier)):
+        if kind == "receipt in upload":
+            driver.upload("x", round_id, latest_receipt=proof.sign(driver.store.private_key))
+        else:
+            check_proof(driver.store, proof)
+    for target, *arguments in (
+        (builds.publish_round, round_id, create_table_data(), {}),
+        (tables.republish_table, api.TableSelector(old.version)),
+        (uploads.get_federation_status, get_caller("x")),
+        (uploads.advance_ledger, get_caller("x"), LedgerAdvance(0, 1, "0" * 64)),
+    ):
+        with pytest.raises(RestoreDetectedError):
+            driver.run(target, *arguments)
+    assert driver.run(tables.retire_model, api.ModelSelector("a")).table_version is None
+    assert driver.list_tables() == [old]
+
+    recovery = driver.run(recover_store, api.Request())
+    assert recovery.refused_round_id == round_id
+    assert recovery.table_version > identifier
+    assert [model.name for model in driver.read_table(recovery.table_version)[0].header.models] == ["b", "c"]
+    check_proof(driver.store, proof)
+    assert get_alarm(driver) is None
+    assert driver.open_round() > identifier
+
+
+def test_recovery_lets_a_ledger_that_is_ahead_continue_once(driver):
+    driver.add_firms(x=100)
+    advance_ledger(driver, 0, 2)
+    with pytest.raises(ConflictError, match="admin recover"):
+        advance_ledger(driver, 5, 6)
+    driver.run(recover_store, api.Request())
+    with pytest.raises(ConflictError):
+        advance_ledger(driver, 1, 6)
+    advance_ledger(driver, 5, 6)
+    with pytest.raises(ConflictError):
+        advance_ledger(driver, 8, 9)
+
+
+def test_backup_holds_everything_and_starts_frozen(driver, open_driver, tmp_path):
+    driver.add_firms(x=100, y=100)
+    record = driver.publish_round()
+    round_id = driver.open_round()
+    receipt = driver.upload("x", round_id)
+    report = back_up_coordinator(driver.directory, tmp_path / "backup")
+    assert (report.round_count, report.table_count, report.upload_count) == (2, 1, 3)
+    assert get_alarm(driver) is None
+    copy = open_driver(tmp_path / "backup")
+    assert "backup" in get_alarm(copy)
+    assert copy.run(rounds.list_rounds, api.Page()) == driver.run(rounds.list_rounds, api.Page())
+    assert copy.read_table(record.version)[1] == driver.read_table(record.version)[1]
+    assert (copy.upload("x", round_id), copy.list_stored_uploads(round_id, "x")) == (receipt, ["x"])
+    with pytest.raises(RestoreDetectedError):
+        copy.upload("y", round_id)
+    with pytest.raises(ConflictError, match="not empty"):
+        back_up_coordinator(driver.directory, tmp_path / "backup")
+    assert copy.list_tables() == [record]
+
+
+def test_restore_fills_an_empty_database(database_url, open_driver, tmp_path):
+    initialize_coordinator(tmp_path / "source", MODELS, ["http://127.0.0.1:1"])
+    source = open_driver(tmp_path / "source")
+    source.add_firms(x=100)
+    record = source.publish_round()
+    back_up_coordinator(source.directory, tmp_path / "backup")
+    shutil.rmtree(source.directory)
+    restore_coordinator(tmp_path / "backup", tmp_path / "restored", database_url)
+    restored = open_driver(tmp_path / "restored")
+    assert restored.run(recover_store, api.Request()).table_version > record.version
+    assert restored.publish_round().round_id > record.round_id
+    if database_url is not None:
+        with pytest.raises(ConflictError, match="already holds"):
+            restore_coordinator(tmp_path / "backup", tmp_path / "second", database_url)
+        assert len(restored.list_tables()) == 3
+
+
+def test_store_refuses_another_signing_key(driver):
+    driver.store.private_key = generate_private_key()
+    with pytest.raises(InvalidInputError, match="another federation"):
+        driver.run(federation.open_federation)
+
+
+def test_interrupted_initialization_can_be_repeated(driver, database_url):
+    arguments = driver.directory, MODELS, ["http://127.0.0.1:1"]
+    with pytest.raises(ConflictError, match="already holds"):
+        initialize_coordinator(*arguments, database_url=database_url)
+    (driver.directory / "settings.json").unlink()
+    credentials = initialize_coordinator(*arguments, database_url=database_url)
+    assert credentials.public_key == driver.public_key

@@ -1,0 +1,86 @@
+"""Starting, restarting and restoring coordinator processes."""
+
+import shutil
+
+import msgspec
+import psutil
+import pytest
+import trustme
+
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
+from fedrouter.errors import AuthenticationError, RetryLaterError
+from fedrouter.formats.messages import LedgerAdvance, TablePoll
+from fedrouter.formats.table import decode_table
+from fedrouter.transport import CoordinatorConnection
+from tests.support.cluster import run_command, wait_until
+from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
+
+
+@pytest.fixture
+def directory(tmp_path):
+    initialize_coordinator(tmp_path / "coordinator", MODELS, [f"http://127.0.0.1:{find_free_port()}"])
+    return tmp_path / "coordinator"
+
+
+def test_serve_refuses_plain_http_off_loopback_and_a_missing_store(directory):
+    (directory / "store.sqlite").unlink()
+    arguments = "coordinator", "serve", "--directory", directory, "--port", 0
+    assert "--tls-certificate" in run_command(*arguments, "--host", "0.0.0.0", expected_status=1).stderr
+    assert "restore" in run_command(*arguments, expected_status=1).stderr
+    assert not (directory / "store.sqlite").exists()
+
+
+def test_tls_with_a_private_ca_and_admin_rotation(tmp_path):
+    authority, pem_path = trustme.CA(), tmp_path / "server.pem"
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem_path)
+    arguments = f"--tls-certificate={pem_path}", f"--tls-key={pem_path}"
+    with run_coordinator(tmp_path / "tls", arguments, "https", authority.cert_pem.bytes().decode()) as coordinator:
+        untrusting = msgspec.structs.replace(coordinator.admin.credentials, ca_certificate=None)
+        with AdminClient(untrusting, 0) as client, pytest.raises(RetryLaterError, match="CERTIFICATE_VERIFY_FAILED"):
+            client.get_status()
+        with AdminClient(rotate_admin_token(coordinator.directory)) as client:
+            assert client.get_status().firm_count == 0
+        with pytest.raises(AuthenticationError):
+            coordinator.admin.get_status()
+
+
+def test_new_coordinator_finishes_a_sealed_round_after_its_worker_is_killed(directory):
+    driver = StoreDriver(directory)
+    driver.add_firms(x=100, y=100)
+    round_id = driver.seal_full_round()
+    driver.store.close()
+    with run_coordinator(directory) as coordinator:
+        wait_until(lambda: "build_started" in coordinator.log_path.read_text(), interval_seconds=0.005)
+        wait_until(psutil.Process(coordinator.process.pid).children, interval_seconds=0.005)[0].kill()
+        assert coordinator.admin.wait_for_round(round_id).state == "published"
+        assert "status=-9" in coordinator.log_path.read_text()
+
+
+def test_build_that_exceeds_its_timeout_refuses_the_round(directory):
+    with run_coordinator(directory, build_timeout_seconds=0.001) as coordinator:
+        report = coordinator.run_round([coordinator.admin.add_firm("x", 100)])
+    assert report.refusal_reason == "the build failed 3 times: it exceeded build_timeout_seconds=0.001"
+
+
+@pytest.mark.parametrize("witness", ["node", "firm"])
+def test_old_disk_is_detected_and_members_continue_after_recovery(directory, tmp_path, witness):
+    with run_coordinator(directory) as coordinator:
+        firm = coordinator.admin.add_firm("x", 100)
+        connection = CoordinatorConnection(firm, retry_seconds=0)
+        connection.send_request("POST", "/v1/ledger", LedgerAdvance(0, 1, "1" * 64))
+        coordinator.run_round([firm], ledger_sequence=1)
+        shutil.copytree(directory, tmp_path / "old", ignore=shutil.ignore_patterns("*-shm"))
+        connection.send_request("POST", "/v1/ledger", LedgerAdvance(1, 2, "2" * 64))
+        receipt = coordinator.upload(firm, coordinator.admin.open_round().round_id, ledger_sequence=2)
+        proof = decode_table(coordinator.admin.download_table(coordinator.admin.close_round().table_version))[1]
+    requests = [("/v1/tables/poll", TablePoll("node", proof)), ("/v1/ledger", LedgerAdvance(2, 3, "3" * 64, receipt))]
+    with run_coordinator(tmp_path / "old") as coordinator, connection:
+        for request in (requests[witness == "firm"], ("/v1/tables/poll", TablePoll("empty node"))):
+            with pytest.raises(RetryLaterError, match="admin recover"):
+                connection.send_request("POST", *request)
+        assert coordinator.get_metric("restore_alarm") == 1
+        version = coordinator.admin.recover().table_version
+        replies = [connection.send_request("POST", *request) for request in requests]
+        assert decode_table(replies[0].content)[1].version == version > proof.version
+        assert coordinator.run_round([firm], ledger_sequence=3, latest_receipt=receipt).state == "published"
