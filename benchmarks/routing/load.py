@@ -34,10 +34,11 @@ def pin_command(cpus, command):
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
 
 
-def run_load(server, traffic, *, seconds, rate=0, connection_count=128, get_table_data=None, seed=0):
+def run_load(server, traffic, *, seconds, rate=0, connection_count=128, get_table_data=None, seed=0, on_end=None):
     """Load `server` (with `port`, `token`, `cpus` and `is_tls`) and return the figures after the warm-up.
 
     `rate` is in requests per second, or 0 for a closed loop. With `get_table_data`, a wrong reply raises.
+    `on_end` is called when the load has ended, before the replies are checked.
     """
     generator_cpus = split_cpus(len(server.cpus))[1]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory_name:
@@ -57,6 +58,8 @@ def run_load(server, traffic, *, seconds, rate=0, connection_count=128, get_tabl
             process.stdin.close()
         if {process.wait() for process in processes} != {0}:
             raise RuntimeError("the load generator failed")
+        if on_end:
+            on_end()
         parts = [np.fromfile(directory / f"{index}.samples", _SAMPLE_DTYPE) for index in range(len(processes))]
         for index, samples in enumerate(parts if get_table_data else []):
             indices = samples["request_index"][samples["status"] == 200]

@@ -33,6 +33,9 @@ DECISION_DTYPE = np.dtype(
     [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<u4"), ("quality", "<f4"), ("cost", "<f4")]
 )
 
+# The slope rows are padded to a multiple of this length, so that their loops have no scalar remainder.
+_SLOPE_ALIGNMENT = 32
+
 Array = NDArray[Any]
 
 
@@ -41,7 +44,7 @@ class PackedTable(NamedTuple):
 
     matrix: NDArray[np.int8]  # [K + F, D]: region vectors, then feature vectors.
     rows: NDArray[np.float32]  # [K + 1, 2 + F + 3 M]: min score, slope group, feature means, scores, costs, margins.
-    slopes: NDArray[np.float32]  # [G, F, 2 M]: quality slopes, then cost slopes.
+    slopes: NDArray[np.float32]  # [G, F, 2 M or more]: quality slopes, cost slopes, then zeros.
 
 
 def pack_table(table: TableData) -> PackedTable:
@@ -55,10 +58,11 @@ def pack_table(table: TableData) -> PackedTable:
         arrays.costs * price_factors,
         arrays.quality_margins,
     )
+    padding = np.zeros((*arrays.cost_slopes.shape[:2], -2 * len(price_factors) % _SLOPE_ALIGNMENT), np.float32)
     return PackedTable(
         np.concatenate([arrays.region_vectors, arrays.feature_vectors]),
         np.column_stack(columns).astype(np.float32, order="C"),
-        np.ascontiguousarray(np.concatenate([arrays.quality_slopes, arrays.cost_slopes], axis=2)),
+        np.ascontiguousarray(np.concatenate([arrays.quality_slopes, arrays.cost_slopes, padding], axis=2)),
     )
 
 
@@ -170,10 +174,11 @@ def choose_models(
     queries: Array, products: Array, parameters: Array, rows: Array, slopes: Array, decisions: Array
 ) -> None:
     """Complete each decision whose status is STATUS_OK. A single row of `parameters` applies to all queries."""
-    region_count, feature_count, model_count = len(rows) - 1, slopes.shape[1], slopes.shape[2] // 2
+    region_count, feature_count = len(rows) - 1, slopes.shape[1]
     score_start = 2 + feature_count
+    model_count = (rows.shape[1] - score_start) // 3
     estimates, utilities = np.empty(3 * model_count, np.float32), np.empty(model_count, np.float64)
-    one = np.float32(1)
+    one, scores = np.float32(1), np.zeros(slopes.shape[2], np.float32)
     for row in range(len(queries)):
         decision = decisions[row]
         decision.flags = decision.region = decision.ranking = 0
@@ -190,19 +195,24 @@ def choose_models(
         if best_score * inverse_norm < rows[region, 0]:
             decision.flags = FLAG_UNFAMILIAR
             region = region_count
-        group = int(rows[region, 1])
+        values = rows[region]
+        group = int(values[1])
         for model in range(model_count):
-            estimates[model] = rows[region, score_start + model]
-            estimates[model_count + model] = 0
+            scores[model] = values[score_start + model]
+        scores[model_count:] = 0
         for feature in range(feature_count):
-            offset = np.float32(products[row, region_count + feature] * inverse_norm) - rows[region, 2 + feature]
-            for index in range(2 * model_count):
-                estimates[index] += offset * slopes[group, feature, index]
+            offset = np.float32(products[row, region_count + feature] * inverse_norm) - values[2 + feature]
+            for index in range(len(scores)):
+                scores[index] += offset * slopes[group, feature, index]
+        # The quality link is 1 / (1 + cost link of -score), so one vectorized loop serves both.
         for model in range(model_count):
-            estimates[model] = one / (one + _apply_cost_link(-estimates[model]))
-            factor = _apply_cost_link(estimates[model_count + model])
-            estimates[model_count + model] = rows[region, score_start + model_count + model] * factor
-            estimates[2 * model_count + model] = rows[region, score_start + 2 * model_count + model]
+            scores[model] = -scores[model]
+        for index in range(len(scores)):
+            scores[index] = _apply_cost_link(scores[index])
+        for model in range(model_count):
+            estimates[model] = one / (one + scores[model])
+            estimates[model_count + model] = values[score_start + model_count + model] * scores[model_count + model]
+            estimates[2 * model_count + model] = values[score_start + 2 * model_count + model]
         _rank_models(estimates, parameters[min(row, len(parameters) - 1)], utilities, decision)
 
 

@@ -22,10 +22,10 @@ if TYPE_CHECKING:
 
 MAX_COST_WEIGHT = 1e12
 ALL_MODELS_MASK = 2**64 - 1
-# Below this row count, the call into ONNX Runtime costs more than it saves.
-_MIN_ONNX_ROW_COUNT = 2
+# Below this count of multiplications, the call into ONNX Runtime costs more than it saves.
+_MIN_ONNX_PRODUCT_SIZE = 400_000
 # The products of one chunk stay in the L2 cache between the two kernels.
-_CHUNK_ROW_COUNT = 64
+_CHUNK_ROW_COUNT = 128
 
 
 def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:
@@ -92,8 +92,9 @@ class RoutingTable:
         With `explore`, choose the eligible model with the highest upper bound instead.
         """
         parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        array = self.convert_embeddings(embedding, axis_count=1)
         status, flags, region, ranking, quality, cost = kernels.decide_query(
-            self.convert_embeddings(embedding, axis_count=1), *parameters, *self._packed
+            array if array.flags.writeable else array.copy(), *parameters, *self._packed
         )
         if status:
             raise create_status_error(status)
@@ -129,7 +130,9 @@ class RoutingTable:
         row_count = len(embeddings)
         queries, decisions = np.empty(embeddings.shape, np.uint8), np.empty(row_count, kernels.DECISION_DTYPE)
         matrix, rows, slopes = self._packed
-        if row_count < _MIN_ONNX_ROW_COUNT:
+        if row_count * matrix.size < _MIN_ONNX_PRODUCT_SIZE:
+            # A read-only array has another Numba type, whose compilation would stall this call for seconds.
+            embeddings = embeddings if embeddings.flags.writeable else embeddings.copy()
             kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, queries, decisions)
             return queries, decisions
         kernels.quantize_queries(embeddings, queries, decisions)

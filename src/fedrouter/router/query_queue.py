@@ -1,18 +1,19 @@
 """Collects the single-query requests of one event-loop iteration, and answers them with one kernel call."""
 
 import asyncio
+import functools
 import time
 
 import msgspec
-import numpy as np
 
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.policy.decision import Decision
+from fedrouter.policy.table import RoutingTable
 from fedrouter.router.counters import RequestCounters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.messages import RequestHead, convert_exception, encode_error_reply
-from fedrouter.router.request_decoding import RouteRequest, decode_embedding, decode_json
+from fedrouter.router.request_decoding import QueryDecoder
 
 # One iteration serves this many single queries, about 15 ms of work. Under lasting overload the rest get 503.
 MAX_ITERATION_LOAD = 2048
@@ -31,6 +32,8 @@ class QueryQueue:
         self._connections: list[HttpConnection] = []
         self._bodies: list[bytes] = []
         self._start_time_ns = 0
+        self._decoder: QueryDecoder | None = None
+        self._decoder_table: RoutingTable | None = None
         self._call_soon = asyncio.get_running_loop().call_soon
         self._encode = msgspec.json.Encoder().encode
         self._is_end_scheduled = False
@@ -90,18 +93,11 @@ class QueryQueue:
 
     def _route_requests(self, bodies: list[bytes]) -> list[Decision | FedRouterError]:
         table = self._engine.get_table()
-        dimension = table.embedding_space.dimension
-        embeddings, parameters, errors = bytearray(), bytearray(), []
-        for index, body in enumerate(bodies):
-            try:
-                request = decode_json(body, RouteRequest)
-                embedding = decode_embedding(request.embedding, dimension)
-                parameters += self._engine.pack_parameters(table, request)
-                embeddings += embedding
-            except FedRouterError as error:
-                errors.append((index, error))
-        rows = np.frombuffer(embeddings, "<f4").reshape(-1, dimension)
-        results = self._engine.route_queries(table, rows, parameters) if embeddings else []
-        for index, failure in errors:
-            results.insert(index, failure)
+        if self._decoder is None or table is not self._decoder_table:
+            pack_parameters = functools.partial(self._engine.pack_parameters, table)
+            self._decoder, self._decoder_table = QueryDecoder(table.embedding_space.dimension, pack_parameters), table
+        embeddings, parameters, errors = self._decoder.decode_bodies(bodies)
+        results = self._engine.route_queries(table, embeddings, parameters) if parameters else []
+        for index, error in errors.items():
+            results.insert(index, error)
         return results

@@ -8,6 +8,7 @@ import ssl
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
 import uvloop
 
 from fedrouter.errors import ConflictError
@@ -74,6 +75,7 @@ class RouterServer:
     def _run_worker(self, index: int) -> None:
         listener = self._listeners.pop(index)
         self._close_inherited_files()
+        np.seterr(over="ignore")  # A request with a huge value gets an error reply, and needs no warning.
         self._counters[index, START_COUNT] += 1
         engine = DecisionEngine(self._settings, self._state, self._loader, self._counters[index])
 

@@ -13,7 +13,9 @@ def warm_up_kernels() -> None:
     parameters, decisions = np.zeros(1, kernels.PARAMETER_DTYPE), np.zeros(2, kernels.DECISION_DTYPE)
     matrix, rows, slopes = np.ones((1, 2), np.int8), np.zeros((2, 5), np.float32), np.zeros((1, 0, 2), np.float32)
     kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, queries, decisions)
-    kernels.quantize_queries(embeddings, queries, decisions)
+    for is_writeable in (True, False):
+        embeddings.flags.writeable = is_writeable
+        kernels.quantize_queries(embeddings, queries, decisions)
     kernels.choose_models(queries, create_matrix_product(matrix)(queries), parameters, rows, slopes, decisions)
     pack_records(0, 0, parameters, decisions, queries)
     count_decisions(decisions[:0], np.zeros(1, np.int64), np.zeros(1, np.int64))

@@ -1,0 +1,246 @@
+"""Every single-machine figure of docs/performance/routing.md. It needs nginx, a C compiler and, for TLS, libssl."""
+
+import argparse
+import asyncio
+import concurrent.futures
+import itertools
+import os
+import signal
+import socket
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import httpx
+import psutil
+import trustme
+from threadpoolctl import threadpool_limits
+
+import fedrouter
+from benchmarks.routing import peers
+from benchmarks.routing.federation import TOKEN, open_federation, run_process, wait_until_ready
+from benchmarks.routing.load import BUILD_DIRECTORY, pin_command, run_load, split_cpus
+from benchmarks.routing.traffic import Traffic, sample_embeddings
+from fedrouter.cluster.ports import allocate_port
+from fedrouter.router.client.wire import create_route_request
+
+REQUIRED_RATE = 30_000
+
+
+def time_calls(function, arguments, seconds=0.5):
+    """Return the mean microseconds per call, cycling through `arguments`."""
+    function(arguments[0])
+    start_time = time.perf_counter()
+    for call_count, argument in enumerate(itertools.cycle(arguments), 1):
+        function(argument)
+        if (elapsed_seconds := time.perf_counter() - start_time) > seconds:
+            return 1e6 * elapsed_seconds / call_count
+
+
+class Suite:
+    """Each `measure_*` method makes one run of the node and its peers, and returns named figures."""
+
+    def __init__(self, federation, seconds):
+        self.federation, self.seconds = federation, seconds
+        self.table = fedrouter.RoutingTable(federation.get_table_data(federation.get_latest_version()))
+        self.embeddings = sample_embeddings(federation.world, 65536)
+        self.traffic = Traffic(self.embeddings)
+        self.float_traffic = Traffic(self.embeddings[:16384], "floats")
+        self.seeds = itertools.count()
+
+    def load_node(self, node, traffic=None, **arguments):
+        arguments |= {
+            "seconds": self.seconds,
+            "seed": next(self.seeds),
+            "get_table_data": self.federation.get_table_data,
+        }
+        return run_load(node, traffic or self.traffic, **arguments)
+
+    def measure_node_rate(self, worker_count=1, *arguments):
+        with self.federation.run_node(worker_count, *arguments) as node:
+            return self.load_node(node, connection_count=128 * worker_count)["decisions_per_second"]
+
+    def measure_peer_rate(self, peer_context):
+        with peer_context as peer:
+            figures = run_load(peer, self.traffic, seconds=self.seconds, connection_count=128 * len(peer.cpus))
+        return figures["decisions_per_second"]
+
+    def measure_single(self):
+        rate = self.measure_node_rate()
+        nginx_rate = self.measure_peer_rate(peers.run_nginx())
+        fastapi_rate = self.measure_peer_rate(peers.run_fastapi(self.table))
+        ratios = {"nginx_ratio": rate / nginx_rate, "fastapi_ratio": rate / fastapi_rate}
+        return {"node": rate, "nginx": nginx_rate, "fastapi": fastapi_rate, **ratios}
+
+    def measure_latency(self):
+        with self.federation.run_node() as node:
+            figures = self.load_node(node, rate=REQUIRED_RATE, connection_count=64)
+        with peers.run_nginx() as peer:
+            peer_figures = run_load(peer, self.traffic, seconds=self.seconds, rate=REQUIRED_RATE, connection_count=64)
+        return figures | {"nginx_p99_ms": peer_figures["p99_ms"]}
+
+    def measure_swaps(self):
+        """Two new versions per second, each with another price and so with other decisions."""
+        stop_event, model = threading.Event(), self.table.models[0]
+
+        def change_prices():
+            with peers.pin_process(sorted(os.sched_getaffinity(0))[:1]):
+                for factor in itertools.cycle((3.0, 1.0)):
+                    if stop_event.wait(0.5) and factor != 1:
+                        return
+                    self.federation.admin.set_model_price(model, factor)
+
+        with self.federation.run_node() as node, concurrent.futures.ThreadPoolExecutor() as executor:
+            future = executor.submit(change_prices)
+            figures = self.load_node(
+                node, Traffic(self.embeddings[:16384]), rate=REQUIRED_RATE, connection_count=64, on_end=stop_event.set
+            )
+            future.result()
+        return figures
+
+    def measure_floats(self):
+        with self.federation.run_node() as node:
+            peak_rate = self.load_node(node, self.float_traffic)["decisions_per_second"]
+            return self.load_node(node, self.float_traffic, rate=REQUIRED_RATE) | {"peak": peak_rate}
+
+    def measure_batch(self):
+        kmeans, peak_rate, figures = peers.create_kmeans(self.table), peers.measure_int8_peak(), {}
+        arrays = self.table.data.arrays
+        for size in (256, 4096):
+            with self.federation.run_node() as node:
+                traffic = Traffic(self.embeddings, "raw", size)
+                rate = self.load_node(node, traffic, connection_count=4)["decisions_per_second"]
+            with peers.pin_process(node.cpus):
+                batches = self.embeddings.reshape(-1, size, self.embeddings.shape[1])
+                kmeans_rate, table_rate = (
+                    1e6 * size / time_calls(function, batches) for function in (kmeans.predict, self.table.route_batch)
+                )
+            figures |= {f"http_{size}": rate, f"kmeans_{size}": kmeans_rate, f"ratio_{size}": rate / kmeans_rate}
+            figures[f"table_{size}"] = table_rate
+        if peak_rate:
+            figures["roofline"] = peak_rate / (arrays.region_vectors.size + arrays.feature_vectors.size)
+        return figures
+
+    def measure_calls(self):
+        """Microseconds per single decision in process."""
+        with (
+            tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory,
+            fedrouter.Router(
+                self.federation.credentials_path, f"{directory}/data", floor_directory=directory
+            ) as router,
+            peers.pin_process(split_cpus(1)[0]),
+        ):
+            table_us, router_us = (time_calls(source.route, self.embeddings) for source in (self.table, router))
+            kmeans_us = time_calls(peers.create_kmeans(self.table).predict, self.embeddings[:, None])
+        return {"table_us": table_us, "router_us": router_us, "kmeans_us": kmeans_us, "ratio": kmeans_us / table_us}
+
+    def measure_clients(self):
+        """Microseconds per sequential round trip. A bare socket with a prepared request is the lower bound."""
+        with (
+            self.federation.run_node() as node,
+            peers.pin_process(split_cpus(1)[1][:1]),
+            fedrouter.RouterClient(node.url, TOKEN) as client,
+            httpx.Client(headers={"authorization": f"Bearer {TOKEN}"}, trust_env=False) as httpx_client,
+            socket.create_connection(("127.0.0.1", node.port)) as stream,
+        ):
+            requests = [create_route_request(row, 10.0, {}) for row in self.embeddings[:4096]]
+            contents = [client.nodes[0].encode_request(request) for request in requests]
+            return {
+                "socket_us": time_calls(lambda content: (stream.sendall(content), stream.recv(4096)), contents),
+                "sync_us": time_calls(client.route, self.embeddings),
+                "async_us": asyncio.run(self._time_async_client(node.url)),
+                "httpx_us": time_calls(lambda r: httpx_client.post(f"{node.url}/v1/route", content=r.body), requests),
+            }
+
+    async def _time_async_client(self, url):
+        async with fedrouter.AsyncRouterClient(url, TOKEN) as client:
+            start_time = time.perf_counter()
+            for embedding in self.embeddings[:5000]:
+                await client.route(embedding)
+            return 1e6 * (time.perf_counter() - start_time) / 5000
+
+    def measure_workers(self):
+        counts = [count for count in (1, 2, 4, 8) if count == 1 or 3 * count <= len(os.sched_getaffinity(0))]
+        figures = {f"node_{count}": self.measure_node_rate(count) for count in counts}
+        nginx_rates = [self.measure_peer_rate(peers.run_nginx(count)) for count in (1, counts[-1])]
+        return figures | {
+            "linearity": figures[f"node_{counts[-1]}"] / figures["node_1"] / counts[-1],
+            "nginx_linearity": nginx_rates[1] / nginx_rates[0] / counts[-1],
+        }
+
+    def measure_overload(self):
+        """Pipelining raises the capacity, so the peak is found by raising an open-loop rate until requests are shed."""
+        with self.federation.run_node() as node:
+            closed_rate = self.load_node(node)["decisions_per_second"]
+            runs = [self.load_node(node, rate=factor * closed_rate, connection_count=32) for factor in (2, 3)]
+            peak_rate = max(closed_rate, *(run["decisions_per_second"] for run in runs))
+            figures = self.load_node(node, rate=2 * peak_rate, connection_count=32)
+            sizes = [child.memory_info().rss for child in psutil.Process(node.process.pid).children()]
+        goodput_ratio = figures["decisions_per_second"] / peak_rate
+        return figures | {"peak": peak_rate, "goodput_ratio": goodput_ratio, "rss_mib": max(sizes) / 2**20}
+
+    def measure_restart(self):
+        """Seconds from starting the command after SIGKILL until /readyz is 200, on one core."""
+        with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory:
+            port = allocate_port(Path(directory))
+            command = pin_command(
+                split_cpus(1)[0], self.federation.get_node_command(Path(directory), 1, f"--port={port}")
+            )
+            for _ in range(2):
+                start_time = time.perf_counter()
+                with run_process(
+                    command, start_new_session=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                ) as process:
+                    wait_until_ready(f"http://127.0.0.1:{port}/readyz")
+                    seconds = time.perf_counter() - start_time
+                    os.killpg(process.pid, signal.SIGKILL)
+        return {"seconds": seconds}
+
+    def measure_tls(self):
+        with trustme.CA().issue_cert("127.0.0.1").private_key_and_cert_chain_pem.tempfile() as path:
+            tls_rate, plain_rate = self.measure_node_rate(1, f"--tls-certificate={path}"), self.measure_node_rate()
+        return {"tls": tls_rate, "plain": plain_rate, "ratio": tls_rate / plain_rate}
+
+
+def format_range(values):
+    def format_number(value):
+        return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+    median, low, high = map(format_number, (statistics.median(values), min(values), max(values)))
+    return median if low == high else f"{median}({low}-{high})"
+
+
+def main():
+    names = [
+        "single",
+        "latency",
+        "swaps",
+        "floats",
+        "batch",
+        "calls",
+        "clients",
+        "workers",
+        "overload",
+        "restart",
+        "tls",
+    ]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"by default all of: {', '.join(names)}")
+    parser.add_argument("--seconds", type=float, default=4)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
+    with open_federation() as federation, threadpool_limits(1):
+        suite = Suite(federation, arguments.seconds)
+        print(f"{suite.table.region_count} regions; median(min-max) of {arguments.repeats} runs")
+        for name in arguments.scenarios or names:
+            runs = [getattr(suite, f"measure_{name}")() for _ in range(arguments.repeats)]
+            cells = [f"{key}={format_range([run[key] for run in runs if key in run])}" for key in runs[0]]
+            print(f"{name}:", *cells, flush=True)
+
+
+if __name__ == "__main__":
+    main()
