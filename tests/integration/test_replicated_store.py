@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import re
 import signal
 import ssl
 
@@ -41,6 +42,14 @@ def read_log(store, name):
         return log_file.read()
 
 
+def wait_for_promotion_attempt(store, index):
+    """Return when the standby at `index` has been promoted, or refused."""
+    log_length = len(read_log(store, f"postgres-{index}"))
+    wait_until(
+        lambda: re.search("promotion_(refused|authorized)", read_log(store, f"postgres-{index}")[log_length:]), 90
+    )
+
+
 def test_failover_despite_a_large_unreplicated_commit_and_rejoin_on_empty_disks(store):
     primary, *standbys = store.wait_until_healthy()
     send_signal([process for index in standbys for process in store.find_wal_sender(primary, index)], signal.SIGSTOP)
@@ -54,13 +63,21 @@ def test_failover_despite_a_large_unreplicated_commit_and_rejoin_on_empty_disks(
 
 def test_deposed_primary_that_keeps_running_loses_no_commit(store):
     primary, *standbys = store.wait_until_healthy()
-    servers = find_server_processes(store.get_data_path(f"postgres-{primary}") / "pgdata")
-    supervisors = [process for process in store.find_processes(f"postgres-{primary}") if process not in servers]
+    supervisors = store.find_processes(f"postgres-{primary}", include_servers=False)
     with store.write_continuously(interval_seconds=0.01), store.pause_processes(supervisors):
         wait_until(lambda: len(store.fetch_status().primary_indexes) == 2, 90, interval_seconds=0.5)
         store.write_records(3)
     assert store.find_lost_ids() == set()
     assert store.wait_until_healthy()[0] in standbys
+
+
+def test_no_promotion_while_a_standby_still_acknowledges_the_previous_primary(store):
+    primary, follower, candidate = store.wait_until_healthy()
+    supervisors = store.find_processes(f"postgres-{primary}", f"postgres-{follower}", include_servers=False)
+    with store.write_continuously(), store.pause_processes(supervisors):
+        wait_for_promotion_attempt(store, candidate)
+        store.write_records(20)
+    assert store.find_lost_ids() == set()
 
 
 def test_primary_machine_returns_at_once_on_old_disks(store):
@@ -97,13 +114,8 @@ def test_lagging_standby_is_not_promoted_with_the_vote_of_an_old_disk(store):
     # Only the primary still holds the records.
     store.kill_processes(f"postgres-{primary}")
     store.start_processes(f"postgres-{restored}")
-    refusal_count = read_log(store, f"postgres-{lagging}").count("promotion_refused")
-    wait_until(
-        lambda: store.try_write() or read_log(store, f"postgres-{lagging}").count("promotion_refused") > refusal_count,
-        90,
-        interval_seconds=0.5,
-    )
-    assert store.fetch_status().primary_indexes == []
+    wait_for_promotion_attempt(store, lagging)
+    assert not store.try_write()
     store.start_processes(f"postgres-{primary}")
     assert store.find_lost_ids() == set()
 

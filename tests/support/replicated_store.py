@@ -51,14 +51,12 @@ class ReplicatedStore:
     def get_data_path(self, name):
         return Path(self.get_process(name).data_directory)
 
-    def find_processes(self, *names):
+    def find_processes(self, *names, include_servers=True):
         """Return the process groups, and the PostgreSQL servers, which run outside them."""
-        return [
-            process
-            for name in names
-            for process in find_group_members(self.get_process(name))
-            + find_server_processes(self.get_data_path(name) / "pgdata")
-        ]
+        processes = [process for name in names for process in find_group_members(self.get_process(name))]
+        for name in names if include_servers else ():
+            processes += find_server_processes(self.get_data_path(name) / "pgdata")
+        return processes
 
     def kill_processes(self, *names):
         processes = self.find_processes(*names)

@@ -92,8 +92,6 @@ def create_patroni_settings(
                 "unix_socket_directories": "",
                 # A killed server leaves no POSIX shared memory behind.
                 "dynamic_shared_memory_type": "mmap",
-                # A failed statement's parameters would put a firm's summary into the log.
-                "log_parameter_max_length": 0,
             },
         },
     }

@@ -90,7 +90,7 @@ class PrimaryConnector:
             return future.result(timeout_seconds)
         except TimeoutError:
             # The attempt goes on, so that the order of the hosts improves for the next one.
-            future.add_done_callback(lambda _: future.exception() or future.result()[0].close())
+            future.add_done_callback(lambda _: None if future.exception() else future.result()[0].close())
             raise psycopg.OperationalError("no primary accepted a connection in time") from None
 
     def record_failure(self, endpoint: Endpoint) -> None:
