@@ -4,7 +4,10 @@ from collections.abc import Sequence
 
 import msgspec
 
+from fedrouter.errors import InvalidInputError
+
 DEFAULT_COST_WEIGHT = 10.0
+MAX_COST_WEIGHT = 1e12
 
 
 class Decision(msgspec.Struct, frozen=True, gc=False):
@@ -38,3 +41,13 @@ class BatchDecision(msgspec.Struct, frozen=True):
             return None
         stream_id, _, first_sequence = self.first_decision_id.partition("-")
         return f"{stream_id}-{int(first_sequence) + range(len(self.models))[row_index]}"
+
+
+def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:
+    """Raise InvalidInputError for a value out of range, NaN included."""
+    if not 0 <= cost_weight <= MAX_COST_WEIGHT:
+        raise InvalidInputError(f"cost_weight={cost_weight}, expected 0 to {MAX_COST_WEIGHT:g}")
+    if not 0 <= min_quality <= 1:
+        raise InvalidInputError(f"min_quality={min_quality}, expected 0 to 1")
+    if not max_cost >= 0:
+        raise InvalidInputError(f"max_cost={max_cost}, expected >= 0")
