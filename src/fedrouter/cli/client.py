@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
+from fedrouter.cli.client_logs import register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidInputError, NotFoundError
@@ -249,3 +250,6 @@ def reset_release_ledger(
     member = load_credentials(credentials)
     report = reset_ledger(log, member, state_directory, log_config=log_config, settings=settings, force=force)
     print_result(report, as_json)
+
+
+register_commands(app)
