@@ -10,10 +10,10 @@ from scipy.special import expit
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.effects import sum_cells
 from fedrouter.policy.evidence import Evidence
+from fedrouter.policy.margins import compute_margins
 from fedrouter.policy.reference import invert_quality_link
 from fedrouter.policy.regions import Metric, Regions
 from fedrouter.policy.regression import MIN_COST, Regression
-from fedrouter.policy.settings import is_evidence_thin
 from fedrouter.policy.shrinkage import Floats
 from fedrouter.policy.smoothing import fit_smoothing_matrix
 
@@ -40,12 +40,12 @@ def assemble_arrays(
     weights = np.bincount(regions.labels, evidence.sizes)
     weights /= weights.sum()
     sample_counts, firm_counts = _count_evidence(quality)
-    (scores, deviations), (log_costs, _) = executor.map(_average_trees, (quality, cost))
+    (scores, variances), (log_costs, _) = executor.map(_average_trees, (quality, cost))
     smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
     qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
     costs[costs < 2 * MIN_COST] = 0
-    margins = smoothing_matrix @ _compute_margins(quality, scores, deviations, sample_counts, firm_counts)
-    margins = _append_mean_row(margins, weights)
+    margins = compute_margins(quality, scores, variances, sample_counts, firm_counts, smoothing_matrix.diagonal())
+    margins = _append_mean_row(smoothing_matrix @ margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
@@ -93,36 +93,11 @@ def _count_evidence(quality: Regression) -> tuple[Floats, Floats]:
 
 
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
-    """Return scores [K, M] averaged over the trees, and their standard deviations."""
+    """Return scores [K, M] averaged over the trees, and their variances."""
     effects = regression.regions
     posteriors = [
         effects.infer(index, effects.precisions, effects.weighted_sums) for index in range(len(regression.design.trees))
     ]
     covariances = np.mean([posterior.covariances for posterior in posteriors], axis=0)
     variances = np.einsum("kii->ki", covariances)
-    return np.mean([posterior.means for posterior in posteriors], axis=0), np.sqrt(np.maximum(variances, 0))
-
-
-def _compute_margins(
-    quality: Regression, scores: Floats, deviations: Floats, sample_counts: Floats, firm_counts: Floats
-) -> Floats:
-    """Return quality minus its lower bound [K, M]."""
-    settings, effects = quality.settings, quality.regions
-    deviations = np.sqrt(deviations**2 + quality.firms.variances[-1] / np.maximum(firm_counts[-1], 1))
-    bounds = scores - settings.margin_deviations * deviations
-    is_thin = is_evidence_thin(sample_counts, firm_counts)
-    if settings.has_thin_margin:
-        # Thin evidence may lower a bound, but raises it only as far as the other evidence finds plausible.
-        is_trusted = ~is_thin[:-1]
-        trusted = effects.infer(0, effects.precisions * is_trusted, effects.weighted_sums * is_trusted)
-        precisions = np.maximum(effects.precisions, 1e-9)
-        surprises = (effects.weighted_sums / precisions - trusted.means) / np.sqrt(
-            np.einsum("kii->ki", trusted.covariances) + 1 / precisions
-        )
-        is_doubted = is_thin[:-1] & (surprises > settings.max_surprise)
-        is_kept = ~is_doubted
-        reduced = effects.infer(0, effects.precisions * is_kept, effects.weighted_sums * is_kept).means
-        bounds -= np.maximum(effects.infer(0, effects.precisions, effects.weighted_sums).means - reduced, 0)
-        if not is_thin[-1].all():
-            bounds[:, is_thin[-1]] = -np.inf
-    return np.asarray(expit(scores) - expit(bounds))
+    return np.mean([posterior.means for posterior in posteriors], axis=0), np.maximum(variances, 0)

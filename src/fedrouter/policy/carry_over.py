@@ -16,10 +16,10 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.policy.assembly import quantize_regions
 from fedrouter.policy.derivation import select_models
-from fedrouter.policy.evidence import Evidence
+from fedrouter.policy.evidence import Evidence, is_evidence_thin
 from fedrouter.policy.reference import apply_quality_link
 from fedrouter.policy.regions import Metric, compute_merge_distances, count_firms
-from fedrouter.policy.settings import PolicySettings, is_evidence_thin
+from fedrouter.policy.settings import PolicySettings
 
 _CELL_ARRAYS = ("quality_scores", "quality_margins", "costs", "sample_counts", "firm_counts")
 _RETAINED_SHARE = 0.9

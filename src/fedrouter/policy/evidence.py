@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,9 @@ from fedrouter.formats.summary import Summary
 
 # A firm counts with at most this multiple of the evaluations that the median firm sends per unit of sample weight.
 _MAX_CLAIM_RATIO = 4.0
+# Evidence is measured as samples times firms, counting at most 3 firms. It is thin below this strength: fewer than
+# 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
+MIN_EVIDENCE_STRENGTH = 60
 
 
 @dataclass(frozen=True, eq=False)
@@ -29,6 +33,14 @@ class Evidence:
     cell_counts: NDArray[np.float64]  # [C]
     cell_quality: NDArray[np.float64]  # [C]; means
     cell_costs: NDArray[np.float64]  # [C]; means, in USD
+
+
+def compute_evidence_strengths(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> NDArray[np.float64]:
+    return np.asarray(sample_counts * np.minimum(firm_counts, 3).astype(np.float64))
+
+
+def is_evidence_thin(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> NDArray[np.bool_]:
+    return compute_evidence_strengths(sample_counts, firm_counts) < MIN_EVIDENCE_STRENGTH
 
 
 def stack_summaries(

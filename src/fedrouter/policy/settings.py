@@ -1,10 +1,6 @@
 """The fixed settings of the table builder. Every variance and covariance is fitted from the uploads instead."""
 
 from dataclasses import dataclass
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
 
 
 @dataclass(frozen=True)
@@ -30,7 +26,7 @@ class PolicySettings:
     max_group_count: int = 48
     min_feature_gain: float = 0.3
     has_selection_term: bool = True
-    max_surprise: float = 1.5
+    upset_penalty: float = 4.0
     has_leverage_correction: bool = True
     min_derivative: float = 0.05
     full_reliability: float = 0.6
@@ -40,8 +36,3 @@ class PolicySettings:
 
 
 DEFAULT_SETTINGS = PolicySettings()
-
-
-def is_evidence_thin(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> NDArray[np.bool_]:
-    """Evidence is thin below 30 samples from 3 or more firms, 45 from 2 firms, or 90 from 1 firm."""
-    return np.asarray(sample_counts * np.minimum(firm_counts, 3).astype(np.float64) < 90)

@@ -1,0 +1,60 @@
+"""Confidence margins: how far below its estimate a model's quality is assumed to be in a decision."""
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import expit
+
+from fedrouter.policy.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
+from fedrouter.policy.regression import Regression
+from fedrouter.policy.shrinkage import Floats
+
+# At or below this strength, evidence cannot raise a bound at all.
+_IGNORED_STRENGTH = 36
+
+
+def compute_margins(
+    quality: Regression,
+    scores: Floats,
+    variances: Floats,
+    sample_counts: Floats,
+    firm_counts: Floats,
+    own_shares: NDArray[np.float32],
+) -> Floats:
+    """Return quality minus its lower bound [K, M], for the posterior `scores` and `variances` [K, M].
+
+    The counts are [K + 1, M], with the cooperative's totals last. `own_shares` [K] is the weight that smoothing
+    leaves on each region itself.
+    """
+    settings = quality.settings
+    # The firms that tried a model are a sample too, because firms differ in how well a model serves them.
+    variances = variances + quality.firms.variances[-1] / np.maximum(firm_counts[-1], 1)
+    bounds = scores - settings.margin_deviations * np.sqrt(variances)
+    if settings.has_thin_margin:
+        strengths = compute_evidence_strengths(sample_counts, firm_counts)
+        doubts = np.clip((MIN_EVIDENCE_STRENGTH - strengths[:-1]) / (MIN_EVIDENCE_STRENGTH - _IGNORED_STRENGTH), 0, 1)
+        doubts *= (strengths[:-1] > 0) * own_shares[:, None] ** 2
+        bounds -= doubts * np.maximum(
+            bounds - _compute_skeptical_bounds(quality, strengths[:-1] >= MIN_EVIDENCE_STRENGTH), 0
+        )
+        is_model_thin = strengths[-1] < MIN_EVIDENCE_STRENGTH
+        if not is_model_thin.all():
+            bounds[:, is_model_thin] = -np.inf
+    return np.asarray(expit(scores) - expit(bounds))
+
+
+def _compute_skeptical_bounds(quality: Regression, is_trusted: NDArray[np.bool_]) -> Floats:
+    """Return bounds [K, M] from the trusted evidence alone, lowered further for a model that would be an upset.
+
+    An upset is a win over a model that has trusted evidence in the region and is better in the cooperative as a
+    whole. Its penalty grows with the variance of the comparison, so it is largest in a region unlike any other.
+    """
+    effects = quality.regions
+    precisions = effects.precisions * is_trusted
+    posterior = effects.infer(0, precisions, effects.weighted_sums * is_trusted)
+    shares = precisions / np.maximum(precisions.sum(axis=1, keepdims=True), 1e-9)
+    covariances = np.einsum("kij,kj->ki", posterior.covariances, shares)
+    variances = np.einsum("kii->ki", posterior.covariances) - 2 * covariances
+    variances += np.einsum("ki,ki->k", covariances, shares)[:, None]
+    overall_scores = effects.scores.mean(axis=0)
+    is_upset = overall_scores < np.where(is_trusted, overall_scores, -np.inf).max(axis=1, keepdims=True)
+    return np.asarray(posterior.means - quality.settings.upset_penalty * variances * is_upset)
