@@ -50,7 +50,7 @@ def _convert_batches(log: SimulatedLog) -> Iterator[dict[str, Any]]:
 
 def _write_parquet(batches: Iterator[dict[str, Any]], path: Path) -> None:
     first_table = pa.table(next(batches))
-    options = {"compression": "none", "use_dictionary": ["model"], "write_statistics": False}
+    options = {"compression": "none", "use_dictionary": ["model"]}
     with pyarrow.parquet.ParquetWriter(path, first_table.schema, **options) as writer:
         writer.write_table(first_table)
         for columns in batches:
