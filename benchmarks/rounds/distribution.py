@@ -14,8 +14,8 @@ import logging
 import os
 import secrets
 import tempfile
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
@@ -40,7 +40,7 @@ def run_nodes(credentials, node_count, version_count):
         names = [secrets.token_hex(6) for _ in range(node_count)]
         paths = [Path(directory, name) for name in names]
         routers = [
-            stack.enter_context(Router(credentials, path, name=path.name, floor_directory=path / "floor"))
+            stack.enter_context(Router(credentials, path, name=path.name, floor_directory=f"{path}-floor"))
             for path in paths
         ]
         query = np.random.default_rng(0).normal(size=routers[0].table.data.header.embedding_space.dimension)
@@ -93,11 +93,9 @@ def measure_locally(arguments):
         names = [f"fedrouter_coordinator_{name}_total" for name in ("snapshot_reads", "requests")]
         names.append("process_cpu_seconds_total")
         start_time, start_values = time.monotonic(), [read_counter(cluster.coordinator_urls[0], name) for name in names]
-        with ThreadPoolExecutor(1) as executor:
-            delays = executor.submit(follow_tables, admin.add_node("benchmark"), arguments.nodes, arguments.versions)
-            publish_tables(admin, arguments.nodes, arguments.versions)
-            for values in delays.result().values():
-                print(f"published to served on {len(values)} nodes: {workload.format_latencies(values)}")
+        threading.Thread(target=publish_tables, args=(admin, arguments.nodes, arguments.versions), daemon=True).start()
+        for values in follow_tables(admin.add_node("benchmark"), arguments.nodes, arguments.versions).values():
+            print(f"published to served on {len(values)} nodes: {workload.format_latencies(values)}")
         reads, requests, cpu_seconds = (
             read_counter(cluster.coordinator_urls[0], name) - value
             for name, value in zip(names, start_values, strict=True)
