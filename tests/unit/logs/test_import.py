@@ -90,7 +90,8 @@ def test_zero_costs_do_not_make_the_dearest_model_cheap(tmp_path):
 
 def test_exclusion_survives_changes_of_spelling(tmp_path):
     labels = [
-        (" ACME  Corp", 1),
+        (" ACME  Corp.", 1),
+        ("Mu\u0308ller", 1),
         ("other", 42.0),
         ("other", "0042"),
         (["x", "Acme Corp"], 1),
@@ -100,8 +101,8 @@ def test_exclusion_survives_changes_of_spelling(tmp_path):
     path = write_json_lines(
         tmp_path / "log.jsonl", [ROW | {"Client": client, "matter_id": matter} for client, matter in labels]
     )
-    config = '[exclude]\nclients = ["Acme Corp"]\nmatters = [42]'
-    assert read_log(path, config)[1] == {"excluded": 4}
+    config = '[exclude]\nclients = ["Acme Corp", "Müller"]\nmatters = [42]'
+    assert read_log(path, config)[1] == {"excluded": 5}
     assert hash_identifier("matter", "42") in open_log(path, write_config(tmp_path, config)).get_excluded_hashes()
 
 
@@ -186,15 +187,15 @@ def test_truncated_gzip_file_is_refused(tmp_path):
 def test_number_and_date_spellings():
     numbers = parse_numbers(pa.array(["$0.004", " 0,004 ", "4e-3 USD", "85%", "TRUE", "N/A", "1,234", "€1"]), 1)
     np.testing.assert_array_equal(numbers, [0.004, 0.004, 0.004, 0.85, 1, np.nan, np.inf, np.inf])
-    dates = ["2026-03-20", "20/03/2026", "3/20/2026", "20 Mar 2026", "1773964800", "2026-03-20T01:00:00+01:00"]
+    dates = ["2026-03-20", "20/03/2026", "3/20/2026", "20 Mar 2026", "46101", "1773964800", "2026-03-20T01:00:00+01:00"]
     assert set(parse_timestamps(pa.array(dates))) == {1773964800000}
-    assert parse_timestamps(pa.array(["01/02/2026"])).tolist() == [INVALID_TIMESTAMP]
+    assert parse_timestamps(pa.array(["01/02/2026", "01.02.2026"])).tolist() == [INVALID_TIMESTAMP, 1769904000000]
     assert parse_timestamps(pa.array(["01/02/2026"]), "%d/%m/%Y").tolist() == [1769904000000]
 
 
 @pytest.mark.parametrize(
-    "text", ["score_range = [1, 1]", "exlude = {}", "[exclude]\nclient = ['a']", "x = ", "encoding = 'x'"]
+    "text", ["score_range = [1, 1]", "exlude = {}", "[exclude]\nclient = ['a']", "x = ", "", "encoding = 'x'"]
 )
 def test_invalid_config_is_refused(tmp_path, text):
-    with pytest.raises(InvalidInputError, match="cannot read log config"):
+    with pytest.raises(InvalidInputError, match="log config"):
         open_log(write_json_lines(tmp_path / "log.jsonl", [ROW]), write_config(tmp_path, text))

@@ -133,6 +133,7 @@ def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
     shared_estimates = np.stack([estimates.quality[:, models], estimates.cost[:, models]])
     means = [entry.mean(axis=2) for entry in (own_estimates, shared_estimates)]
     features = np.column_stack([column for quality, cost in means for column in (quality, np.log(cost + 1e-12))])
+    features = np.column_stack([features, _compute_discriminants(statistics, held_out)])
     logged_models = np.searchsorted(models, held_out.model_indices)
     estimator = OutcomeEstimator(
         np.unique(held_out.keys, return_inverse=True)[1],
@@ -161,6 +162,15 @@ def _predict_own_outcomes(
         estimates.append(np.stack([qualities[quality_index], costs[cost_index]]))
         counts.append(statistics.counts[statistics.assign_clusters(queries)])
     return np.concatenate(estimates, axis=1), np.concatenate(counts)
+
+
+def _compute_discriminants(statistics: local_router.LogStatistics, rows: Rows) -> Floats:
+    """Return [n, m] scores along the directions that tell each model's training queries from the others'."""
+    counts, sums = statistics.counts.sum(axis=0), statistics.embedding_sums.sum(axis=0)
+    gram = statistics.gram_matrices.sum(axis=0)
+    penalty = (np.trace(gram) / counts.sum() + 1e-9) * np.eye(len(gram))
+    directions = np.linalg.solve(gram + penalty, (sums - counts[:, None] * sums.sum(axis=0) / counts.sum()).T)
+    return np.asarray(rows.compute_unit_queries() @ directions.astype(np.float32), np.float64)
 
 
 def compare_routers(

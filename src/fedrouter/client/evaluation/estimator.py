@@ -33,12 +33,13 @@ def estimate_propensities(cluster_counts: Floats, features: Floats, logged_model
     """Return the probability [n, m] that the log uses each model, by multinomial logistic regression.
 
     `cluster_counts` [n, m] counts each model's training rows in the row's cluster. `features` [n, f] holds
-    predictions of difficulty and length, by which firms tend to choose.
+    what firms tend to choose by, such as predictions of difficulty and length.
     """
     totals, model_count = cluster_counts.sum(axis=0) + 1, cluster_counts.shape[1]
     log_counts = np.log(cluster_counts + _CLUSTER_PRIOR_COUNT * totals / totals.sum())
     standardized = (features - features.mean(axis=0)) / (features.std(axis=0) + 1e-9)
-    design = np.column_stack([np.ones(len(features)), standardized])
+    # The saturating terms fit a threshold rule, such as "long queries go to the large model".
+    design = np.column_stack([np.ones(len(features)), standardized, np.tanh(4 * standardized)])
     fitted = slice(0, None, -(-len(design) // _MAX_FIT_ROW_COUNT))
     targets = np.eye(model_count)[logged_models[fitted]]
 

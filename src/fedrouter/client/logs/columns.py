@@ -1,6 +1,7 @@
 """Finds the requested fields among a file's columns."""
 
 import re
+import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -44,7 +45,7 @@ class RawBatch:
 
 def normalize_name(name: str) -> str:
     """Make `traceId`, `trace_id` and `Trace ID` equal."""
-    return re.sub(r"[^\w.]|_", "", name.casefold())
+    return re.sub(r"[^\w.]|_", "", unicodedata.normalize("NFKC", name).casefold())
 
 
 @dataclass(frozen=True)

@@ -90,6 +90,9 @@ def load_log_config(path: PathLike) -> LogConfig:
 
     try:
         settings = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
+        if not settings:
+            # An emptied file would otherwise lift every exclusion without a word.
+            raise InvalidInputError(f"log config {str(path)!r} has no setting; omit --log-config to use the defaults")
         return msgspec.convert(settings, LogConfig, strict=False, dec_hook=resolve_path)
     except UnicodeError:
         raise InvalidInputError(f"log config {str(path)!r} is not UTF-8 text") from None

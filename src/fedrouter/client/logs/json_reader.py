@@ -1,5 +1,6 @@
 """Reads JSON Lines in batches, and files that hold one JSON array of rows."""
 
+import itertools
 import json
 import re
 from collections.abc import Callable, Iterator
@@ -22,6 +23,7 @@ _ARRAY_BATCH_ROW_COUNT = 2048
 # Values stay undecoded: most are never needed, and `vectors.py` parses embeddings without the GIL.
 Row = dict[str, msgspec.Raw]
 _ROW_DECODER = msgspec.json.Decoder(Row)
+_NULL = msgspec.Raw(b"null")
 _DECODING_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 
 
@@ -83,15 +85,19 @@ def _create_batch(path: Path, request: FieldRequest, rows: dict[int, Row], unrea
             spellings.setdefault(normalize_name(name), []).append(name)
     columns = {}
     for names in spellings.values():
-        arrays = [pa.array([_convert_value(row.get(name)) for row in rows.values()], pa.string()) for name in names]
+        arrays = [_create_column([row.get(name, _NULL) for row in rows.values()]) for name in names]
         columns[names[0]] = pc.coalesce(*arrays) if len(arrays) > 1 else arrays[0]
     return RawBatch(Segment(path), np.fromiter(rows, np.int64), request.extract_fields(columns), unreadable)
 
 
-def _convert_value(value: msgspec.Raw | None) -> str | bytes | None:
-    """Return a string's text, and the JSON text of any other value, as a CSV cell would hold them."""
-    if value is None or (content := bytes(value)) == b"null":
-        return None
-    if content[0] != ord('"'):
-        return content
-    return msgspec.json.decode(content, type=str) if b"\\" in content else content[1:-1]
+def _create_column(values: list[msgspec.Raw]) -> pa.Array:
+    """Return each string's text, and the JSON text of any other value, as CSV cells would hold them."""
+    content, offsets = b"".join(values), np.cumsum([0, *map(len, values)], dtype=np.int32)
+    first_bytes = np.frombuffer(content, np.uint8)[offsets[:-1]]
+    validity = pa.array(first_bytes != ord("n")).buffers()[1]
+    column = pa.StringArray.from_buffers(len(values), pa.py_buffer(offsets), pa.py_buffer(content), validity)
+    is_string = first_bytes == ord('"')
+    if not is_string.any():
+        return column
+    texts = pa.array(msgspec.json.decode(b"[%b]" % b",".join(itertools.compress(values, is_string.tolist()))))
+    return texts if is_string.all() else pc.replace_with_mask(column, is_string, texts)

@@ -1,6 +1,7 @@
 """Converts cells to numbers, times and identifiers. Results are arrays, so no error ever quotes a cell."""
 
 import re
+import unicodedata
 import warnings
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
@@ -26,6 +27,8 @@ _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s
 _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2},\d{3}")
 # Unix times from 1973 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
 _MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
+# A spreadsheet stores a date as days since 1899-12-30. These are the years 1970, 2000 and 2100.
+_EPOCH_SERIAL_DAYS, _MIN_SERIAL_DAYS, _MAX_SERIAL_DAYS = 25569, 36526, 73051
 
 
 def convert_to_text(cells: pa.Array) -> pa.Array:
@@ -92,6 +95,8 @@ def _convert_epoch_times(values: NDArray[np.float64]) -> NDArray[np.int64]:
     for units_per_second in (1, 1e3, 1e6, 1e9):
         is_unit = (values >= _MIN_EPOCH_SECONDS * units_per_second) & (values < _MAX_EPOCH_SECONDS * units_per_second)
         times[is_unit] = np.rint(values[is_unit] * (1e6 / units_per_second)) // 1000
+    is_serial = (values >= _MIN_SERIAL_DAYS) & (values < _MAX_SERIAL_DAYS)
+    times[is_serial] = 1000 * np.rint((values[is_serial] - _EPOCH_SERIAL_DAYS) * 86400)
     return times
 
 
@@ -116,8 +121,9 @@ def _parse_date(text: str) -> datetime:
         return datetime.fromisoformat(text)
     except ValueError:
         is_year_first = bool(re.match(r"\d{4}\D", text))
+    is_day_first = bool(re.match(r"\d\d?\.\d\d?\.\d{4}", text))  # No locale writes month.day.year.
     with warnings.catch_warnings(action="ignore"):  # The warning about an unknown zone quotes the cell.
-        first = dateutil.parser.parse(text, default=datetime(2001, 1, 1))
+        first = dateutil.parser.parse(text, default=datetime(2001, 1, 1), dayfirst=is_day_first)
         second = dateutil.parser.parse(text, default=datetime(2004, 3, 3), dayfirst=not is_year_first)
     if first != second:
         raise ValueError("ambiguous date")
@@ -163,8 +169,9 @@ def _convert_identifiers(cells: pa.Array) -> pa.Array:
 
 
 def normalize_label(value: object) -> str:
-    """Ignore what exports change in a client or matter label: case, spacing, leading zeros and a trailing `.0`."""
-    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", " ".join(str(value).casefold().split()))
+    """Ignore what exports and typists change in a label: case, Unicode form, spacing, a final period, zeros."""
+    text = " ".join(unicodedata.normalize("NFKC", str(value)).casefold().split()).rstrip(".")
+    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
 
 
 def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]:
