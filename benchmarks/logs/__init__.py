@@ -1,0 +1,1 @@
+"""Benchmarks of log import, evaluation and the local blend."""
