@@ -10,11 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-# The scores of one chunk against 1,024 centers fit in a 2 MiB cache.
-_CHUNK_ROW_COUNT = 512
-_TASK_ROW_COUNT = 4 * _CHUNK_ROW_COUNT
+# The scores of one chunk fit in a 2 MiB cache.
+_CHUNK_SCORE_COUNT = 1 << 19
+_TASK_ROW_COUNT = 4096
 # Each seeding step adds this fraction of the centers chosen so far.
-_SEEDING_GROWTH = 0.2
+_SEEDING_GROWTH = 0.3
 
 
 class Clustering(NamedTuple):
@@ -32,27 +32,37 @@ def find_nearest_centers(
     points: NDArray[np.float32], centers: NDArray[np.float32], executor: Executor | None = None
 ) -> tuple[NDArray[np.intp], NDArray[np.float32]]:
     """Return each point's nearest center (Euclidean, ties to the lowest index) and the squared distance to it."""
-    labels, distances = np.empty(len(points), np.intp), np.empty(len(points), np.float32)
-    half_norms, transposed_centers = compute_squared_norms(centers) / 2, np.ascontiguousarray(centers.T)
-
-    def assign_rows(task_start: int) -> None:
-        for start in range(task_start, min(task_start + _TASK_ROW_COUNT, len(points)), _CHUNK_ROW_COUNT):
-            chunk = slice(start, start + _CHUNK_ROW_COUNT)
-            scores = points[chunk] @ transposed_centers
-            scores -= half_norms
-            labels[chunk] = scores.argmax(axis=1)
-            best_scores = scores[np.arange(len(scores)), labels[chunk]]
-            distances[chunk] = np.maximum(compute_squared_norms(points[chunk]) - 2 * best_scores, 0)
-
-    list((executor.map if executor else map)(assign_rows, range(0, len(points), _TASK_ROW_COUNT)))
-    return labels, distances
+    labels, partial_distances = _search_centers(points, centers, executor)
+    return labels, np.maximum(compute_squared_norms(points) + partial_distances, 0)
 
 
 def assign_clusters(
     points: NDArray[np.float32], centers: NDArray[np.float32], executor: Executor | None = None
 ) -> NDArray[np.intp]:
     """Return the index of each point's nearest center."""
-    return find_nearest_centers(points, centers, executor)[0]
+    return _search_centers(points, centers, executor)[0]
+
+
+def _search_centers(
+    points: NDArray[np.float32], centers: NDArray[np.float32], executor: Executor | None
+) -> tuple[NDArray[np.intp], NDArray[np.float32]]:
+    """Return each point's nearest center, and the squared distance to it minus the point's squared norm."""
+    labels, distances = np.empty(len(points), np.intp), np.empty(len(points), np.float32)
+    squared_norms, scaled_centers = compute_squared_norms(centers), np.ascontiguousarray(-2 * centers.T)
+    chunk_row_count = min(max(_CHUNK_SCORE_COUNT // len(centers), 256), _TASK_ROW_COUNT)
+
+    def assign_rows(task_start: int) -> None:
+        task_stop = min(task_start + _TASK_ROW_COUNT, len(points))
+        for start in range(task_start, task_stop, chunk_row_count):
+            chunk = slice(start, min(start + chunk_row_count, task_stop))
+            scores = points[chunk] @ scaled_centers
+            scores += squared_norms
+            labels[chunk] = scores.argmin(axis=1)
+            distances[chunk] = scores[np.arange(len(scores)), labels[chunk]]
+
+    task_starts = range(0, len(points), _TASK_ROW_COUNT)
+    list((executor.map if executor and len(task_starts) > 1 else map)(assign_rows, task_starts))
+    return labels, distances
 
 
 def create_membership_matrix(labels: NDArray[Any], label_count: int, weights: NDArray[Any] | None = None) -> Any:
@@ -106,10 +116,10 @@ def _seed_labels(
     """Run k-means++ in growing batches, which costs about as much as one assignment, and return the labels."""
     if initial_centers is None or len(initial_centers) == 0:
         initial_centers = points[rng.choice(len(points), 1, p=weights / weights.sum())]
-    labels, distances = find_nearest_centers(points, initial_centers, executor)
-    center_count = len(initial_centers)
+    labels, distances = _search_centers(points, initial_centers, executor)
+    center_count, squared_norms = len(initial_centers), compute_squared_norms(points)
     while center_count < cluster_count:
-        potentials = weights * distances
+        potentials = weights * np.maximum(squared_norms + distances, 0)
         batch_size = min(
             1 + int(_SEEDING_GROWTH * center_count), cluster_count - center_count, int(np.count_nonzero(potentials))
         )
@@ -117,7 +127,7 @@ def _seed_labels(
             break
         # The largest ratios to exponential variates are a weighted sample without replacement.
         indices = np.argpartition(-potentials / rng.standard_exponential(len(points)), batch_size - 1)[:batch_size]
-        new_labels, new_distances = find_nearest_centers(points, points[np.sort(indices)], executor)
+        new_labels, new_distances = _search_centers(points, points[np.sort(indices)], executor)
         labels = np.where(new_distances < distances, center_count + new_labels, labels)
         distances = np.minimum(distances, new_distances)
         center_count += batch_size

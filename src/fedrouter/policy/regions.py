@@ -90,24 +90,23 @@ def fit_regions(
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
     chunks = np.array_split(evidence.centroids, 1 + len(weights) // 4096)
     points = np.concatenate(list(executor.map(metric.compute_unit_points, chunks)))
-    if initial_centers is not None:
-        initial_centers = metric.compute_unit_points(initial_centers[:region_count])
-    clustering = fit_clusters(
-        points[rows],
-        region_count,
-        weights[rows],
-        initial_centers=initial_centers,
-        iteration_count=4,
-        seed=settings.seed,
-        executor=executor,
-    )
-    centers = compute_cluster_means(evidence.centroids[rows], clustering.labels, weights[rows]).centers
-    parents = _merge_regions(
-        clustering.centers, np.bincount(clustering.labels, weights[rows]), compute_merge_distances(centers, settings)
-    )
-    unit_centers = normalize_rows(
-        compute_cluster_means(points[rows], parents[clustering.labels], weights[rows]).centers
-    )
+    unit_centers = None if initial_centers is None else metric.compute_unit_points(initial_centers[:region_count])
+    sample, sample_centroids, sample_weights = points[rows], evidence.centroids[rows], weights[rows]
+    # k-means spends most centers on busy topics. Merging frees them, and the next pass seeds them elsewhere.
+    for iteration_count in settings.clustering_passes:
+        clustering = fit_clusters(
+            sample,
+            region_count,
+            sample_weights,
+            initial_centers=unit_centers,
+            iteration_count=iteration_count,
+            seed=settings.seed,
+            executor=executor,
+        )
+        totals = np.bincount(clustering.labels, sample_weights)
+        centers = compute_cluster_means(sample_centroids, clustering.labels, sample_weights).centers
+        parents = _merge_regions(clustering.centers, totals, compute_merge_distances(centers, settings))
+        unit_centers = normalize_rows(compute_cluster_means(clustering.centers, parents, totals).centers)
     labels = _assign_regions(points, unit_centers, evidence, executor)
     return Regions(*compute_cluster_means(evidence.centroids, labels, weights), metric)
 

@@ -32,6 +32,7 @@ class PolicySettings:
     full_reliability: float = 0.6
     slope_variance: float = 1e-5
     has_smoothing: bool = True
+    clustering_passes: tuple[int, ...] = (1, 2)
     seed: int = 0
 
 
