@@ -3,6 +3,7 @@
 import contextlib
 import json
 import multiprocessing
+import multiprocessing.connection
 import os
 import random
 import resource
@@ -17,6 +18,7 @@ import pyarrow.parquet as pq
 from fedrouter.errors import FedRouterError
 from fedrouter.transport import CoordinatorConnection
 from tests.faults.history import Anomaly, ClientRun, LedgerReset
+from tests.faults.routing_load import PROCESS_TABLE_LOCK
 from tests.support.samples import create_summary
 
 BASE_MODELS = ("a", "b", "c")
@@ -146,13 +148,16 @@ class ClientFirm:
         arguments += ["--credentials", self._directory / "credentials.json", "--state-directory", self.state_directory]
         reader, writer = _FORK_SERVER.Pipe(duplex=False)
         process = _FORK_SERVER.Process(target=_run_command_line, args=(arguments, writer, self.file_size_limit))
-        process.start()
+        with PROCESS_TABLE_LOCK:
+            process.start()
         self.process = process
         writer.close()
         with reader, open(reader.fileno(), errors="replace", closefd=False) as pipe:
             output = pipe.read()
         self.process = None
-        process.join()
+        multiprocessing.connection.wait([process.sentinel])
+        with PROCESS_TABLE_LOCK:
+            process.join()
         with (self._directory / "client.log").open("a") as log_file:
             log_file.write(f"--- {time.monotonic():.3f} {command} exit_status={process.exitcode}\n{output}")
         error_code = None

@@ -28,6 +28,8 @@ BATCH_ROW_COUNT = 16
 # New connections reach other workers of a node.
 BURSTS_PER_CONNECTION = 100
 _UNKNOWN_MODEL_INDEX = 255
+# `Process.start` polls all children. If another thread joins one meanwhile, that child's exit status becomes 255.
+PROCESS_TABLE_LOCK = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -219,8 +221,9 @@ class RoutingLoad:
             context.Process(target=_run_load_process, args=(settings, index, started_barrier, self._stop_event))
             for index in range(settings.process_count)
         ]
-        for process in self._processes:
-            process.start()
+        with PROCESS_TABLE_LOCK:
+            for process in self._processes:
+                process.start()
         started_barrier.wait()
 
     def stop(self):

@@ -58,8 +58,9 @@ class Workload:
         self._open_round_id, self._client_round_ids, self._round_count = None, {}, 0
         self._dimension = dimension = self.admin.get_status().embedding_space.dimension
 
-        raw_weights = {f"raw-{index}": self._rng.randint(2000, 6000) for index in range(RAW_FIRM_COUNT)}
-        weights = raw_weights | {f"client-{index}": 4000 for index in range(CLIENT_FIRM_COUNT)}
+        # A raw upload summarizes 3,200 samples, so some credits are capped.
+        raw_weights = {f"raw-{index}": self._rng.randint(2000, 3800) for index in range(RAW_FIRM_COUNT)}
+        weights = raw_weights | {f"client-{index}": 3000 for index in range(CLIENT_FIRM_COUNT)}
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
         self.raw_firms = [RawFirm(credentials[name], dimension, self.writer) for name in raw_weights]
         self.client_firms = [
