@@ -23,7 +23,7 @@ from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE, EmbeddingSpace
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.clustering import fit_clusters
-from fedrouter.simulation.baselines.shrinkage import sum_cells
+from fedrouter.policy.effects import sum_cells
 from fedrouter.simulation.scoring import get_model_indices, score_table
 from fedrouter.simulation.workers import create_worker_pool, map_firms
 from fedrouter.simulation.world import create_world

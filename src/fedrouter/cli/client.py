@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
-from fedrouter.cli.client_logs import register_commands
+from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidInputError, NotFoundError
@@ -28,10 +28,6 @@ app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_a
 LogArgument = Annotated[Path, typer.Argument(metavar="LOG", help="Evaluation log: a file or a directory of files.")]
 StateOption = Annotated[
     Path, typer.Option("--state-directory", envvar="FEDROUTER_STATE_DIRECTORY", help="Directory of the release ledger.")
-]
-LogConfigOption = Annotated[Path | None, typer.Option("--log-config", help="TOML file with import settings.")]
-OptionalCredentials = Annotated[
-    Path | None, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
 ]
 MaxAgeOption = Annotated[float | None, typer.Option("--max-age-days", help="Retire evidence older than this.")]
 CentroidFloorOption = Annotated[

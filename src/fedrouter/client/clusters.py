@@ -10,7 +10,7 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.encoding import CenterAssigner, EncodedRows, sum_embeddings
+from fedrouter.client.encoding import MAX_CENTER_COUNT, CenterAssigner, EncodedRows, sum_embeddings
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.policy.clustering import compute_squared_norms, find_nearest_centers, fit_clusters
@@ -20,6 +20,11 @@ _MAX_CENTER_NORM = 0.9875
 _SPARE_CENTER_FRACTION = 0.25
 _SAMPLE_ROWS_PER_CENTER = 24
 _PROBE_CENTER_COUNT = 16
+_LLOYD_ITERATION_COUNT = 2
+# A cluster may start below the floor if rows like those of its window would fill it in the time that the log takes
+# to grow by 1 / _PROJECTION_FACTOR. Its rows wait until then. In a firm's first window, every cluster meets the floor.
+_PROJECTION_FACTOR = 1.0
+_MIN_STARTING_MASS = 4
 
 
 class ClusterSet:
@@ -52,9 +57,13 @@ class ClusterSet:
         return np.unique(self._ledger.cluster_indices.values, return_index=True)[1][labels]
 
     def save_clusters(self) -> None:
-        """Merge the clusters that violate the current limits, which may have been raised, and store the result."""
+        """Merge the clusters that are empty or violate a limit that has changed, and store the result."""
+        header, settings = self._ledger.header, self._settings
+        min_mass = settings.min_centroid_size if settings.min_centroid_size > header.min_centroid_size else 2
         if len(self._masses):
-            self._commit_merge(self._sums, self._masses, self._settings.max_centroid_count)
+            targets = _find_merge_targets(self._sums, self._masses, settings.max_centroid_count, min_mass)
+            self._commit_merge(self._sums, self._masses, targets)
+        header.min_centroid_size = settings.min_centroid_size
         self._ledger.cluster_centers.replace(self._sums / self._masses[:, None])
         self._ledger.cluster_masses.replace(self._masses)
 
@@ -63,38 +72,47 @@ class ClusterSet:
         cluster_mass = max(settings.queries_per_centroid, 1.5 * settings.min_centroid_size)
         return int(np.clip(total_mass // cluster_mass, 1, settings.max_centroid_count))
 
+    def _get_min_mass(self, row_count: int) -> float:
+        floor, share = self._settings.min_centroid_size, row_count / (self._masses.sum() + row_count)
+        return float(np.clip(_PROJECTION_FACTOR * floor * share, _MIN_STARTING_MASS, floor))
+
     def _fit_clusters(self, rows: EncodedRows, indices: NDArray[np.intp], distances: Array | None) -> Array:
         old_count, total_mass = len(self._masses), self._masses.sum() + len(indices)
-        target_count = self._get_target_count(total_mass)
+        target_count, min_mass = self._get_target_count(total_mass), self._get_min_mass(len(indices))
         # Earlier rows cannot move, so the new rows can fill only so many new clusters.
-        growth_count = min(max(target_count - old_count, 0), self._get_target_count(len(indices)))
-        spare_count = 1 + int(_SPARE_CENTER_FRACTION * min(target_count, self._get_target_count(len(indices))))
+        max_seed_count = self._get_target_count(len(indices) * self._settings.min_centroid_size / min_mass)
+        spare_count = 1 + int(_SPARE_CENTER_FRACTION * min(target_count, max_seed_count))
+        growth_count = max(target_count - old_count, int(target_count * len(indices) / total_mass))
+        growth_count = min(growth_count, max_seed_count, MAX_CENTER_COUNT - old_count - spare_count)
         centers = self._sums / self._masses[:, None]
-        for seed_count in filter(None, (growth_count, spare_count)):
-            centers = np.concatenate([centers, self._create_seeds(rows, indices, distances, seed_count)[0]])
-            for _ in range(2):
-                labels, distances, sums, masses = self._run_lloyd_iteration(rows, indices, centers)
+        for seed_count, is_for_outliers in ((growth_count, False), (spare_count, True)):
+            if seed_count:
+                priorities = distances if is_for_outliers else self._draw_priorities(distances, len(indices))
+                assert priorities is not None
+                centers = np.concatenate([centers, self._create_seeds(rows, indices, priorities, seed_count)[0]])
+                labels, distances, sums, masses = self._run_lloyd(rows, indices, centers)
                 centers = sums / masses[:, None]
-        # Only new clusters are dissolved here, so that the next iterations can redistribute their rows.
-        targets = _find_merge_targets(sums, masses, target_count, self._settings.min_centroid_size)
-        new_targets = np.setdiff1d(targets, targets[:old_count])
-        merged_centers = _sum_by_target(sums, targets) / _sum_by_target(masses, targets)[:, None]
-        self._commit_merge(self._sums, self._masses, old_count, targets=targets[:old_count])
-        centers = merged_centers[np.concatenate([np.unique(targets[:old_count]), new_targets])]
-        for _ in range(2):
-            labels, distances, sums, masses = self._run_lloyd_iteration(rows, indices, centers)
-            centers = sums / masses[:, None]
-        self._assigner = None
-        self._ledger.header.cluster_mass_at_fit = float(total_mass)
-        return np.asarray(self._commit_merge(sums, masses, target_count)[labels])
+        # A merged cluster takes the lowest index of its parts, so the earlier clusters stay in front.
+        targets = _find_merge_targets(sums, masses, target_count, min_mass)
+        centers = _sum_by_target(sums, targets) / _sum_by_target(masses, targets)[:, None]
+        self._commit_merge(self._sums, self._masses, targets[:old_count])
+        labels, _, sums, masses = self._run_lloyd(rows, indices, centers)
+        targets = _find_merge_targets(sums, masses, target_count, min_mass)
+        self._commit_merge(sums, masses, targets)
+        self._assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
+        return np.asarray(targets[labels])
 
-    def _run_lloyd_iteration(
-        self, rows: EncodedRows, indices: NDArray[np.intp], centers: Array
-    ) -> tuple[Array, Array, Array, Array]:
+    def _draw_priorities(self, distances: Array | None, row_count: int) -> Array:
+        """The largest of these are a sample in proportion to the squared distance, as in k-means++."""
+        return (1.0 if distances is None else distances) / self._rng.standard_exponential(row_count)
+
+    def _run_lloyd(self, rows: EncodedRows, indices: Array, centers: Array) -> tuple[Array, Array, Array, Array]:
         """Return labels, squared distances, sums and masses, without the new centers that attracted no row."""
-        labels, distances = self._create_assigner(centers, len(indices)).assign_rows(rows, indices)
-        sums, masses = self._add_rows(rows, indices, labels, len(centers))
-        is_used = masses > 0
+        for _ in range(_LLOYD_ITERATION_COUNT):
+            labels, distances = self._create_assigner(centers, len(indices)).assign_rows(rows, indices)
+            sums, masses = self._add_rows(rows, indices, labels, len(centers))
+            is_used = masses > 0
+            centers = sums[is_used] / masses[is_used, None]
         return (np.cumsum(is_used) - 1)[labels], distances, sums[is_used], masses[is_used]
 
     def _add_rows(self, rows: EncodedRows, indices: Array, labels: Array, center_count: int) -> tuple[Array, Array]:
@@ -105,11 +123,10 @@ class ClusterSet:
         return sums, masses
 
     def _create_seeds(
-        self, rows: EncodedRows, indices: Array, distances: Array | None, seed_count: int
+        self, rows: EncodedRows, indices: Array, priorities: Array, seed_count: int
     ) -> tuple[Array, Array]:
-        """Cluster the rows farthest from every center, or a uniform sample. Return the centers and row counts."""
+        """Cluster the rows of the highest priority. Return the centers and their row counts."""
         sample_size = min(_SAMPLE_ROWS_PER_CENTER * seed_count, len(indices))
-        priorities = self._rng.random(len(indices)) if distances is None else distances
         sample = indices[np.sort(np.argpartition(-priorities, sample_size - 1)[:sample_size])]
         points = rows.embeddings[sample] * np.float32(1 / FIXED_POINT_SCALE)
         seed = int(self._rng.integers(2**32))
@@ -124,21 +141,17 @@ class ClusterSet:
         gains = row_counts * find_nearest_centers(seeds, centers)[1] - distances.max()
         has_room = len(centers) < self._get_target_count(self._masses.sum())
         price = 0.0 if has_room else _compute_merge_costs(centers, self._masses).min()
-        return bool(((gains > price) & (row_counts >= self._settings.min_centroid_size / 2)).any())
+        return bool(((gains > price) & (row_counts >= self._get_min_mass(len(indices)))).any())
 
     def _create_assigner(self, centers: Array, row_count: int) -> CenterAssigner:
         return CenterAssigner(centers, self._ledger.origin.values, row_count, self._executor)
 
-    def _commit_merge(self, sums: Array, masses: Array, max_count: int, targets: Array | None = None) -> Array:
-        """Adopt the merged clusters, of which the leading ones are the current ones. Return each one's new index."""
-        if targets is None:
-            targets = _find_merge_targets(sums, masses, max_count, self._settings.min_centroid_size)
-        targets = np.unique(targets, return_inverse=True)[1]
+    def _commit_merge(self, sums: Array, masses: Array, targets: Array) -> None:
+        """Adopt the merged clusters. The leading entries of the arguments are the current clusters."""
         cluster_indices = self._ledger.cluster_indices
         old_indices = targets[cluster_indices.values]
         cluster_indices.replace(np.concatenate([old_indices, np.setdiff1d(targets, old_indices)]))
         self._sums, self._masses = _sum_by_target(sums, targets), _sum_by_target(masses, targets)
-        return targets
 
 
 def _sum_by_target(values: Array, targets: Array) -> Array:
@@ -157,7 +170,7 @@ def _compute_merge_costs(centers: Array, masses: Array) -> Array:
     return costs
 
 
-def _find_merge_targets(sums: Array, masses: Array, max_count: int, min_mass: int) -> Array:
+def _find_merge_targets(sums: Array, masses: Array, max_count: int, min_mass: float) -> Array:
     """Return each cluster's index, counted from 0, after the merges that the limits require."""
     centers, masses = (sums / masses[:, None]).astype(np.float32), masses.copy()
     squared_norms = compute_squared_norms(centers)

@@ -24,6 +24,7 @@ _TILE_ROW_COUNT = 1024
 _MIN_SESSION_ROW_COUNT = 2048
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
 _INDEX_BIT_COUNT = 9
+MAX_CENTER_COUNT = 2**_INDEX_BIT_COUNT
 _SCORE_SCALE = 2.0**19
 _MIN_SQUARED_NORM = 1e-24
 # The int32 sums of this many int16 rows cannot overflow.
@@ -99,7 +100,7 @@ def _get_projection(dimension: int) -> MatrixProduct:
 
 
 class CenterAssigner:
-    """Finds the nearest of at most 512 fixed centers through an int8 product."""
+    """Finds the nearest of at most MAX_CENTER_COUNT fixed centers through an int8 product."""
 
     def __init__(self, centers: Array, origin: NDArray[np.int16], row_count: int, executor: Executor | None) -> None:
         offsets = centers - origin / FIXED_POINT_SCALE

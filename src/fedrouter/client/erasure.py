@@ -16,7 +16,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarizer import DEFAULT_SETTINGS, open_source
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import PathLike
 from fedrouter.transport import CoordinatorConnection
 
@@ -153,14 +153,20 @@ def reset_ledger(
                 "ledger_current",
             )
         ledger.bind_identity(credentials.name, status.embedding_space)
-        ledger.queries.values["is_barred"] = True
-        erase_frozen_sums(ledger, np.arange(ledger.queries.count))
-        source = open_source(log, log_config, store)
-        ingest_log(ledger, source, status.models, settings, get_time_ms(), bar_queries=True)
-        if not ledger.rows.count:
-            raise LedgerError("the log has no usable row; a reset needs every row that may have been released")
+        bar_existing_queries(ledger, open_source(log, log_config, store), status.models, settings)
         last_sequence = max(ledger.header.sequence, status.ledger_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)
         store.save_ledger(ledger, rewrite_blocks=True)
         session.advance_ledger(ledger.header)
     return ResetReport(ledger.header.sequence, ledger.queries.count)
+
+
+def bar_existing_queries(
+    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings
+) -> None:
+    """Mark every query of `ledger` and of `source` as never to be released."""
+    ledger.queries.values["is_barred"] = True
+    erase_frozen_sums(ledger, np.arange(ledger.queries.count))
+    ingest_log(ledger, source, pool, settings, get_time_ms(), bar_queries=True)
+    if not ledger.rows.count:
+        raise LedgerError("the log has no usable row; a reset needs every row that may have been released")

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from fedrouter.errors import LedgerError
-from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
+from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
 
 Array = NDArray[Any]
 
@@ -81,6 +81,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     releases: list[Release] = []
     erased_hashes: list[int] = []
     cluster_mass_at_fit: float = 0.0
+    min_centroid_size: int = MIN_CENTROID_SIZE
 
     @property
     def sequence(self) -> int:

@@ -1,0 +1,300 @@
+"""The client against a real coordinator: retries, late uploads, old ledgers, previews and kills."""
+
+import itertools
+import json
+import multiprocessing
+import os
+import shutil
+import signal
+from dataclasses import dataclass
+from pathlib import Path
+from unittest import mock
+
+import httpx
+import msgspec
+import pytest
+
+from fedrouter.client import ledger_store, uploader
+from fedrouter.client.erasure import erase_rows, reset_ledger
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.preview import preview_upload
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
+from fedrouter.cluster.launcher import start_cluster
+from fedrouter.cluster.processes import kill_group
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
+from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
+from fedrouter.formats.summary import Summary
+from fedrouter.transport import CoordinatorConnection
+from tests.support.client_logs import MODELS, create_rows
+from tests.support.cluster import run_cluster, run_command
+from tests.support.leak_checker import TRACEABLE_MODELS, TraceableRows
+
+ROWS = create_rows(600)
+_firm_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def cluster_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("cluster")
+
+
+@pytest.fixture(scope="module")
+def admin(cluster_directory):
+    with (
+        run_cluster(cluster_directory, (*MODELS, *TRACEABLE_MODELS)) as info,
+        AdminClient(load_credentials(info.admin_credentials)) as client,
+    ):
+        # A firm that never uploads keeps each round open until a test ends it.
+        client.add_firm("absent", 1)
+        yield client
+
+
+@dataclass
+class Firm:
+    admin: AdminClient
+    credentials: Credentials
+    directory: Path
+
+    def start_round(self):
+        if self.admin.list_rounds(1) and self.admin.get_round().state == "open":
+            self.admin.cancel_round()
+        return self.admin.open_round().round_id
+
+    def upload_rows(self, rows, **options):
+        return upload_log(rows, self.credentials, self.directory, **options)
+
+    def prepare_rows(self, rows):
+        with CoordinatorConnection(self.credentials) as connection:
+            return prepare_upload(rows, connection, self.directory)
+
+    def send_prepared(self, prepared, directory=None):
+        with CoordinatorConnection(self.credentials) as connection:
+            return send_upload(prepared, connection, directory or self.directory)
+
+    def list_counted_digests(self):
+        return [upload.upload_digest for upload in self.admin.get_manifest().uploads]
+
+    def read_uploads(self):
+        return [path.read_bytes() for path in sorted(self.directory.glob("uploads/*.summary"))]
+
+
+@pytest.fixture
+def firm(admin, tmp_path):
+    """A newly enrolled firm in a newly opened round."""
+    firm = Firm(admin, admin.add_firm(f"firm-{next(_firm_numbers)}", 1000), tmp_path / "state")
+    firm.start_round()
+    return firm
+
+
+def test_upload_is_counted_once_and_its_bytes_and_receipt_are_kept(firm):
+    first, second = firm.upload_rows(ROWS[:300]), firm.upload_rows(ROWS)
+    assert (first.was_sent, second.was_sent, second.receipt) == (True, False, first.receipt)
+    assert firm.list_counted_digests() == [compute_digest(content) for content in firm.read_uploads()]
+    assert LedgerStore(firm.directory).load_receipt(1) == first.receipt
+    firm.start_round()
+    firm.upload_rows(ROWS)
+    assert Summary.from_bytes(firm.read_uploads()[-1]).latest_receipt == first.receipt
+
+
+def test_interrupted_upload_is_resent_with_the_same_bytes(firm):
+    prepared = firm.prepare_rows(ROWS[:300])
+    assert firm.upload_rows(ROWS).receipt.upload_digest == prepared.digest
+
+
+def test_late_upload_is_not_counted_and_the_next_try_succeeds(firm):
+    prepared = firm.prepare_rows(ROWS)
+    firm.admin.cancel_round()
+    with pytest.raises(RetryLaterError, match="too late"):
+        firm.upload_rows(ROWS)
+    round_id = firm.start_round()
+    with pytest.raises(ConflictError) as error:
+        firm.send_prepared(prepared)
+    assert (error.value.code, firm.list_counted_digests()) == ("round_closed", [])
+    receipt = firm.upload_rows(ROWS).receipt
+    assert (receipt.round_id, firm.list_counted_digests()) == (round_id, [receipt.upload_digest])
+
+
+def test_upload_moves_on_when_its_round_ends_before_the_first_byte(firm):
+    round_ids = []
+
+    def send_late(*arguments):
+        if not round_ids:
+            round_ids.append(firm.start_round())
+        return send_upload(*arguments)
+
+    with mock.patch.object(uploader, "send_upload", send_late):
+        assert [firm.upload_rows(ROWS).round_id] == round_ids
+
+
+@pytest.mark.parametrize("is_round_over", [False, True])
+def test_lost_acknowledgement_is_recovered_after_both_sides_restart(firm, cluster_directory, tmp_path, is_round_over):
+    lost_receipt = firm.send_prepared(firm.prepare_rows(ROWS), tmp_path / "discarded")
+    if is_round_over:
+        firm.admin.cancel_round()
+    kill_group(start_cluster(cluster_directory).get_process("coordinator-0"))
+    start_cluster(cluster_directory)
+    assert firm.upload_rows(ROWS).receipt == lost_receipt == LedgerStore(firm.directory).load_receipt(1)
+    assert firm.list_counted_digests() == [lost_receipt.upload_digest]
+    assert firm.start_round() == firm.upload_rows(ROWS).round_id
+
+
+def test_forged_receipt_is_not_kept(firm):
+    firm.credentials = msgspec.structs.replace(firm.credentials, public_key=derive_public_key(generate_private_key()))
+    with pytest.raises(SignatureError):
+        firm.upload_rows(ROWS)
+    assert LedgerStore(firm.directory).load_receipt(1) is None
+
+
+def test_admin_credentials_are_refused(firm):
+    with pytest.raises(InvalidInputError, match="role='admin'"):
+        upload_log(ROWS, msgspec.structs.replace(firm.credentials, role="admin"), firm.directory)
+
+
+def test_missing_old_and_diverged_ledgers_are_refused(firm, tmp_path):
+    firm.upload_rows(ROWS[:300])
+    old_directory = shutil.copytree(firm.directory, tmp_path / "old")
+    diverged_directory = shutil.copytree(firm.directory, tmp_path / "diverged")
+    erase_rows(diverged_directory, {"query_id": ["query-0-0"]})
+    firm.start_round()
+    firm.upload_rows(ROWS[:400])
+    firm.start_round()
+    for directory, message in (
+        (tmp_path / "new", "is missing"),
+        (old_directory, "old"),
+        (diverged_directory, "diverged"),
+    ):
+        with pytest.raises(LedgerError, match=message):
+            upload_log(ROWS, firm.credentials, directory)
+    assert firm.list_counted_digests() == []
+
+
+def test_of_two_copies_that_start_together_only_one_sends(firm, tmp_path):
+    save_ledger = LedgerStore.save_ledger
+
+    def save_after_other_copy(store, ledger):
+        if store.directory == firm.directory:
+            with CoordinatorConnection(firm.credentials) as connection:
+                prepare_upload(ROWS[1:], connection, tmp_path / "other")
+        save_ledger(store, ledger)
+
+    with mock.patch.object(LedgerStore, "save_ledger", save_after_other_copy), pytest.raises(LedgerError, match="copy"):
+        firm.upload_rows(ROWS)
+    assert firm.list_counted_digests() == []
+
+
+def test_reset_releases_only_rows_added_since(firm):
+    firm.upload_rows(ROWS[:300])
+    firm.start_round()
+    with pytest.raises(LedgerError, match="--force"):
+        reset_ledger(ROWS[:400], firm.credentials, firm.directory)
+    (firm.directory / "ledger").write_bytes(b"damaged")
+    assert reset_ledger(ROWS[:400], firm.credentials, firm.directory).barred_query_count == 400
+    statistics = firm.upload_rows(ROWS).statistics
+    assert statistics.released_query_count == 200 and statistics.released_evaluation_count <= 200
+
+
+def test_erasure_discards_prepared_bytes_and_outdates_earlier_copies(firm, tmp_path):
+    prepared = firm.prepare_rows(ROWS)
+    backup_directory = shutil.copytree(firm.directory, tmp_path / "backup")
+    erase_rows(firm.directory, {"client": ["client-0"]}, firm.credentials)
+    with pytest.raises(ConflictError):
+        firm.send_prepared(prepared)
+    with pytest.raises(LedgerError):
+        upload_log(ROWS, firm.credentials, backup_directory)
+    assert firm.upload_rows(ROWS).statistics.released_query_count <= (ROWS.client != "client-0").sum()
+
+
+def test_new_exclusion_discards_prepared_bytes(firm, tmp_path):
+    path, config = ROWS.write_parquet(tmp_path / "log.parquet"), tmp_path / "log.toml"
+    prepared = firm.prepare_rows(path)
+    config.write_text('[exclude]\nclients = ["client-0"]\n')
+    result = firm.upload_rows(path, log_config=config)
+    assert result.receipt.upload_digest != prepared.digest
+    assert result.statistics.released_query_count <= (ROWS.client != "client-0").sum()
+
+
+def test_preview_shows_the_bytes_that_are_then_sent_and_records_nothing(firm):
+    preview = preview_upload(ROWS, firm.credentials, firm.directory)
+    with pytest.raises(ConflictError, match="nothing was sent"):
+        firm.upload_rows(ROWS[1:], approved_digest=preview.content_digest)
+    assert [path.name for path in firm.directory.iterdir()] == ["lock"]
+    assert firm.upload_rows(ROWS, approved_digest=preview.content_digest).receipt.upload_digest == preview.upload_digest
+
+
+def test_floors_of_the_coordinator_apply(firm, tmp_path):
+    firm.admin.cancel_round()
+    firm.admin.credentials.save(path := tmp_path / "admin.json")
+    run_command("admin", "--credentials", path, "configure", "--min-centroid-size", 100, "--min-cell-size", 30)
+    try:
+        firm.start_round()
+        firm.upload_rows(ROWS)
+        Summary.from_bytes(firm.read_uploads()[0]).validate(100, 30)
+    finally:
+        firm.admin.cancel_round()
+        run_command("admin", "--credentials", path, "configure", "--min-centroid-size", 20, "--min-cell-size", 5)
+
+
+def test_commands_print_json_and_use_the_documented_exit_statuses(firm, tmp_path):
+    firm.credentials.save(tmp_path / "firm.json")
+    log = ROWS.write_parquet(tmp_path / "log.parquet")
+
+    def run_client(*arguments, expected_status=0):
+        options = ("--credentials", tmp_path / "firm.json", "--state-directory", firm.directory, "--json")
+        return json.loads(run_command("client", *arguments, *options, expected_status=expected_status).stdout)
+
+    preview = run_client("preview", log)
+    assert sum(centroid["size"] for centroid in preview["centroids"]) == 600
+    assert run_client("upload", log)["receipt"]["upload_digest"] == preview["upload_digest"]
+    assert run_client("erase", "--query-id", "query-0-1")["uploads"][0]["upload_digest"] == preview["upload_digest"]
+    assert run_client("erase", "--client", "misspelled", expected_status=1)["error"]["code"] == "not_found"
+    firm.admin.cancel_round()
+    assert run_client("upload", log, expected_status=75)["error"]["code"] == "no_open_round"
+    assert run_client("reset-ledger", log, "--force")["barred_query_count"] == 600
+    history = json.loads(run_command("client", "history", "--state-directory", firm.directory, "--json").stdout)
+    assert [record["kind"] for record in history] == ["upload", "erasure", "erasure", "reset"]
+
+
+def upload_until_killed(firm, rows, kill_step):
+    """Run in a child process, which kills itself after its `kill_step`th sync, rename, deletion or request."""
+    steps = itertools.count()
+
+    def add_kill(function):
+        def call_then_kill(*arguments, **options):
+            result = function(*arguments, **options)
+            if next(steps) == kill_step:
+                os.kill(os.getpid(), signal.SIGKILL)
+            return result
+
+        return call_then_kill
+
+    for owner, name in ((os, "fsync"), (os, "replace"), (os, "unlink"), (httpx.Client, "request")):
+        setattr(owner, name, add_kill(getattr(owner, name)))
+    firm.upload_rows(rows, settings=ReleaseSettings(thread_count=1))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch):
+    monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 4096)
+    tracer = TraceableRows()
+    rows = tracer.create_rows(range(240))
+    firm.upload_rows(rows[:80])
+    for kill_step in itertools.count():
+        firm.start_round()
+        row_count = 80 + 3 * kill_step
+        process = multiprocessing.get_context("fork").Process(
+            target=upload_until_killed, args=(firm, rows[:row_count], kill_step)
+        )
+        process.start()
+        process.join()
+        # The log has grown by one row when the client runs again.
+        receipt = firm.upload_rows(rows[: row_count + 1]).receipt
+        assert firm.list_counted_digests() == [receipt.upload_digest] == [compute_digest(firm.read_uploads()[-1])]
+        if process.exitcode == 0:
+            break
+        assert process.exitcode == -signal.SIGKILL
+    assert kill_step > 15
+    assert tracer.find_leaks(firm.read_uploads()) == []
+    assert len(tracer.find_covered_queries(firm.read_uploads()[-1])) > 0.8 * min(row_count, 240)

@@ -1,0 +1,126 @@
+"""Checks a series of uploads for leaks from their bytes alone, without the ledger.
+
+The rows are traceable: each query has its own embedding coordinate, and each value of an evaluation its own power
+of two. So every transmitted sum decodes to the exact set that it covers, one row of an incidence matrix. A leak is
+a nonzero vector in that matrix's row space that involves too few queries.
+"""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+import scipy.linalg
+
+from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
+from fedrouter.formats.summary import Summary
+from tests.support.client_logs import Rows
+
+TOPIC_COUNT, QUERY_COUNT, DIMENSION = 4, 240, 256
+TRACEABLE_MODELS = tuple(f"model-{index}" for index in range(2 * TOPIC_COUNT))
+# A float64 sum of distinct powers of two is exact over this many bits.
+_BIT_COUNT = 53
+_QUALITY_UNIT, _COST_UNIT = 2.0 ** (1 - _BIT_COUNT), 2.0**-40
+_TOLERANCE = 1e-7
+
+
+class Leak(NamedTuple):
+    """A linear combination of the transmitted `field` values covers exactly `queries`."""
+
+    field: str
+    queries: frozenset
+
+
+class TraceableRows:
+    """Creates rows and remembers which query each power of two belongs to."""
+
+    def __init__(self):
+        self._queries_by_bit = defaultdict(list)
+
+    def has_free_value(self, model):
+        return len(self._queries_by_bit[model]) < _BIT_COUNT
+
+    def create_rows(self, queries, models=None):
+        """Each call gives a query new values. By default a query has one of its topic's two models."""
+        queries = np.array(queries, int)
+        models = [TRACEABLE_MODELS[query % len(TRACEABLE_MODELS)] for query in queries] if models is None else models
+        embeddings = np.zeros((len(queries), DIMENSION))
+        embeddings[np.arange(len(queries)), queries] = np.sqrt(0.5)
+        embeddings[np.arange(len(queries)), QUERY_COUNT + queries % TOPIC_COUNT] = np.sqrt(0.5)
+        values = []
+        for query, model in zip(queries.tolist(), models, strict=True):
+            assert self.has_free_value(model)
+            values.append(2.0 ** len(self._queries_by_bit[model]))
+            self._queries_by_bit[model].append(query)
+        return Rows(
+            embedding=embeddings,
+            model=np.array(models, str),
+            quality=np.array(values) * _QUALITY_UNIT,
+            cost=np.array(values) * _COST_UNIT,
+            query_id=np.array([f"query-{query}" for query in queries], str),
+            client=np.array([f"client-{query // 16}" for query in queries], str),
+            timestamp=np.full(len(queries), -1),
+        )
+
+    def decode_sums(self, content):
+        """Return, per field, the set of variables in each transmitted sum. A variable starts with its query."""
+        summary, sums = Summary.from_bytes(content), defaultdict(list)
+        for size, centroid in zip(summary.sizes, summary.centroids, strict=True):
+            votes = size * centroid[:QUERY_COUNT] / np.sqrt(0.5)
+            queries = np.flatnonzero(votes > 0.5)
+            assert np.abs(votes - (votes > 0.5)).max() < 0.1 and len(queries) == size, "a query must have one vote"
+            sums["embedding"].append({(query,) for query in queries.tolist()})
+        for field, values, unit in (
+            ("quality", summary.quality_sums, _QUALITY_UNIT),
+            ("cost", summary.cost_sums, _COST_UNIT),
+        ):
+            for row, column in np.argwhere(summary.counts):
+                model, bits = summary.models[column], int(values[row, column] / unit)
+                variables = {
+                    (query, model, bit) for bit, query in enumerate(self._queries_by_bit[model]) if bits >> bit & 1
+                }
+                assert len({variable[0] for variable in variables}) == len(variables) == summary.counts[row, column]
+                sums[field].append(variables)
+        return sums
+
+    def find_covered_queries(self, content):
+        return {variable[0] for sums in self.decode_sums(content).values() for entry in sums for variable in entry}
+
+    def find_leaks(self, uploads):
+        decoded = [self.decode_sums(content) for content in uploads]
+        floors = {"embedding": MIN_CENTROID_SIZE, "quality": MIN_CELL_SIZE, "cost": MIN_CELL_SIZE}
+        return [
+            Leak(field, queries)
+            for field, floor in floors.items()
+            if (queries := find_isolated_queries([entry for sums in decoded for entry in sums[field]], floor))
+        ]
+
+
+def find_isolated_queries(sums, floor):
+    """Return fewer than `floor` queries that a linear combination of `sums` isolates, or None if there are none.
+
+    Variables that occur in exactly the same sums get the same coefficient in every combination. So a leak involves
+    only such classes with fewer than `floor` queries, and the search covers every small enough union of those.
+    """
+    queries_by_column = defaultdict(set)
+    for variable in set().union(*sums):
+        queries_by_column[tuple(variable in entry for entry in sums)].add(variable[0])
+    if not queries_by_column:
+        return None
+    matrix, classes = np.array(list(queries_by_column), float).T, list(queries_by_column.values())
+
+    def search(basis, index, queries):
+        """`basis` spans the combinations that are zero on every rejected class. `queries` are the accepted ones."""
+        if basis.size == 0 or np.abs(basis).max() < _TOLERANCE:
+            return None
+        if index == len(classes):
+            return frozenset(queries)
+        column = basis[:, index]
+        if np.abs(column).max() < _TOLERANCE:
+            return search(basis, index + 1, queries)
+        found = search(scipy.linalg.null_space(column[None]).T @ basis, index + 1, queries)
+        accepted = queries | classes[index]
+        return found or (search(basis, index + 1, accepted) if len(accepted) < floor else None)
+
+    order = sorted(range(len(classes)), key=lambda index: -len(classes[index]))
+    classes = [classes[index] for index in order]
+    return search(scipy.linalg.orth(matrix[:, order].T).T, 0, set())

@@ -1,0 +1,74 @@
+"""The ledger on disk: blocks, damage, the lock and the committed fixture."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fedrouter import summarize_log
+from fedrouter.client import ledger_store
+from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.errors import LedgerError, RetryLaterError
+from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
+
+ROWS = create_rows(4000, dimension=64)
+
+
+@pytest.fixture(autouse=True)
+def use_small_blocks(monkeypatch):
+    monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 16384)
+
+
+def summarize(rows, directory):
+    return summarize_log(
+        rows.write_parquet(directory / "log.parquet"), firm_id="firm", models=MODELS, state_directory=directory
+    )
+
+
+def list_blocks(directory):
+    return sorted((directory / "blocks").iterdir())
+
+
+def test_stored_ledger_behaves_like_one_in_memory(tmp_path):
+    ledger = Ledger()
+    for log in (ROWS[:3000], ROWS[:3100], ROWS[1000:]):
+        assert_same_content(summarize(log, tmp_path), summarize_rows(log, ledger))
+
+
+def test_small_append_keeps_most_blocks_and_leaves_no_unused_one(tmp_path):
+    summarize(ROWS[:3990], tmp_path)
+    first_blocks = list_blocks(tmp_path)
+    (tmp_path / "blocks" / "left-by-a-killed-run").touch()
+    summarize(ROWS, tmp_path)
+    assert len(set(first_blocks) & set(list_blocks(tmp_path))) > len(first_blocks) / 2
+    assert {path.stat().st_size for path in list_blocks(tmp_path)} == {16384}
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
+@pytest.mark.parametrize("target", ["ledger", "block"])
+def test_damage_is_refused(tmp_path, target, damage):
+    summarize(ROWS, tmp_path)
+    LedgerStore(tmp_path).save_upload(1, b"upload")
+    path = tmp_path / "ledger" if target == "ledger" else list_blocks(tmp_path)[0]
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.unlink()
+    if damage != "delete":
+        path.write_bytes(content if damage == "flip" else content[:100])
+    with pytest.raises(LedgerError, match="reset-ledger"):
+        summarize(ROWS, tmp_path)
+
+
+def test_second_run_is_refused_while_the_lock_is_held(tmp_path):
+    with LedgerStore(tmp_path).hold_lock(), pytest.raises(RetryLaterError, match="in use"):
+        summarize(ROWS, tmp_path)
+    assert summarize(ROWS, tmp_path).ledger_sequence == 1
+
+
+def test_ledger_of_format_version_1_still_recognizes_its_queries(tmp_path):
+    fixture = Path(__file__).parents[2] / "fixtures" / "ledger-v1"
+    shutil.copytree(fixture / "state", tmp_path, dirs_exist_ok=True)
+    summary = summarize_log(fixture / "log.parquet", firm_id="firm", models=MODELS, state_directory=tmp_path)
+    # The ledger holds the first 60 of the log's 65 rows. A new ledger would release all 65.
+    assert (summary.ledger_sequence, summary.sizes.sum()) == (2, 60)

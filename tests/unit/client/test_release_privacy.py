@@ -1,0 +1,169 @@
+"""No history of a log lets any linear combination of its uploads isolate too few queries."""
+
+import itertools
+import os
+import shutil
+import tempfile
+from contextlib import suppress
+from unittest import mock
+
+import numpy as np
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from fedrouter import summarize_log
+from fedrouter.client.erasure import bar_existing_queries, erase_rows
+from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.errors import InvalidLogError
+from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
+from fedrouter.formats.signatures import compute_digest
+from tests.support.leak_checker import QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
+
+
+class SimulatedCrashError(Exception):
+    pass
+
+
+class History:
+    """Applies operations to one firm's log and ledger. `size` is 1 to 60, and `rng` chooses the rows."""
+
+    def __init__(self, directory, initial_count):
+        self.directory, self.tracer, self.uploads = directory, TraceableRows(), []
+        self.log, self.next_query = self.tracer.create_rows(range(initial_count)), initial_count
+        self.removed_rows, self.erased_queries = self.log[:0], set()
+        self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(thread_count=1)
+        self.first_sequence = 0
+
+    def append_queries(self, size, rng):
+        queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
+        self._append_evaluations(queries, [TRACEABLE_MODELS[query % 8] for query in queries])
+        self.next_query = queries.stop
+
+    def append_one_query(self, size, rng):
+        self.append_queries(1, rng)
+
+    def evaluate_other_model(self, size, rng):
+        rows = self.log[rng.permutation(len(self.log))[: size // 3]]
+        pairs = {(query, TRACEABLE_MODELS[(query + 4) % 8]) for query in self._get_queries(rows)}
+        for known_rows in (self.log, self.removed_rows):
+            pairs -= set(zip(self._get_queries(known_rows), known_rows.model, strict=True))
+        for query, model in sorted(pairs):
+            self._append_evaluations([query], [model])
+
+    def repeat_rows(self, size, rng):
+        self.log += self.log[rng.permutation(len(self.log))[:size]]
+
+    def edit_values(self, size, rng):
+        """Edit consecutive rows of one model, which corrects whole cells and parts of their neighbors."""
+        model = str(rng.choice(TRACEABLE_MODELS))
+        queries = list(dict.fromkeys(self._get_queries(self.log[self.log.model == model])))
+        for query in queries[rng.integers(3) :][: 1 + size // 4]:
+            if self.tracer.has_free_value(model):
+                self.log, self.removed_rows = (
+                    rows[(rows.query_id != f"query-{query}") | (rows.model != model)]
+                    for rows in (self.log, self.removed_rows)
+                )
+                self._append_evaluations([query], [model])
+
+    def delete_rows(self, size, rng):
+        self._remove_rows(rng.permutation(len(self.log)) < 1 + size // 10)
+
+    def rotate_log(self, size, rng):
+        self._remove_rows(np.arange(len(self.log)) < 2 * size)
+
+    def restore_rows(self, size, rng):
+        self.log, self.removed_rows = self.removed_rows[:size] + self.log, self.removed_rows[size:]
+
+    def export_again(self, size, rng):
+        log = self.log[rng.permutation(len(self.log))]
+        self.log = log.replace_columns(embedding=log.embedding + rng.normal(0, 3e-5, log.embedding.shape))
+
+    def change_pool(self, size, rng):
+        self.models = tuple(rng.permutation(TRACEABLE_MODELS)[: 5 + size % 4].tolist())
+
+    def change_settings(self, size, rng):
+        floors = {"min_centroid_size": int(rng.integers(20, 40)), "min_cell_size": int(rng.integers(5, 8))}
+        self.settings = ReleaseSettings(**floors, max_centroid_count=1 + size % 6, thread_count=1)
+
+    def erase_queries(self, size, rng):
+        query = int(rng.integers(self.next_query))
+        identifiers = {"query_id": [f"query-{query}"]} if size % 4 else {"client": [f"client-{query // 16}"]}
+        queries = {query} if size % 4 else set(range(query // 16 * 16, query // 16 * 16 + 16))
+        if LedgerStore(self.directory).ledger_path.exists():
+            reported_digests = {upload.upload_digest for upload in erase_rows(self.directory, identifiers).uploads}
+            for content in self.uploads[self.first_sequence :]:
+                assert compute_digest(content) in reported_digests or not queries & self.tracer.find_covered_queries(
+                    content
+                )
+            self.erased_queries |= queries
+
+    def crash_during_release(self, size, rng):
+        call_counter, sync_file = itertools.count(), os.fsync
+
+        def sync_or_crash(descriptor):
+            if next(call_counter) == size % 3:
+                raise SimulatedCrashError
+            sync_file(descriptor)
+
+        with mock.patch("os.fsync", sync_or_crash), suppress(SimulatedCrashError):
+            self.release_summary()
+
+    def lose_and_reset_ledger(self, size, rng):
+        shutil.rmtree(self.directory)
+        ledger, store = Ledger(), LedgerStore(self.directory)
+        ledger.bind_identity("firm", EmbeddingSpace())
+        bar_existing_queries(ledger, self.removed_rows + self.log, parse_model_pool(TRACEABLE_MODELS), self.settings)
+        with store.hold_lock():
+            store.save_ledger(ledger)
+        # Requests to erase later rows were lost with the ledger.
+        self.erased_queries &= set(self._get_queries(self.removed_rows + self.log))
+        self.first_sequence = len(self.uploads)
+
+    def release_summary(self):
+        with suppress(InvalidLogError):
+            options = {"models": self.models, "state_directory": self.directory, "settings": self.settings}
+            self.uploads.append(summarize_log(self.log, firm_id="firm", **options).to_bytes())
+            assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
+
+    def _append_evaluations(self, queries, models):
+        for query, model in zip(queries, models, strict=True):
+            if self.tracer.has_free_value(model):
+                self.log += self.tracer.create_rows([query], [model])
+
+    def _remove_rows(self, is_removed):
+        self.log, self.removed_rows = self.log[~is_removed], self.removed_rows + self.log[is_removed]
+
+    @staticmethod
+    def _get_queries(rows):
+        return rows.embedding[:, :QUERY_COUNT].argmax(axis=1).tolist()
+
+
+OPERATIONS = [name for name in vars(History) if not name.startswith("_") and name != "release_summary"]
+STEPS = st.tuples(
+    st.sampled_from([*OPERATIONS, *["append_queries", "edit_values"] * 2]),
+    st.integers(1, 60),
+    st.integers(0, 2**16),
+    st.sampled_from([True, True, True, False]),
+)
+
+
+@settings(
+    max_examples=int(os.environ.get("FEDROUTER_PRIVACY_EXAMPLES", 100)),
+    derandomize=True,
+    deadline=None,
+    database=None,
+    suppress_health_check=list(HealthCheck),
+)
+@given(st.integers(60, 200), st.lists(STEPS, min_size=6, max_size=20))
+def test_no_combination_of_uploads_isolates_too_few_queries(initial_count, steps):
+    with tempfile.TemporaryDirectory() as directory:
+        history = History(directory, initial_count)
+        history.release_summary()
+        for operation, size, seed, is_released in steps:
+            getattr(history, operation)(size, np.random.default_rng(seed))
+            if is_released:
+                history.release_summary()
+    assert history.tracer.find_covered_queries(history.uploads[0]) == set(range(initial_count))
+    assert history.tracer.find_leaks(history.uploads) == []
