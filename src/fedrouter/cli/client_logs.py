@@ -101,9 +101,13 @@ def run_evaluation(
         from fedrouter.client.evaluation.plot import save_frontier_plot
 
         save_frontier_plot(report, plot)
-    recommendation_fields = {"recommendation": msgspec.to_builtins(recommendation)}
-    text = _format_report(report) + (f"\n{format_value(recommendation_fields)}" if recommendation else "")
-    print_result(msgspec.to_builtins(report) | recommendation_fields, as_json, text)
+    text = _format_report(report)
+    if recommendation:
+        text += (
+            f"\nUse cost_weight={recommendation.cost_weight:g}. With all allowed models, the table then predicts "
+            f"quality {recommendation.expected_quality:.3f} at {recommendation.expected_cost:.3g} USD per query."
+        )
+    print_result(msgspec.to_builtins(report) | {"recommendation": recommendation}, as_json, text)
 
 
 def write_blend(

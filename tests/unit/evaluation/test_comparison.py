@@ -1,6 +1,7 @@
 import numpy as np
 import pandas as pd
 import pytest
+from threadpoolctl import threadpool_limits
 
 from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
 from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
@@ -36,6 +37,13 @@ def create_log(path, row_count, later_row_count=0, reverse=False):
     }
     pd.DataFrame(columns)[:: -1 if reverse else 1].to_parquet(path)
     return open_log(path)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def limit_blas_threads():
+    """Spinning BLAS threads slow down the other test workers."""
+    with threadpool_limits(1):
+        yield
 
 
 @pytest.fixture(scope="module")

@@ -16,6 +16,8 @@ from fedrouter.client.evaluation.shrinkage import Floats
 # A decision for a model that the log uses more rarely than this, on such queries, is not measurable.
 MIN_PROPENSITY = 0.01
 _CLUSTER_PRIOR_COUNT = 50
+# Pulls the fit toward the cluster counts alone, which matters in a small log.
+_PENALTY = 20.0
 _MAX_FIT_ROW_COUNT = 20_000
 
 
@@ -44,13 +46,16 @@ def estimate_propensities(cluster_counts: Floats, features: Floats, logged_model
     targets = np.eye(model_count)[logged_models[fitted]]
 
     def compute_logits(parameters: Floats, rows: slice) -> Floats:
-        return np.asarray(parameters[0] * log_counts[rows] + design[rows] @ parameters[1:].reshape(-1, model_count))
+        return np.asarray(
+            (1 + parameters[0]) * log_counts[rows] + design[rows] @ parameters[1:].reshape(-1, model_count)
+        )
 
     def compute_loss(parameters: Floats) -> tuple[float, Floats]:
         log_probabilities = special.log_softmax(compute_logits(parameters, fitted), axis=1)
         errors = np.exp(log_probabilities) - targets
         gradient = np.append((errors * log_counts[fitted]).sum(), design[fitted].T @ errors)
-        return parameters @ parameters / 2 - (targets * log_probabilities).sum(), gradient + parameters
+        penalty = _PENALTY * parameters
+        return parameters @ penalty / 2 - (targets * log_probabilities).sum(), gradient + penalty
 
     initial = np.zeros(1 + design.shape[1] * model_count)
     result = optimize.minimize(compute_loss, initial, jac=True, method="L-BFGS-B", options={"maxiter": 60})
