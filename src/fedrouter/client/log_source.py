@@ -1,5 +1,7 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
+import re
+import unicodedata
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, Protocol, runtime_checkable
@@ -16,12 +18,15 @@ IdentifierKind = Literal["query_id", "client", "matter"]
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
 
 
-def hash_identifier(kind: IdentifierKind, value: str) -> int:
-    """Return the nonzero 64-bit hash under which the ledger stores an identifier.
+def normalize_label(value: object) -> str:
+    """Return one spelling of a client or matter, whatever its case, spacing, Unicode form or leading zeros."""
+    text = " ".join(unicodedata.normalize("NFKC", str(value)).casefold().split()).rstrip(".")
+    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
 
-    Surrounding whitespace is ignored, and so is the letter case of a client or matter.
-    """
-    text = value.strip() if kind == "query_id" else value.strip().casefold()
+
+def hash_identifier(kind: IdentifierKind, value: str) -> int:
+    """Return the nonzero 64-bit hash under which the ledger stores an identifier."""
+    text = value.strip() if kind == "query_id" else normalize_label(value)
     return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1
 
 
