@@ -12,7 +12,7 @@ import resource
 import statistics
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -70,6 +70,17 @@ def read_with_pyarrow(path):
     return sum(map(compute_checksum, matrices))
 
 
+def read_with_streaming(path):
+    """PyArrow in bounded memory, one thread per row group: the design that the page decoder replaced."""
+
+    def read_row_group(index):
+        batches = pq.ParquetFile(path, pre_buffer=False, buffer_size=1 << 20).iter_batches(8192, [index])
+        return sum(compute_checksum(batch[0].flatten().to_numpy().reshape(-1, DIMENSION)) for batch in batches)
+
+    with ThreadPoolExecutor(4) as executor:
+        return sum(executor.map(read_row_group, range(pq.read_metadata(path).num_row_groups)))
+
+
 def read_with_pandas(path):
     if path.suffix == ".csv":
         column = pd.read_csv(path).embedding.map(json.loads)
@@ -109,7 +120,8 @@ def main():
             for path, row_count in zip(paths, row_counts, strict=True):
                 checksum = run_in_process(write_file, path, row_count)
                 line = f"{path.name} {path.stat().st_size / 1e6:.0f} MB:"
-                for reader in (read_with_fedrouter, read_with_pyarrow, read_with_pandas):
+                readers = [read_with_fedrouter, read_with_pyarrow, read_with_pandas]
+                for reader in readers + [read_with_streaming] * (suffix == "parquet"):
                     median, worst, memory = run_in_process(
                         time_reader, reader, path, paths[0], checksum, arguments.repeats
                     )

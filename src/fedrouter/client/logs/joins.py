@@ -22,6 +22,7 @@ from fedrouter.client.logs.scalars import (
 )
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.errors import InvalidLogError
+from fedrouter.formats.files import create_private_directory
 
 KEY_COLUMNS = ("request_id", "id", "query_id")
 _SCORE_DTYPE = np.dtype([("key", "u8"), ("trace", "u8"), ("id", "u8"), ("time", "i8"), ("quality", "f8")])
@@ -162,7 +163,9 @@ class EmbeddingJoin:
             return keys, *parse_embeddings(batch.get_cells("embedding"), dimension)
 
         key_parts, problem_parts = [], []
-        with tempfile.TemporaryFile(dir=config.cache_directory) as file:
+        with tempfile.TemporaryFile(
+            dir=config.cache_directory and create_private_directory(config.cache_directory)
+        ) as file:
             for keys, values, problems in map_batches(
                 list_segments(find_files(path)), request, config.encoding, convert_batch
             ):
