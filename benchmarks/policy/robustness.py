@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.policy.context import Context
-from benchmarks.policy.results import check_target
+from benchmarks.policy.results import check_target, describe_value
 from fedrouter.formats.summary import Summary
 from fedrouter.simulation.topics import AREA_COUNT, COMMON_TOPIC_COUNT
 from fedrouter.simulation.world import World
@@ -59,6 +59,7 @@ def measure_bad_firms(context: Context) -> dict:
     """Change in the other firms' regret when the largest firm, or a random 5% of firms, sends bad data.
 
     There is no previous table to compare with. Targets: at most +10%, every bad firm flagged, and no other.
+    The "absent" columns show what losing those firms' true data costs by itself, which no defense can recover.
     """
     world = context.world
     random_indices = np.random.default_rng(world.seed).permutation(world.firm_count)
@@ -67,12 +68,15 @@ def measure_bad_firms(context: Context) -> dict:
     for set_name, bad_indices in bad_sets.items():
         good_indices = np.setdiff1d(np.arange(world.firm_count), bad_indices)
         bad_ids = {world.firm_ids[index] for index in bad_indices}
+        first_regret = context.first_score.select_firms(good_indices).mean_regret
+        table = context.build_table(context.summaries[index] for index in good_indices).table
+        change = context.score_table(table, good_indices.tolist()).mean_regret / first_regret - 1
+        row[f"{set_name}, absent"] = describe_value(change, "+.1%")
         for fault_name, corrupt in (("inverted", invert_scores), ("100x costs", inflate_costs)):
             build = context.build_table(
                 corrupt(summary) if summary.firm_id in bad_ids else summary for summary in context.summaries
             )
-            regret = context.score_table(build.table, good_indices.tolist()).mean_regret
-            change = regret / context.first_score.select_firms(good_indices).mean_regret - 1
+            change = context.score_table(build.table, good_indices.tolist()).mean_regret / first_regret - 1
             row[f"{set_name}, {fault_name}"] = check_target(change, change <= MAX_BAD_FIRM_INCREASE, "+.1%")
             unflagged_count += len(bad_ids - build.flagged_firms.keys())
             falsely_flagged_ids |= build.flagged_firms.keys() - bad_ids
