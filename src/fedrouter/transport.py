@@ -29,6 +29,7 @@ DEFAULT_TIMEOUT_SECONDS = 15.0
 CONNECT_TIMEOUT_SECONDS = 1.5
 MAX_BACKOFF_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.3
+MAX_PROBE_INTERVAL_SECONDS = 0.9
 PROBE_TIMEOUT_SECONDS = 0.7
 
 # A 2xx response, or the reason for its absence.
@@ -87,7 +88,7 @@ class _Attempts:
         while (reply := self._take_reply(interval_seconds)) is None and url in self._pending_urls:
             if not self._is_ready(url):
                 return self._take_reply(0)
-            interval_seconds = PROBE_INTERVAL_SECONDS
+            interval_seconds = min(2 * interval_seconds, MAX_PROBE_INTERVAL_SECONDS)
         return reply
 
     def wait_for_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:

@@ -48,6 +48,17 @@ def retire_model(context: typer.Context, name: str, as_json: JsonOption = False)
     _print_change(create_admin_client(context).retire_model(name), as_json)
 
 
+@app.command("set-context")
+def set_context_size(
+    context: typer.Context,
+    name: str,
+    context_tokens: Annotated[int, typer.Option(min=1, help="Size of the model's context window.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Set a model's context size, so that gateways exclude it for longer requests."""
+    _print_change(create_admin_client(context).set_model_context(name, context_tokens), as_json)
+
+
 @app.command("set-price")
 def set_price(
     context: typer.Context,

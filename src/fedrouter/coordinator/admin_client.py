@@ -100,6 +100,9 @@ class AdminClient:
     def set_model_price(self, name: str, factor: float, effective_time_ms: int | None = None) -> api.PoolChange:
         return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms))
 
+    def set_model_context(self, name: str, context_tokens: int) -> api.PoolChange:
+        return self.call(api.SET_CONTEXT_SIZE, api.NewContextSize(name, context_tokens))
+
     def open_round(self, deadline_seconds: float = api.DEFAULT_DEADLINE_SECONDS) -> api.RoundReport:
         return self.call(api.OPEN_ROUND, api.NewRound(deadline_seconds))
 

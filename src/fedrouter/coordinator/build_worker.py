@@ -7,6 +7,7 @@ failure it prints the reason on standard output and exits with status 1.
 import logging
 import math
 import os
+import signal
 import sys
 import threading
 import time
@@ -79,6 +80,9 @@ def _exit_at_end_of_input() -> None:
 
 def main() -> None:
     configure_logging()
+    # A signal to the process group is for the coordinator. It must not count as a failed build.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
     os.nice(NICENESS)
     line = sys.stdin.readline()
     if not line:

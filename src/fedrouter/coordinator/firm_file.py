@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+import unicodedata
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -32,7 +33,8 @@ def read_firm_file(path: Path) -> dict[str, int]:
     if len(content) > MAX_FILE_SIZE:
         raise InputTooLargeError(f"{path} exceeds {MAX_FILE_SIZE} bytes")
     try:
-        return _parse_firms(content.decode("utf-8-sig"))
+        # The same name must not become a second firm because macOS saved its accents decomposed.
+        return _parse_firms(unicodedata.normalize("NFC", content.decode("utf-8-sig")))
     except UnicodeError as error:
         raise InvalidInputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
     except (InvalidInputError, csv.Error) as error:
@@ -57,7 +59,7 @@ def _parse_firms(text: str) -> dict[str, int]:
         try:
             entries[msgspec.convert(name, Name)] = line_number, " ".join(cells[weight_index].split())
         except msgspec.ValidationError as error:
-            raise InvalidInputError(f"line {line_number} needs a name of 1 to 128 characters on one line") from error
+            raise InvalidInputError(f"line {line_number} needs a name of 1 to 128 printable characters") from error
     if not entries:
         raise InvalidInputError("no firm follows the header")
     # 20,000 could be 20. A weight is an integer, so a value such as 1,234 shows that the mark groups digits.

@@ -25,6 +25,7 @@ MAX_MEMBER_COUNT = 50_000
 
 SampleWeight = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_WEIGHT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
+TokenCount = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
 RoundState = Literal["open", "sealed", "published", "refused"]
 MemberRole = Literal["firm", "node"]
 
@@ -61,7 +62,11 @@ class ModelSelector(Request, frozen=True):
 
 
 class NewModel(ModelSelector, frozen=True):
-    context_tokens: Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)] | None = None
+    context_tokens: TokenCount | None = None
+
+
+class NewContextSize(ModelSelector, frozen=True):
+    context_tokens: TokenCount
 
 
 class NewPrice(ModelSelector, frozen=True):
@@ -272,6 +277,7 @@ SET_WEIGHT = Operation("firms/set-weight", WeightChange, Member)
 ADD_MODEL = Operation("models/add", NewModel, PoolChange)
 RETIRE_MODEL = Operation("models/retire", ModelSelector, PoolChange)
 SET_PRICE = Operation("models/set-price", NewPrice, PoolChange)
+SET_CONTEXT_SIZE = Operation("models/set-context", NewContextSize, PoolChange)
 OPEN_ROUND = Operation("rounds/open", NewRound, RoundReport)
 SEAL_ROUND = Operation("rounds/seal", RoundSelector, RoundReport)
 CANCEL_ROUND = Operation("rounds/cancel", RoundSelector, RoundReport)

@@ -19,7 +19,7 @@ def read_text(tmp_path, text, encoding="utf-8"):
         '\ufeffName,Sample Weight\r\n"Müller, Roe & Co","20,000"\r\n,\r\nfirm-2,"1,234,567"\r\n',
         "sep=;\nMembers 2027;;\n\nCity;Firm;Weight\nBonn;Müller, Roe & Co;20.000\n;firm-2;1.234.567,00\n",
         "SAMPLE-WEIGHT\tfirm_id\t\r2.0E+04\t Müller, Roe & Co \t\r1\u00a0234\u00a0567\tfirm-2\t\r",
-        ',name,sample_weight\n0, "Müller, Roe & Co", 20000.0\n1, firm-2, 1234567.0\n',
+        ',name,sample_weight\n0, "Mu\u0308ller, Roe & Co", 20000.0\n1, firm-2, 1234567.0\n',
     ],
 )
 def test_spreadsheet_forms_give_the_same_firms(tmp_path, text):

@@ -196,6 +196,13 @@ def test_admin_request_takes_effect_once(driver):
     ]
 
 
+def test_rejected_admin_request_stays_rejected(driver, round_id):
+    for _ in range(2):
+        assert get_error_code(driver.store.run_once, "request", rounds.open_round, api.NewRound()) == "round_unfinished"
+        driver.seal_round()
+    assert driver.get_round().round_id == round_id
+
+
 def test_node_inventory_keeps_the_latest_poll(driver):
     driver.add_firms(x=100)
     old, new, now_ms = driver.publish_round().version, driver.publish_round().version, driver.now_ms

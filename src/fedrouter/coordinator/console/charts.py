@@ -59,7 +59,7 @@ def create_frontier_chart(description: TableDescription) -> FrontierChart:
     ]
     points = [*frontier, selected, *models]
     qualities, costs = [point[1] for point in points], [point[2] for point in points]
-    min_exponent, max_exponent = _get_exponent(min(costs)) - 0.1, _get_exponent(max(costs)) + 0.1
+    min_exponent, max_exponent = _get_exponent(min(costs)) - 0.1, _get_exponent(max(costs)) + 0.25
     quality_step = 0.1 if max(qualities) - min(qualities) > 0.3 else 0.05
     min_step, max_step = math.floor(min(qualities) / quality_step - 0.2), math.ceil(max(qualities) / quality_step + 0.2)
 
@@ -76,11 +76,12 @@ def create_frontier_chart(description: TableDescription) -> FrontierChart:
     tick_costs = [digit * 10.0**exponent for exponent in exponents for digit in (1, 2, 5)]
     tick_costs = [cost for cost in tick_costs if LEFT <= get_x(cost) <= RIGHT and cost >= _MIN_COST]
     model_markers = [create_marker(*model) for model in models]
+    frontier_markers = [create_marker(*point) for point in frontier]
     return FrontierChart(
-        frontier=[create_marker(*point) for point in frontier],
+        frontier=frontier_markers,
         selected=create_marker(*selected),
         models=model_markers,
-        labels=_position_labels(model_markers),
+        labels=_position_labels(model_markers, frontier_markers),
         cost_ticks=[(get_x(cost), cost) for cost in tick_costs[:: 1 + len(tick_costs) // (_MAX_TICK_COUNT + 1)]],
         quality_ticks=[(get_y(step * quality_step), step * quality_step) for step in range(min_step, max_step + 1)],
     )
@@ -90,14 +91,14 @@ def _get_exponent(cost: float) -> float:
     return math.log10(max(cost, _MIN_COST))
 
 
-def _position_labels(markers: list[Marker]) -> list[Label]:
+def _position_labels(markers: list[Marker], unlabelled_markers: list[Marker]) -> list[Label]:
     """Label each marker on a free side. A marker without a free side keeps only its tooltip."""
-    obstacles = [Label(marker.x - 4, marker.y + 4, " ") for marker in markers]
+    obstacles = [Label(marker.x - 4, marker.y + 4, " ") for marker in markers + unlabelled_markers]
     labels: list[Label] = []
     for marker in markers:
         text = marker.label if len(marker.label) <= _MAX_LABEL_LENGTH else f"…{marker.label[-_MAX_LABEL_LENGTH:]}"
         width = _CHARACTER_WIDTH * len(text)
-        for x_offset, y_offset in ((8, 4), (-width / 2, 17), (-width - 8, 4), (-width / 2, -9), (-width, 17)):
+        for x_offset, y_offset in ((8, 4), (-width / 2, 17), (-width - 8, 4), (-width / 2, -9), (0, 17)):
             label = Label(marker.x + x_offset, marker.y + y_offset, text)
             if LEFT <= label.x <= WIDTH - width and not any(map(label.overlaps, obstacles + labels)):
                 labels.append(label)

@@ -1,9 +1,10 @@
 """The SQLite dialect: one file in WAL mode, with an fsync in every commit."""
 
+import os
 import sqlite3
 import threading
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from sqlalchemy import Connection, QueuePool, create_engine
@@ -27,6 +28,7 @@ class SqliteDatabase:
     """SQLite has one writer, so `shared` and `exclusive` transactions are the same. The file must exist."""
 
     def __init__(self, path: Path) -> None:
+        self._wal_path = f"{path.resolve()}-wal"
         self._uri = f"{path.absolute().as_uri()}?mode=rw"
         self._engine = create_engine(
             "sqlite://", creator=self._connect, poolclass=QueuePool, pool_size=16, max_overflow=-1, hide_parameters=True
@@ -40,6 +42,10 @@ class SqliteDatabase:
         )
         for pragma in _PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
+        # Recovery adopts a commit whose process was killed between its write and its fsync. A retry would find the
+        # row and acknowledge it without writing, so a power loss could still take it.
+        with suppress(FileNotFoundError), open(self._wal_path, "rb") as wal_file:
+            os.fsync(wal_file.fileno())
         return connection
 
     @contextmanager
@@ -55,6 +61,8 @@ class SqliteDatabase:
                 yield connection
         except (IntegrityError, ProgrammingError):
             raise
+        except OSError as error:
+            raise StoreUnavailableError(f"SQLite failed: {error}") from error
         except DatabaseError as error:
             raise StoreUnavailableError(f"SQLite failed: {error.orig}") from error
 

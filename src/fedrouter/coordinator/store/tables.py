@@ -9,6 +9,7 @@ from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Trans
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError
 from fedrouter.formats.admin_messages import (
     ModelSelector,
+    NewContextSize,
     NewModel,
     NewPrice,
     Page,
@@ -128,10 +129,21 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
         raise InvalidInputError(f"effective_time_ms={time_ms} is in the future, but a price applies at once")
     earlier_changes = [change for change in old_model.price_changes if change.effective_time_ms < time_ms]
     changes = (*earlier_changes, PriceChange(time_ms, request.factor))
-    new_model = msgspec.structs.replace(old_model, price_changes=changes)
-    models = tuple(new_model if model is old_model else model for model in transaction.state.models)
-    transaction.update_state(models=models)
+    _replace_model(transaction, msgspec.structs.replace(old_model, price_changes=changes))
     return _publish_pool_change(transaction, f"set-price {request.name} {request.factor:g}")
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolChange:
+    """Set the size of a model's context window and publish."""
+    model = _require_model(transaction, request.name)
+    _replace_model(transaction, msgspec.structs.replace(model, context_tokens=request.context_tokens))
+    return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
+
+
+def _replace_model(transaction: Transaction, new_model: ModelSpec) -> None:
+    models = tuple(new_model if model.name == new_model.name else model for model in transaction.state.models)
+    transaction.update_state(models=models)
 
 
 def _require_model(transaction: Transaction, name: str) -> ModelSpec:

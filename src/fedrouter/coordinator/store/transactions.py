@@ -11,7 +11,7 @@ from sqlalchemy import Connection, delete, insert, select, update
 
 from fedrouter.coordinator.store import schema
 from fedrouter.coordinator.store.database import Database, LockMode
-from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.errors import FedRouterError, RetryLaterError, create_remote_error
 from fedrouter.formats.admin_messages import Schedule
 from fedrouter.formats.federation import (
     MIN_CELL_SIZE,
@@ -134,19 +134,33 @@ class Store:
                 rejection = error
         raise rejection
 
-    def run_once(self, request_id: str, target: Procedure[[Any], Any], request: object) -> str:
-        """Return the JSON reply of an exclusive procedure, which runs only if `request_id` is new."""
+    def run_once(self, request_id: str, target: Procedure[[Any], Any], request: object) -> bytes:
+        """Return the JSON reply of an exclusive procedure, which runs only if `request_id` is new.
+
+        A rejection is recorded too. Otherwise a copy of the request on a paused coordinator could succeed later.
+        """
         requests = schema.admin_requests
 
         def run_or_replay(transaction: Transaction) -> str:
             reply = transaction.execute(select(requests.c.reply).where(requests.c.request_id == request_id)).scalar()
             if reply is None:
-                reply, now_ms = encode_json(target(transaction, request)), transaction.now_ms
+                try:
+                    with transaction.connection.begin_nested():
+                        reply = encode_json((200, "ok", target(transaction, request)))
+                except RetryLaterError:
+                    raise
+                except FedRouterError as error:
+                    reply = encode_json((error.http_status, error.code, str(error)))
+                now_ms = transaction.now_ms
                 transaction.execute(delete(requests).where(requests.c.created_ms < now_ms - REQUEST_RETENTION_MS))
                 transaction.execute(insert(requests).values(request_id=request_id, created_ms=now_ms, reply=reply))
             return reply
 
-        return self.run(Procedure(run_or_replay, "exclusive", target.timeout_seconds))
+        reply = self.run(Procedure(run_or_replay, "exclusive", target.timeout_seconds))
+        http_status, code, body = msgspec.json.decode(reply, type=tuple[int, str, msgspec.Raw])
+        if http_status != 200:
+            raise create_remote_error(http_status, code, msgspec.json.decode(body))
+        return bytes(body)
 
     def close(self) -> None:
         self.database.close()
