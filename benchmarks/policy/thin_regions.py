@@ -19,7 +19,9 @@ from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.topics import COMMON_TOPIC_COUNT
 from fedrouter.simulation.world import Queries, World
 
-TRIAL_COUNT, TRIALS_PER_BUILD = 200, 40
+TRIAL_COUNT = 200
+# Trials in one build affect each other through the fitted priors, so they stay near 2% of the regions.
+TRIALS_PER_SMALL_BUILD, TRIALS_PER_LARGE_BUILD, MIN_LARGE_FIRM_COUNT = 4, 10, 100
 LUCKY_SAMPLE_COUNTS, BETTER_SAMPLE_COUNTS = (7, 8, 0, 0, 0, 0), (100, 100, 100, 100, 100, 0)
 MAX_LUCKY_SHARE, MIN_BETTER_SHARE = 0.01, 0.8
 # The cheap model's true utility is at least this far below, or exactly this far above, the best of the others.
@@ -115,8 +117,9 @@ def compute_traffic_shares(context: Context, is_better: bool) -> np.ndarray:
     """Return the cheap model's share of its region's traffic in each trial, at the default cost weight."""
     world, shares = context.world, []
     origin = np.concatenate([summary.centroids for summary in context.summaries]).mean(axis=0)
-    for start in range(0, TRIAL_COUNT, TRIALS_PER_BUILD):
-        trials = [create_trial(world, start + offset, is_better, origin) for offset in range(TRIALS_PER_BUILD)]
+    step = TRIALS_PER_LARGE_BUILD if world.firm_count >= MIN_LARGE_FIRM_COUNT else TRIALS_PER_SMALL_BUILD
+    for start in range(0, TRIAL_COUNT, step):
+        trials = [create_trial(world, start + offset, is_better, origin) for offset in range(step)]
         table = context.build_table(
             add_centroids(summary, [trial.centroids[index] for trial in trials if index in trial.centroids])
             for index, summary in enumerate(context.summaries)
