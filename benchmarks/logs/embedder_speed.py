@@ -9,7 +9,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import onnxruntime
 from huggingface_hub import hf_hub_download
 from tokenizers import Tokenizer
 
@@ -21,6 +20,8 @@ WORDS = ["lease", "tenant", "shall", "notice", "the", "breach", "court", "of", "
 
 
 def main():
+    import onnxruntime  # After fedrouter, which turns its telemetry off.
+
     rng = np.random.default_rng(0)
     texts = [" ".join(rng.choice(WORDS, 1 + int(length))) for length in rng.lognormal(3.7, 0.8, 512)]
     embedder = create_embedder(EmbedderSettings(model=MODEL))
@@ -43,7 +44,7 @@ def main():
     with tempfile.TemporaryDirectory() as directory, EmbeddingCache(embedder, Path(directory)) as cache:
         expected = cache.embed_texts(texts)
         functions = {"fedrouter": embedder.embed_texts, "padded": embed_padded, "cached": cache.embed_texts}
-        for name, embed in list(functions.items()) * 3:
+        for name, embed in functions.items():
             start = time.perf_counter()
             vectors = embed(texts)
             print(f"{name}: {len(texts) / (time.perf_counter() - start):.0f} texts/s", flush=True)

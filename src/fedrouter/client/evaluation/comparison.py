@@ -206,7 +206,7 @@ def _score_routers(data: HeldOutData, cost_weight: float, names: list[str]) -> l
             estimator.estimate_mean(outcome[0]),
             estimator.estimate_mean(outcome[1]),
             estimator.estimate_mean(utility),
-            estimator.estimate_mean(utilities[0] - utility),
+            estimator.estimate_gain(all_choices[0], choices, cost_weight),
             estimator.compute_unmeasurable_share(choices),
         )
         for name, choices, outcome, utility in zip(ROUTER_NAMES, all_choices, outcomes, utilities, strict=True)

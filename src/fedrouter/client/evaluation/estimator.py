@@ -15,6 +15,7 @@ from fedrouter.client.evaluation.shrinkage import Floats
 
 # A decision for a model that the log uses more rarely than this, on such queries, is not measurable.
 MIN_PROPENSITY = 0.01
+_Z_95 = 1.96
 _CLUSTER_PRIOR_COUNT = 50
 # Pulls the fit toward the cluster counts alone, which matters in a small log.
 _PENALTY = 20.0
@@ -83,7 +84,28 @@ class OutcomeEstimator:
 
         return float(np.mean(self.propensities[np.arange(len(choices)), choices] < MIN_PROPENSITY))
 
+    def estimate_gain(
+        self, choices: NDArray[np.integer], other_choices: NDArray[np.integer], cost_weight: float
+    ) -> Estimate:
+        """Return the utility of `choices` minus that of `other_choices`."""
+        rows, coefficients = np.arange(len(choices)), np.array([1, -cost_weight])
+        gain = self.estimate_mean(
+            coefficients @ (self.estimate_outcomes(choices) - self.estimate_outcomes(other_choices))
+        )
+        # Rows of a rarely logged model carry most of the variance, and a sample often has too few of them to show
+        # it. The variance that the propensities imply does not depend on that.
+        errors = coefficients @ (self.observed - self.predicted[:, rows, self.logged_models])
+        model_count = self.propensities.shape[1]
+        row_counts = np.bincount(self.logged_models, minlength=model_count)
+        variances = (np.bincount(self.logged_models, errors**2, model_count) + np.mean(errors**2)) / (row_counts + 1)
+        row_variances = sum(
+            variances[entry] / np.maximum(self.propensities[rows, entry], MIN_PROPENSITY)
+            for entry in (choices, other_choices)
+        )
+        implied_margin = _Z_95 * float(np.sqrt(np.sum(row_variances * (choices != other_choices)))) / len(rows)
+        return Estimate(gain.mean, max(gain.margin, implied_margin))
+
     def estimate_mean(self, terms: Floats) -> Estimate:
         mean = float(terms.mean())
         query_sums = np.bincount(self.query_indices, terms - mean)
-        return Estimate(mean, 1.96 * float(np.linalg.norm(query_sums)) / len(terms))
+        return Estimate(mean, _Z_95 * float(np.linalg.norm(query_sums)) / len(terms))

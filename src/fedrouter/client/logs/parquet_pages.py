@@ -182,6 +182,8 @@ def _read_thrift_struct(content: bytes, position: int) -> tuple[dict[int, Any], 
             raise LookupError(f"unsupported field_type={field_type}")
         if field_type <= 2:
             fields[field_id] = field_type == 1
+        elif field_type == 8 and content[position] < 128:
+            position += 1 + content[position]  # A short binary: a minimum or a maximum.
         elif field_type == 12:
             fields[field_id], position = _read_thrift_struct(content, position)
         else:

@@ -1,7 +1,6 @@
 """Converts cells to numbers, times and identifiers. Results are arrays, so no error ever quotes a cell."""
 
 import re
-import unicodedata
 import warnings
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
@@ -14,7 +13,7 @@ import pyarrow.compute as pc
 import xxhash
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, IdentifierKind, hash_identifier
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, IdentifierKind, hash_identifier, normalize_label
 from fedrouter.client.logs.columns import decode_json_cell
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
@@ -166,12 +165,6 @@ def _convert_identifiers(cells: pa.Array) -> pa.Array:
     text = convert_to_text(cells)
     is_affected = pc.any(pc.or_(pc.ends_with(text, ".0"), pc.ends_with(text, ",0"))).as_py()
     return pc.replace_substring_regex(text, r"^(\d+)[.,]0$", r"\1") if is_affected else text
-
-
-def normalize_label(value: object) -> str:
-    """Ignore what exports and typists change in a label: case, Unicode form, spacing, a final period, zeros."""
-    text = " ".join(unicodedata.normalize("NFKC", str(value)).casefold().split()).rstrip(".")
-    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
 
 
 def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]:

@@ -20,7 +20,7 @@ from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.presets import find_langfuse_observations
 from fedrouter.client.logs.report import DESCRIPTIONS, LogReport, Problem
 from fedrouter.client.logs.rows import ConvertedBatch, RowConverter, create_field_request
-from fedrouter.client.logs.scalars import encode_categories, normalize_label
+from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.embedders import Embedder, create_embedder
 from fedrouter.embedders.cache import EmbeddingCache
@@ -69,10 +69,9 @@ class FileLog:
 
     def get_excluded_hashes(self) -> list[int]:
         return [
-            hash_identifier(kind, spelling)
+            hash_identifier(kind, label)
             for kind, labels in self.config.exclude.get_labels().items()
             for label in labels
-            for spelling in (label, normalize_label(label))
         ]
 
     def detect_embedding_space(self) -> EmbeddingSpace:

@@ -1,0 +1,41 @@
+# Bad rows and text formats
+
+## Skip or stop
+
+The first plan was to count and skip every bad row. A log scored 1 to 5 with no declared range shows why not: each 1
+is accepted as a perfect score, all else is dropped, and a release cannot be taken back. So rows that real exports
+normally hold (other models, `auto`, no score, zero cost) are skipped, and rows that suggest a wrong setting stop the
+read. Imputing unknown costs was rejected because a guess would be released as evidence.
+
+Removing duplicates by request ID was built and then deleted. It made a file's rows depend on earlier files, which
+defeats reading only the changed ones, and the ledger already gives one vote per query and model.
+
+## Parsing vectors
+
+Every reader hands over Arrow strings, and one Numba kernel parses all spellings without the GIL. It keeps 18 digits
+and does one float64 product, which a property test shows to round-trip float32 exactly.
+
+CPU time for 106 MB of JSON Lines (30,000 rows), on a busy machine:
+
+| Step | ms |
+|---|---|
+| `pyarrow.json.read_json`, for comparison | 1,016 |
+| Decode text and split lines | 110 |
+| msgspec with undecoded values, then `pa.array` of `bytes` per cell | 459 |
+| The same, with one `join` per column and `StringArray.from_buffers` | 296 |
+| Parse the vectors | 239 |
+
+The second and fourth rows hold the GIL, so JSON Lines does not scale past about two cores.
+
+A mistake: the kernel first returned values of the `Problem` enum. Removing two members left the old numbers in Numba's
+cache, which tracks only the kernel's own file, and rows got the wrong cause. Statuses are now literals beside the
+kernel.
+
+## What rewritten sample files showed
+
+157 variants of a CSV, a JSON Lines and a TOML sample, as people and spreadsheets save them, found:
+
+- A client's name in decomposed Unicode escaped its exclusion, silently. Labels are now compared in NFKC.
+- An emptied log config lifted every exclusion. It is now refused.
+- Spreadsheet serial dates and `02.03.2026` were refused. They are now read. `02/03/2026` is still refused, with the
+  setting that resolves it.
