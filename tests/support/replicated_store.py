@@ -1,6 +1,7 @@
 """A replicated store without coordinators, with the faults that its tests and its benchmark inject."""
 
 import contextlib
+import functools
 import itertools
 import os
 import shutil
@@ -162,13 +163,16 @@ class ReplicatedStore:
         """Wait until the store has recovered, and return the acknowledged records that some server lacks."""
         self.wait_until_healthy()
         self.write_records(1)
-        query = f"SELECT 1 FROM records WHERE record_id = {max(self.acknowledged_ids)}"
-        lost_ids = set()
-        for index in NODE_INDEXES:
-            wait_until(lambda index=index: self.execute_statement(index, query))
-            stored_rows = self.execute_statement(index, "SELECT record_id FROM records")
-            lost_ids |= self.acknowledged_ids - {record_id for (record_id,) in stored_rows}
-        return lost_ids
+        latest_id = max(self.acknowledged_ids)
+
+        def read_current_ids(index):
+            # A primary that has just resumed may still restart as a standby.
+            with contextlib.suppress(psycopg.OperationalError):
+                stored_ids = {row[0] for row in self.execute_statement(index, "SELECT record_id FROM records")}
+                return latest_id in stored_ids and stored_ids
+
+        id_sets = [wait_until(functools.partial(read_current_ids, index)) for index in NODE_INDEXES]
+        return self.acknowledged_ids - set.intersection(*id_sets)
 
 
 @contextlib.contextmanager

@@ -212,7 +212,9 @@ def start_store(cluster: ClusterInfo) -> None:
 
     if not poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3):
         reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"
-        raise create_start_error(cluster.get_process(list(leaders)[-1]), reason)
+        # The processes that only wait for the failing one write nothing.
+        infos = cluster.get_processes("etcd", "postgres")
+        raise create_start_error(max(infos, key=lambda info: os.path.getmtime(info.log_path)), reason)
 
 
 def _initialize_coordinator(cluster: ClusterInfo) -> None:

@@ -99,6 +99,7 @@ def tracker():
 def test_vote_needs_the_position_that_the_primary_had_after_the_start(tracker):
     shared = create_shared_state()
     tracker.record_poll(create_server(50), shared, create_server(100, is_primary=True))
+    tracker.record_poll(create_server(500, timeline=3), shared, create_server(100, is_primary=True))
     assert tracker.voting_start_time is None
     tracker.record_poll(create_server(100), shared, create_server(200, is_primary=True))
     assert tracker.voting_start_time == "1"

@@ -12,8 +12,9 @@ from fedrouter.cluster.store.server_monitor import ServerMonitor
 from fedrouter.errors import RetryLaterError
 from fedrouter.logging_setup import configure_logging
 
-# The peers need one Patroni cycle to follow the new holder of the leader lock.
-_TIMEOUT_SECONDS = 8.0
+# The peer follows the new holder of the leader lock after one Patroni cycle, which can take several seconds while a
+# machine does not answer. After a refusal, Patroni keeps this node out of the leader race for 20 s.
+_TIMEOUT_SECONDS = 12.0
 _POLL_INTERVAL_SECONDS = 0.1
 
 logger = logging.getLogger("fedrouter.cluster.store.promotion")

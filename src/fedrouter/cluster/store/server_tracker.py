@@ -55,10 +55,12 @@ class ServerTracker:
             return StopReason.CANNOT_FOLLOW if self._stalled_poll_count > self._max_unanswered_polls else None
         if self._catch_up_target is None or self._catch_up_target.timeline != primary.position.timeline:
             self._catch_up_target = primary.position
-        if local.position >= self._catch_up_target:
+        is_on_timeline = local.position.timeline == primary.position.timeline
+        if is_on_timeline and local.position >= self._catch_up_target:
             self.voting_start_time = local.start_time
         # A standby stalls if its history has diverged, or if the primary no longer has the WAL that it needs.
-        is_stalled = local.position < primary.position and local.position == self._last_position
+        is_current = is_on_timeline and local.position >= primary.position
+        is_stalled = not is_current and local.position == self._last_position
         self._stalled_poll_count = self._stalled_poll_count + 1 if is_stalled else 0
         self._last_position = local.position
         return StopReason.CANNOT_FOLLOW if self._stalled_poll_count > MAX_STALLED_POLLS else None
