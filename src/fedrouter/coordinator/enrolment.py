@@ -2,14 +2,17 @@
 
 import re
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.errors import ConflictError, FedRouterError, RetryLaterError
+from fedrouter.errors import ConflictError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import Enrolment, MemberRole
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.signatures import compute_digest
+
+WRITER_THREAD_COUNT = 16
 
 
 def get_credentials_file_name(name: str) -> str:
@@ -25,24 +28,28 @@ def enrol_members(client: AdminClient, role: MemberRole, members: Mapping[str, t
     would be lost. An existing file of the same member is reused, and no other file is overwritten.
     """
     weights: dict[Credentials, int | None] = {}
-    created_paths = []
+    new_files: dict[Path, Credentials] = {}
+    for name, (path, weight) in members.items():
+        if path.exists() and path.stat().st_size > 0:
+            credentials = load_credentials(path)
+            identity = credentials.role, credentials.name, credentials.public_key
+            if identity != (role, name, client.credentials.public_key):
+                raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
+        else:
+            credentials = new_files[path] = client.create_credentials(role, name)
+        weights[credentials] = weight
+    if len({str(path).casefold() for path, _ in members.values()}) < len(members):
+        raise InvalidInputError("two names differ only in letter case, so their credential files could collide")
+    for directory in {path.parent for path in new_files}:
+        create_private_directory(directory)
+    # The file system commits concurrent fsyncs together.
+    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+        list(executor.map(Credentials.save, new_files.values(), new_files))
     try:
-        for name, (path, weight) in members.items():
-            if path.exists() and path.stat().st_size > 0:
-                credentials = load_credentials(path)
-                identity = credentials.role, credentials.name, credentials.public_key
-                if identity != (role, name, client.credentials.public_key):
-                    raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
-            else:
-                credentials = client.create_credentials(role, name)
-                create_private_directory(path.parent)
-                credentials.save(path)
-                created_paths.append(path)
-            weights[credentials] = weight
         return client.enrol_members(weights)
     except RetryLaterError as error:
         raise RetryLaterError(f"{error}; repeat the command with the same output to finish", error.code) from error
     except FedRouterError:
-        for path in created_paths:
+        for path in new_files:
             path.unlink()
         raise

@@ -40,6 +40,8 @@ def test_enrolment_can_be_repeated_and_never_loses_a_credential(run_admin, coord
     assert (tmp_path / "keys/x.json").stat().st_mode & 0o777 == 0o600
     assert "another credential" in run_admin("firm add y --sample-weight 5 --output keys/x.json", 1)
     assert "another credential" in run_admin("node add y --output coordinator/admin.json", 1)
+    (tmp_path / "firms.csv").write_text("name,weight\nRoe,7\nroe,9\n")
+    assert "letter case" in run_admin("firm import firms.csv", 1)
     (tmp_path / "firms.csv").write_text("Name;Sample weight\nnew;7\nx;9\n")
     assert len(run_admin("firm import firms.csv --dry-run --json")["firms"]) == 2
     assert run_admin("firm import firms.csv --output-directory other --json", 1)["error"]["code"] == "conflict"
@@ -79,6 +81,7 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     run_admin("model set-price a --factor 1000 --since 2020-01-01")
     assert run_admin("table diff --json")["changed_traffic_share"] > 0
     run_admin("model add d --context-tokens 8192")
+    assert "without space or comma" in run_admin("model add e,f", 1)
     run_admin("model retire b")
     run_admin("model set-context c --context-tokens 4096")
     models = [tuple(model.values()) for model in run_admin("model list --json")]

@@ -4,7 +4,7 @@ import asyncio
 import base64
 import binascii
 from collections.abc import Collection
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 import msgspec
 from fastapi import Request, Response
@@ -20,9 +20,14 @@ from fedrouter.errors import (
     RetryLaterError,
 )
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.federation import NonNegativeInteger
+from fedrouter.formats.federation import ModelName, Name, NonNegativeInteger
 
 MessageT = TypeVar("MessageT")
+
+_NAME_RULES = (
+    (Name, "1 to 128 printable characters"),
+    (ModelName, "1 to 128 printable ASCII characters without space or comma"),
+)
 
 
 class BodyTimeoutError(RetryLaterError):
@@ -84,7 +89,10 @@ def decode_message(body: bytes, message_type: type[MessageT]) -> MessageT:
     try:
         return msgspec.json.decode(body or b"{}", type=message_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise InvalidInputError(f"invalid request body: {str(error)[:300]}") from error
+        reason = str(error)[:300]
+        for name_type, rule in _NAME_RULES:
+            reason = reason.replace(f"`str` matching regex {get_args(name_type)[1].pattern!r}", rule)
+        raise InvalidInputError(f"invalid request: {reason}") from error
 
 
 def get_path_integer(request: Request, name: str) -> int:
