@@ -12,6 +12,7 @@ from fedrouter.policy.settings import PolicySettings
 from fedrouter.policy.shrinkage import Tree, create_tree
 
 _REGIONS_PER_GROUP = 10
+_MIN_FEATURE_GAIN = 0.3
 # Centroids of more queries than this weigh the same in the choice of features.
 _MAX_FEATURE_WEIGHT = 500
 
@@ -108,5 +109,5 @@ def _select_features(
     variances, directions = compute_residual_spectrum(evidence.centroids, clustering, weights)
     query_variance = float(np.average(spreads, weights=weights)) / evidence.embedding_space.dimension
     gains = variances**2 / (variances**2 + (settings.slope_floor * query_variance) ** 2 + 1e-20)
-    feature_count = min(int(np.count_nonzero(gains >= settings.min_feature_gain)), settings.max_feature_count)
+    feature_count = min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), settings.max_feature_count)
     return directions[:feature_count], np.sqrt(variances[:feature_count]), gains[:feature_count]

@@ -69,10 +69,8 @@ class SlopeEffects:
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         self._design, self._settings = design, settings
         group_count, feature_count = int(design.region_groups.max()) + 1, design.features.shape[1]
-        self._covariances = [
-            create_covariance(design.model_count, 3 * scale * settings.slope_variance, scale * settings.slope_variance)
-            for scale in (0.3, 1)
-        ]
+        # Of a group's deviation and of the global slope. They start small: with few centroids they barely move.
+        self._covariances = [create_covariance(design.model_count, 3 * variance, variance) for variance in (3e-6, 1e-5)]
         self._blocks = [
             slice(*bounds) for bounds in zip(design.block_starts[:-1], design.block_starts[1:], strict=True)
         ]

@@ -10,6 +10,7 @@ from fedrouter.policy.shrinkage import Floats
 
 # At or below this strength, evidence cannot raise a bound at all.
 _IGNORED_STRENGTH = 36
+_MAX_UPSET_PENALTY = 1.25
 
 
 def compute_margins(
@@ -57,4 +58,6 @@ def _compute_skeptical_bounds(quality: Regression, is_trusted: NDArray[np.bool_]
     variances += np.einsum("ki,ki->k", covariances, shares)[:, None]
     overall_scores = effects.scores.mean(axis=0)
     is_upset = overall_scores < np.where(is_trusted, overall_scores, -np.inf).max(axis=1, keepdims=True)
-    return np.asarray(posterior.means - quality.settings.upset_penalty * variances * is_upset)
+    return np.asarray(
+        posterior.means - is_upset * np.minimum(quality.settings.upset_penalty * variances, _MAX_UPSET_PENALTY)
+    )

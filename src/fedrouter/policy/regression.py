@@ -17,6 +17,8 @@ MIN_COST = 1e-9
 _SCREENING_ITERATION = 2
 # A firm's own residual variance gets half the weight once it has this many cells.
 _DISPERSION_PRIOR_COUNT = 50
+# Bounds the working response of a cell whose fitted quality is near 0 or 1.
+_MIN_DERIVATIVE = 0.05
 _MIN_DISPERSION = 0.5
 _MAX_SQUARED_RESIDUAL = 25
 _MIN_NOISE_VARIANCES = (0.02, 1e-4, 0.0)
@@ -112,7 +114,7 @@ class QualityRegression(Regression):
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         means = expit(scores)
-        derivatives = np.maximum(means * (1 - means), np.float32(self.settings.min_derivative))
+        derivatives = np.maximum(means * (1 - means), np.float32(_MIN_DERIVATIVE))
         return (self.design.quality - means) / derivatives, 1 / (self.design.counts * derivatives)
 
     def _screen_firms(self, shared_scores: Cells) -> None:

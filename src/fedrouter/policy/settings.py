@@ -1,38 +1,55 @@
-"""The fixed settings of the table builder. Every variance and covariance is fitted from the uploads instead."""
+"""The fixed settings of the table builder. Every variance and covariance is fitted from the uploads instead.
+
+`benchmarks.policy.ablation` changes one at a time; journal/table-builder.md lists what each gains.
+"""
 
 from dataclasses import dataclass
 
 
 @dataclass(frozen=True)
 class PolicySettings:
+    # Regions. The time of a decision is linear in the region count plus the feature count.
     max_region_count: int = 1024
     centroids_per_region: float = 4.0
+    # A firm's total weight in the clustering is its query count to this power.
     size_exponent: float = 0.5
+    # The clustering metric caps the variance within regions at this multiple of that of a typical direction.
     whitening_ratio: float = 3.0
+    # Regions merge below this squared distance, as a share of the variance of their queries.
     merge_distance: float = 0.12
-    max_feature_count: int = 32
-    slope_floor: float = 0.1
-    tree_count: int = 4
+    # The iteration count of each pass of seeding, k-means and merging.
+    clustering_passes: tuple[int, ...] = (1, 2)
+
+    # Shrinkage: the number of trees averaged, and the mean number of children of a node.
+    tree_count: int = 8
     branching: float = 5.0
-    covariance_prior_count: float = 0.5
+    covariance_prior_count: float = 0.7
+    has_smoothing: bool = True
+
+    # Slopes. One is halved where centroids have `slope_floor` times the variance of single queries.
+    max_feature_count: int = 32
+    max_group_count: int = 48
+    slope_floor: float = 0.1
+    # Slopes count in full once the data determine this share of their variance.
+    full_reliability: float = 0.6
+
+    # Regression.
     iteration_count: int = 10
+    # In logits. A firm's weight in one region and model is at most the inverse of its square.
     min_firm_deviation: float = 0.03
-    margin_deviations: float = 0.3
     has_firm_effects: bool = True
     has_grader_scale: bool = True
-    has_mixture_variance: bool = True
-    has_thin_margin: bool = True
-    max_region_age: int = 3
-    max_group_count: int = 48
-    min_feature_gain: float = 0.3
     has_selection_term: bool = True
-    upset_penalty: float = 4.0
+    has_mixture_variance: bool = True
     has_leverage_correction: bool = True
-    min_derivative: float = 0.05
-    full_reliability: float = 0.6
-    slope_variance: float = 1e-5
-    has_smoothing: bool = True
-    clustering_passes: tuple[int, ...] = (1, 2)
+
+    # Margins: standard deviations below the estimate, and logits per unit of variance for an upset on thin evidence.
+    margin_deviations: float = 0.3
+    has_thin_margin: bool = True
+    upset_penalty: float = 5.0
+
+    # Rounds for which a region may be carried over.
+    max_region_age: int = 3
     seed: int = 0
 
 

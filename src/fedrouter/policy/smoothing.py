@@ -17,7 +17,7 @@ _FOLD_COUNT = 5
 _BANDWIDTHS = np.geomspace(0.1, 1.4, 16)
 # Queries are noisier than the centroids that validation uses, and need a wider kernel. The bandwidth grows past the
 # best one until the loss exceeds the unsmoothed loss by this multiple of the best gain, so no gain means no smoothing.
-_LOSS_TOLERANCE = 4.0
+_LOSS_TOLERANCE = 6.0
 
 
 def fit_smoothing_matrix(quality: Regression, centers: NDArray[np.float32], weights: Floats) -> NDArray[np.float32]:
