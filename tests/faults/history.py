@@ -6,6 +6,7 @@ an end time, and took effect, if at all, between them.
 
 import threading
 from dataclasses import dataclass, field
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Literal
 
@@ -14,6 +15,7 @@ import numpy as np
 
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
 
 STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model.
@@ -143,9 +145,14 @@ class History:
     def get_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
 
-    @property
+    @cached_property
     def setup(self):
         return self.get_events(Setup)[0]
+
+    @cached_property
+    def decode_summary(self):
+        """A function from the digest of an upload to its Summary."""
+        return cache(lambda digest: Summary.from_bytes(self.contents[digest]))
 
 
 class HistoryWriter:

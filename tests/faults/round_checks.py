@@ -3,7 +3,6 @@
 import numpy as np
 
 from fedrouter.errors import FedRouterError
-from fedrouter.formats.summary import Summary
 from tests.faults.decision_checks import decode_tables
 from tests.faults.history import ManifestEntry, RoundRead, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_surviving_events, group_by
@@ -12,7 +11,7 @@ _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
 
 
 def compute_credit(history, firm_id, digest):
-    summary = Summary.from_bytes(history.contents[digest])
+    summary = history.decode_summary(digest)
     return min(history.setup.sample_weights[firm_id], max(int(summary.sizes.sum()), int(summary.counts.sum())))
 
 
@@ -137,7 +136,7 @@ def check_tables_come_from_published_rounds(history):
         table, expected_counts = tables[version][0], {}
         for entry in reads[0].manifest:
             if entry.upload_digest in history.contents:
-                summary = Summary.from_bytes(history.contents[entry.upload_digest])
+                summary = history.decode_summary(entry.upload_digest)
                 for model, count in zip(summary.models, summary.counts.sum(axis=0).tolist(), strict=True):
                     expected_counts[model] = expected_counts.get(model, 0) + count
         counts = {model.name: int(table.arrays.sample_counts[-1, i]) for i, model in enumerate(table.header.models)}
