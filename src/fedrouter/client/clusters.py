@@ -19,12 +19,12 @@ from fedrouter.policy.clustering import compute_squared_norms, find_nearest_cent
 _MAX_CENTER_NORM = 0.9875
 _SPARE_CENTER_FRACTION = 0.25
 _SAMPLE_ROWS_PER_CENTER = 24
+_MIN_ROWS_PER_SEED = 4
 _PROBE_CENTER_COUNT = 16
 _LLOYD_ITERATION_COUNT = 2
-# A cluster may start below the floor if rows like those of its window would fill it in the time that the log takes
-# to grow by 1 / _PROJECTION_FACTOR. Its rows wait until then. In a firm's first window, every cluster meets the floor.
-_PROJECTION_FACTOR = 1.0
-_MIN_STARTING_MASS = 4
+# After a firm's first window, a cluster may start below the floor, and its rows wait until it fills. Merging such
+# clusters at once raised the regret after ten rounds by a sixth. See journal/streaming-clusters.md.
+_MIN_LATER_MASS = 2
 
 
 class ClusterSet:
@@ -59,7 +59,9 @@ class ClusterSet:
     def save_clusters(self) -> None:
         """Merge the clusters that are empty or violate a limit that has changed, and store the result."""
         header, settings = self._ledger.header, self._settings
-        min_mass = settings.min_centroid_size if settings.min_centroid_size > header.min_centroid_size else 2
+        min_mass = (
+            settings.min_centroid_size if settings.min_centroid_size > header.min_centroid_size else _MIN_LATER_MASS
+        )
         if len(self._masses):
             targets = _find_merge_targets(self._sums, self._masses, settings.max_centroid_count, min_mass)
             self._commit_merge(self._sums, self._masses, targets)
@@ -72,15 +74,12 @@ class ClusterSet:
         cluster_mass = max(settings.queries_per_centroid, 1.5 * settings.min_centroid_size)
         return int(np.clip(total_mass // cluster_mass, 1, settings.max_centroid_count))
 
-    def _get_min_mass(self, row_count: int) -> float:
-        floor, share = self._settings.min_centroid_size, row_count / (self._masses.sum() + row_count)
-        return float(np.clip(_PROJECTION_FACTOR * floor * share, _MIN_STARTING_MASS, floor))
-
     def _fit_clusters(self, rows: EncodedRows, indices: NDArray[np.intp], distances: Array | None) -> Array:
         old_count, total_mass = len(self._masses), self._masses.sum() + len(indices)
-        target_count, min_mass = self._get_target_count(total_mass), self._get_min_mass(len(indices))
+        target_count = self._get_target_count(total_mass)
+        min_mass = _MIN_LATER_MASS if old_count else self._settings.min_centroid_size
         # Earlier rows cannot move, so the new rows can fill only so many new clusters.
-        max_seed_count = self._get_target_count(len(indices) * self._settings.min_centroid_size / min_mass)
+        max_seed_count = 1 + len(indices) // _MIN_ROWS_PER_SEED
         spare_count = 1 + int(_SPARE_CENTER_FRACTION * min(target_count, max_seed_count))
         growth_count = max(target_count - old_count, int(target_count * len(indices) / total_mass))
         growth_count = min(growth_count, max_seed_count, MAX_CENTER_COUNT - old_count - spare_count)
@@ -141,7 +140,7 @@ class ClusterSet:
         gains = row_counts * find_nearest_centers(seeds, centers)[1] - distances.max()
         has_room = len(centers) < self._get_target_count(self._masses.sum())
         price = 0.0 if has_room else _compute_merge_costs(centers, self._masses).min()
-        return bool(((gains > price) & (row_counts >= self._get_min_mass(len(indices)))).any())
+        return bool(((gains > price) & (row_counts > _MIN_LATER_MASS)).any())
 
     def _create_assigner(self, centers: Array, row_count: int) -> CenterAssigner:
         return CenterAssigner(centers, self._ledger.origin.values, row_count, self._executor)

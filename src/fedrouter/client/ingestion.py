@@ -16,7 +16,7 @@ from fedrouter.client.encoding import EncodedRows
 from fedrouter.client.groups import freeze_groups
 from fedrouter.client.ledger import NO_INDEX, Array, GrowableArray, Ledger, Segment, get_bytes
 from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource
-from fedrouter.client.query_index import QueryIndex, register_rows
+from fedrouter.client.query_index import QueryIndex, find_present_queries, register_rows
 from fedrouter.client.retirement import erase_frozen_sums
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.windows import Window, read_windows
@@ -104,11 +104,6 @@ def _keep_segments(ledger: Ledger, fingerprints: set[bytes]) -> None:
             kept_segments.append(segment)
             kept_count += segment.row_count
         source_start += segment.row_count
-    if kept_count < len(rows):
-        # A waiting query without a kept row may have left the log. If not, this pass reads it again.
-        is_present = np.zeros(ledger.queries.count, np.bool_)
-        is_present[ledger.evaluations.values["query"][rows["evaluation"][:kept_count]]] = True
-        ledger.drop_waiting_queries(~is_present[ledger.waiting_queries.values])
     ledger.header.segments, ledger.rows.count = kept_segments, kept_count
 
 
@@ -125,7 +120,8 @@ class _Ingestion:
         self._ledger, self._pool, self._settings, self._now_ms = ledger, pool, settings, now_ms
         self._executor = executor
         self._min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
-        self._index = QueryIndex(ledger, total_row_count)
+        is_missing = ~find_present_queries(ledger)
+        self._index = QueryIndex(ledger, total_row_count, is_missing)
         self._clusters = ClusterSet(ledger, settings, executor)
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
@@ -133,8 +129,10 @@ class _Ingestion:
         for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
             array.reserve(total_row_count - array.count)
         ledger.group_means.reserve(total_row_count // settings.min_centroid_size - ledger.group_means.count)
-        waiting_times = ledger.queries.values["time_seconds"][ledger.waiting_queries.values]
-        ledger.drop_waiting_queries(waiting_times < self._min_time_seconds)
+        # A waiting query without a kept row may have left the log. If not, this pass reads it again.
+        waiting = ledger.waiting_queries.values
+        is_expired = ledger.queries.values["time_seconds"][waiting] < self._min_time_seconds
+        ledger.drop_waiting_queries(is_missing[waiting] | is_expired)
 
     def add_window(self, window: Window, bar_queries: bool) -> None:
         ledger, rows, columns = self._ledger, window.rows, window.columns

@@ -10,6 +10,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array, Ledger
+from fedrouter.client.missing_queries import MissingQueries, compute_distance
 from fedrouter.errors import InputTooLargeError
 
 # About cosine 0.997.
@@ -33,10 +34,13 @@ _PREFETCH_ROW_COUNT = 64
 class QueryIndex:
     """The hash table, rebuilt from the ledger in each pass that reads rows."""
 
-    def __init__(self, ledger: Ledger, expected_row_count: int) -> None:
+    def __init__(self, ledger: Ledger, expected_row_count: int, is_missing: NDArray[np.bool_]) -> None:
+        """`is_missing` marks the known queries that have no row so far in this pass."""
         self._ledger, self._expected_row_count = ledger, expected_row_count
         self._table = np.zeros(0, np.uint64)
         self._entry_count = self._filtered_window_count = 0
+        self._is_missing = is_missing
+        self._missing_queries: MissingQueries | None = None
 
     def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return each row's query index. A new query gets the next index, and its signature is appended."""
@@ -63,12 +67,22 @@ class QueryIndex:
                 self._table = self._build_table(key_filter, key_count, expected_count)
             table = self._table
         known.reserve(len(signatures))
-        query_indices = np.empty(len(signatures), np.int32)
+        query_indices = np.full(len(signatures), NO_INDEX, np.int32)
+        if self._is_missing.any():
+            _identify_rows(table, known.buffer, known.count, signatures, id_hashes, query_indices, False)
+            self._match_missing_queries(signatures, query_indices)
         known.count, added_count, _ = _identify_rows(
-            table, known.buffer, known.count, signatures, id_hashes, query_indices
+            table, known.buffer, known.count, signatures, id_hashes, query_indices, True
         )
         self._entry_count += added_count
         return query_indices
+
+    def _match_missing_queries(self, signatures: NDArray[np.uint64], query_indices: NDArray[np.int32]) -> None:
+        known, unmatched = self._ledger.signatures.values, np.flatnonzero(query_indices == NO_INDEX)
+        self._is_missing[query_indices[(query_indices >= 0) & (query_indices < len(self._is_missing))]] = False
+        if len(unmatched) and self._is_missing.any():
+            self._missing_queries = self._missing_queries or MissingQueries(known, np.flatnonzero(self._is_missing))
+            query_indices[unmatched] = self._missing_queries.find_nearest(known, signatures[unmatched])
 
     def _build_table(self, key_filter: NDArray[np.bool_], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
         while True:
@@ -89,16 +103,6 @@ def _compute_key(word: np.uint64, word_index: int) -> np.uint64:
 @njit(cache=True)
 def _compute_slot(table_size: int, key: np.uint64) -> np.int64:
     return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32))
-
-
-@njit(cache=True)
-def _count_bits(word: np.uint64) -> np.int64:
-    """LLVM compiles this loop to one popcount instruction."""
-    count = np.int64(0)
-    while word:
-        word &= word - np.uint64(1)
-        count += 1
-    return count
 
 
 @njit(cache=True, inline="always")
@@ -142,49 +146,81 @@ def _insert_known_queries(table: Array, signatures: Array, query_ids: Array, key
     return count
 
 
+@njit(cache=True, inline="always")
+def _find_query(table: Array, known: Array, signatures: Array, id_hash: np.uint64, row: int) -> int:
+    """Return the oldest query that matches the row, or NO_INDEX."""
+    match = oldest = MAX_QUERY_COUNT
+    full_chain_count = 0
+    for index in range(SIGNATURE_WORD_COUNT + 1):
+        is_id = index == SIGNATURE_WORD_COUNT
+        if is_id and (id_hash == 0 or match < MAX_QUERY_COUNT):
+            break
+        key = _compute_key(id_hash if is_id else signatures[row, index], index)
+        slot, chain_length = _compute_slot(len(table), key), 0
+        while table[slot] != 0:
+            if (table[slot] & _KEY_MASK) == key:
+                query = int(np.int64(table[slot] & _INDEX_MASK) - 1)
+                distance = compute_distance(known, query, signatures, row)
+                if distance <= (MAX_SAME_ID_DISTANCE if is_id else MAX_DUPLICATE_DISTANCE):
+                    match = min(match, query)
+                if not is_id:
+                    oldest, chain_length = min(oldest, query), chain_length + 1
+            slot = slot + 1 if slot + 1 < len(table) else np.int64(0)
+        full_chain_count += chain_length >= _MAX_CHAIN_LENGTH
+    if match < MAX_QUERY_COUNT:
+        return int(match)
+    # If every chain is full, no key could find this row again, and it shares each word with several queries.
+    return int(oldest) if full_chain_count == SIGNATURE_WORD_COUNT else NO_INDEX
+
+
 @njit(cache=True, nogil=True)
 def _identify_rows(
-    table: Array, known: Array, known_count: int, signatures: Array, id_hashes: Array, query_indices: Array
+    table: Array,
+    known: Array,
+    known_count: int,
+    signatures: Array,
+    id_hashes: Array,
+    query_indices: Array,
+    is_inserting: bool,
 ) -> tuple[int, int, np.uint64]:
-    """Return the new query count, the number of entries added, and a value that keeps the prefetch loop alive."""
+    """Fill the NO_INDEX entries of `query_indices`; without `is_inserting`, only those of known queries.
+
+    Returns the new query count, the number of entries added, and a value that keeps the prefetch loop alive.
+    """
     added_count, prefetched, table_size = 0, np.uint64(0), len(table)
     for row in range(len(signatures)):
         if row % _PREFETCH_ROW_COUNT == 0:
             # Independent loads overlap their cache misses, which the branching lookups below would take in turn.
             for ahead in range(row, min(row + _PREFETCH_ROW_COUNT, len(signatures))):
-                for index in range(SIGNATURE_WORD_COUNT):
+                for index in range(SIGNATURE_WORD_COUNT if query_indices[ahead] == NO_INDEX else 0):
                     prefetched ^= table[_compute_slot(table_size, _compute_key(signatures[ahead, index], index))]
                 prefetched ^= table[_compute_slot(table_size, _compute_key(id_hashes[ahead], SIGNATURE_WORD_COUNT))]
-        match, oldest, full_chain_count = known_count, known_count, 0
-        for index in range(SIGNATURE_WORD_COUNT + 1):
-            is_id = index == SIGNATURE_WORD_COUNT
-            if is_id and (id_hashes[row] == 0 or match < known_count):
-                break
-            key = _compute_key(id_hashes[row] if is_id else signatures[row, index], index)
-            slot, chain_length = _compute_slot(table_size, key), 0
-            while table[slot] != 0:
-                if (table[slot] & _KEY_MASK) == key:
-                    query, distance = int(np.int64(table[slot] & _INDEX_MASK) - 1), np.int64(0)
-                    for word in range(SIGNATURE_WORD_COUNT):
-                        distance += _count_bits(known[query, word] ^ signatures[row, word])
-                    if distance <= (MAX_SAME_ID_DISTANCE if is_id else MAX_DUPLICATE_DISTANCE):
-                        match = min(match, query)
-                    if not is_id:
-                        oldest, chain_length = min(oldest, query), chain_length + 1
-                slot = slot + 1 if slot + 1 < table_size else np.int64(0)
-            full_chain_count += chain_length >= _MAX_CHAIN_LENGTH
-        if match == known_count and full_chain_count == SIGNATURE_WORD_COUNT:
-            # No key could find this row again, and it shares every word with several queries.
-            match = oldest
-        if match == known_count:
+        if query_indices[row] == NO_INDEX:
+            query_indices[row] = _find_query(table, known, signatures, id_hashes[row], row)
+        if not is_inserting:
+            continue
+        if query_indices[row] == NO_INDEX:
             for index in range(SIGNATURE_WORD_COUNT):
-                known[match, index] = signatures[row, index]
-                added_count += _insert_entry(table, _compute_key(signatures[row, index], index), match)
+                known[known_count, index] = signatures[row, index]
+                added_count += _insert_entry(table, _compute_key(signatures[row, index], index), known_count)
+            query_indices[row] = known_count
             known_count += 1
         if id_hashes[row] != 0:
-            added_count += _insert_entry(table, _compute_key(id_hashes[row], SIGNATURE_WORD_COUNT), match)
-        query_indices[row] = match
+            added_count += _insert_entry(table, _compute_key(id_hashes[row], SIGNATURE_WORD_COUNT), query_indices[row])
     return known_count, added_count, prefetched
+
+
+def find_present_queries(ledger: Ledger) -> NDArray[np.bool_]:
+    """Return which queries have a row in `ledger.rows`."""
+    is_present = np.zeros(ledger.queries.count, np.bool_)
+    _mark_queries(ledger.rows.values, ledger.evaluations.values, is_present)
+    return is_present
+
+
+@njit(cache=True, nogil=True)
+def _mark_queries(rows: Array, evaluations: Array, is_present: Array) -> None:
+    for row in rows:
+        is_present[evaluations[row.evaluation].query] = True
 
 
 def register_rows(

@@ -40,7 +40,8 @@ def test_shuffled_and_reembedded_log_changes_nothing(summarize, has_query_ids):
     rows, rng = create_rows(3000), np.random.default_rng(1)
     rows = rows if has_query_ids else rows.replace_columns(query_id="")
     first = summarize(rows)
-    embeddings = (rows.embedding + rng.normal(0, 1e-4, rows.embedding.shape)).astype(np.float16)
+    # Each copy is at cosine 0.9995 to the original.
+    embeddings = (rows.embedding + rng.normal(0, 2e-3, rows.embedding.shape)).astype(np.float16)
     assert_same_content(summarize(rows.replace_columns(embedding=embeddings)[rng.permutation(3000)[1:]]), first)
 
 
