@@ -83,6 +83,9 @@ nonces, and the databases hold an election, which rebuilds everything that etcd 
 - With `use_proxies`, Patroni exits at start if the first etcd host is down. Only the test of a recovery from two nodes
   showed it; every node would have been unable to restart while machine 0 was down. The supervisor now lists first a
   host that has just answered.
+- A primary with a full disk does not crash: it overwrites recycled WAL segments and fails each insert with "could not
+  extend file". On a filled tmpfs it acknowledged nothing for the whole 40 s while all nodes looked healthy. It now
+  steps down below 16 MiB of free space, and the gap was 2.2 s (one run each).
 - etcd's graceful stop blocks when all members stop together. It gets 1 s.
 
 ## Each cure by itself

@@ -13,6 +13,7 @@ from fedrouter.cluster.store.election import (
     WalPosition,
     find_promotion_obstacle,
     select_most_advanced,
+    should_step_down,
 )
 from fedrouter.cluster.store.etcd_client import Entry
 from fedrouter.cluster.store.server_tracker import (
@@ -89,6 +90,14 @@ def test_election_orders_by_timeline_then_lsn_then_role():
     assert select_most_advanced(disks | {"c": DiskState(NO_DATA, False)}) == "b"
     assert select_most_advanced(disks | {"c": DiskState(WalPosition(3, 101), False)}) == "c"
     assert select_most_advanced(disks | {"c": DiskState(WalPosition(3, 100), True)}) == "c"
+
+
+def test_primary_with_a_full_disk_steps_down_only_if_a_failover_is_possible():
+    voter = create_server(100)
+    assert should_step_down(4096, [voter, voter])
+    assert not should_step_down(2**30, [voter, voter])
+    assert not should_step_down(4096, [voter, None])
+    assert not should_step_down(4096, [voter, create_server(100, has_vote=False)])
 
 
 @pytest.fixture

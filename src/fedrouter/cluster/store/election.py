@@ -1,6 +1,6 @@
 """The rules that decide which node may become the primary. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -8,6 +8,8 @@ import msgspec
 from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, NodeAddress
 
 QUORUM_SIZE = STORE_NODE_COUNT // 2 + 1
+# One WAL segment.
+MIN_FREE_BYTE_COUNT = 16 * 2**20
 
 
 class WalPosition(NamedTuple):
@@ -55,6 +57,14 @@ class Promotion(msgspec.Struct, frozen=True):
 def select_most_advanced(disks: Mapping[str, DiskState]) -> str:
     """Return the name of the node to start first. A tie goes to a former primary, which otherwise needs a copy."""
     return max(sorted(disks), key=lambda name: (disks[name].position, disks[name].was_primary))
+
+
+def should_step_down(free_byte_count: int, peers: Iterable[ServerState | None]) -> bool:
+    """Return whether a primary should make way because its disk is full. `peers` is read only then.
+
+    Such a primary rejects every write but keeps running, so Patroni sees no reason for a failover.
+    """
+    return free_byte_count < MIN_FREE_BYTE_COUNT and all(peer and peer.has_vote for peer in peers)
 
 
 def find_promotion_obstacle(

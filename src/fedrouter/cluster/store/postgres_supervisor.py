@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import shutil
 import subprocess
 import sys
 import time
@@ -12,7 +13,7 @@ import msgspec
 from fedrouter.cluster.store.configuration import NodeConfiguration
 from fedrouter.cluster.store.coordination import Coordination, SharedState
 from fedrouter.cluster.store.data_directory import DataDirectory
-from fedrouter.cluster.store.election import NO_DATA, DiskState, ServerState, select_most_advanced
+from fedrouter.cluster.store.election import NO_DATA, DiskState, ServerState, select_most_advanced, should_step_down
 from fedrouter.cluster.store.patroni_settings import create_patroni_settings
 from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
 from fedrouter.cluster.store.programs import create_postgres_environment, run_child
@@ -136,6 +137,9 @@ class PostgresSupervisor:
                 logger.info("postgres_has_vote", extra={"position": local.position})
                 monitor.grant_vote()
                 self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
+            peers = (self._monitors[peer.name].fetch_state() for peer in self._configuration.peers)
+            if local and local.is_primary and should_step_down(shutil.disk_usage(self._data.path).free, peers):
+                return StopReason.DISK_FULL
             with contextlib.suppress(RetryLaterError):
                 shared = self._coordination.read_state()
                 if self._coordination.expire_leader_lock(shared):

@@ -17,6 +17,7 @@ _PRESENCE_WINDOW_POLLS = 6
 class StopReason(enum.StrEnum):
     PATRONI_EXITED = "patroni_exited"
     DEPOSED = "deposed"
+    DISK_FULL = "disk_full"
     CANNOT_FOLLOW = "cannot_follow"
     NO_PRIMARY = "no_primary"
     NEW_ETCD_CLUSTER = "new_etcd_cluster"

@@ -3,6 +3,7 @@
 import fcntl
 import importlib.util
 import logging
+import math
 import os
 import pwd
 import signal
@@ -20,7 +21,9 @@ from fedrouter.formats.files import create_private_directory
 from fedrouter.logging_setup import configure_logging
 
 UNPRIVILEGED_USER_NAME = "nobody"
-_RESTART_DELAY_SECONDS = 1.0
+_MIN_RESTART_DELAY_SECONDS = 0.5
+# Each failed copy costs the primary a checkpoint and a WAL segment.
+_MAX_RESTART_DELAY_SECONDS = 8.0
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +87,7 @@ def run_service(
     )
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, _interrupt_service)
+    delay_seconds, last_failure_time = 0.0, -math.inf
     try:
         while True:
             try:
@@ -91,6 +95,11 @@ def run_service(
             except (FedRouterError, OSError) as error:
                 # A full disk or a lost peer may be temporary.
                 logger.warning("start_failed", extra={"error": str(error)})
-                time.sleep(_RESTART_DELAY_SECONDS)
+                is_repeated = time.monotonic() - last_failure_time < 4 * _MAX_RESTART_DELAY_SECONDS
+                delay_seconds = (
+                    min(2 * delay_seconds, _MAX_RESTART_DELAY_SECONDS) if is_repeated else _MIN_RESTART_DELAY_SECONDS
+                )
+                last_failure_time = time.monotonic()
+                time.sleep(delay_seconds)
     except KeyboardInterrupt:
         logger.info("stopped")
