@@ -32,6 +32,7 @@ class ServiceFaults(FaultInjector):
             return faults + [("coordinator", kind) for kind in (*_DISK_KINDS, *_TRANSACTION_KINDS)]
         faults += [(role, kind) for role in ("postgres", "etcd", "machine") for kind in _STORE_KINDS]
         faults += [("postgres", "pause_patroni"), ("postgres", "kill_child"), ("machine", "kill_all")]
+        faults += [("postgres", kind) for kind in ("old_disk_beside_lag", "empty_disk_beside_lag")]
         return [
             fault for fault in faults if self.has_packet_filter or fault[1] != "partition" or fault[0] == "coordinator"
         ]
@@ -107,6 +108,27 @@ class ServiceFaults(FaultInjector):
             self._lose_recent_writes(coordinator_names, seconds)
             self.control.erase_disk(names[0])
             run_command("coordinator", "restore", "--backup", backup_directory, "--directory", directory)
+
+    def inject_old_disk_beside_lag(self, names, seconds):
+        self.control.copy_disk(names[0])
+        self._lose_one_of_two_copies(names[0], seconds, self.control.restore_disk)
+
+    def inject_empty_disk_beside_lag(self, names, seconds):
+        self._lose_one_of_two_copies(names[0], seconds, self.control.erase_disk)
+
+    def _lose_one_of_two_copies(self, name, seconds, change_disk):
+        """Two servers acknowledge a round. Then `name` loses it, and returns with the third before the other does."""
+        primary_name = f"postgres-{self.control.find_primary_index()}"
+        other_names = [info.name for info in self.cluster.get_processes("postgres") if info.name != name]
+        lagging_name, current_name = sorted(other_names, key=primary_name.__eq__)
+        self.control.kill(lagging_name)
+        self.workload.wait_for_progress()
+        self.control.kill(name, current_name)
+        change_disk(name)
+        for stale_name in (name, lagging_name):
+            self.control.start(stale_name)
+        time.sleep(seconds + 5)
+        self.control.start(current_name)
 
     def _lose_recent_writes(self, coordinator_names, seconds):
         time.sleep(seconds)
