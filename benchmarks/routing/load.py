@@ -26,8 +26,8 @@ def build_generator(is_tls):
 
 def split_cpus(server_cpu_count):
     """Return the CPUs of the server, and those of the generators: up to two for each of the server's."""
-    cpus = sorted(os.sched_getaffinity(0), reverse=True)
-    return cpus[:server_cpu_count], cpus[server_cpu_count : 3 * server_cpu_count] or cpus
+    cpus = sorted(os.sched_getaffinity(0))
+    return cpus[-server_cpu_count:], cpus[:-server_cpu_count][: 2 * server_cpu_count] or cpus
 
 
 def pin_command(cpus, command):

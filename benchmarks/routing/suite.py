@@ -87,7 +87,7 @@ class Suite:
         stop_event, model = threading.Event(), self.table.models[0]
 
         def change_prices():
-            with peers.pin_process(sorted(os.sched_getaffinity(0))[:1]):
+            with peers.pin_process(sorted(os.sched_getaffinity(0))[-2:][:1]):
                 for factor in itertools.cycle((3.0, 1.0)):
                     if stop_event.wait(0.5) and factor != 1:
                         return

@@ -57,14 +57,14 @@ class Traffic:
         wrong_count = 0
         for index, reply in zip(request_indices.tolist(), replies, strict=True):
             if reply.table_version not in self._answers_by_version:
-                self._answers_by_version[reply.table_version] = self._compute_answers(
+                self._answers_by_version[reply.table_version] = self.compute_answers(
                     get_table_data(reply.table_version)
                 )
             answer = reply.models or (reply.model, reply.region)
             wrong_count += answer != self._answers_by_version[reply.table_version][index]
         return wrong_count
 
-    def _compute_answers(self, table):
+    def compute_answers(self, table):
         names = np.array([model.name for model in table.header.models], object)
         models, regions = [], []
         for start in range(0, len(self.embeddings), 4096):

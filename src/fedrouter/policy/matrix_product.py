@@ -17,17 +17,19 @@ _UINT8, _INT8, _INT32 = 2, 3, 6
 
 def create_matrix_product(matrix: NDArray[np.int8]) -> MatrixProduct:
     """Return a function from queries [n, D] to their products [n, len(matrix)] with the rows of `matrix`."""
-    if not is_onnx_product_exact():
-        return create_numpy_product(matrix)
-    return create_onnx_product(matrix)
+    # Signed weights are fastest, but saturate on x86 without VNNI. Unsigned ones take a slower, wider kernel there.
+    for is_signed in (True, False):
+        if is_onnx_product_exact(is_signed):
+            return create_onnx_product(matrix, is_signed)
+    return create_numpy_product(matrix)
 
 
 @cache
-def is_onnx_product_exact() -> bool:
-    """Return False on a CPU without VNNI, where the kernel saturates 16-bit sums of two products."""
+def is_onnx_product_exact(is_signed: bool) -> bool:
+    """Return False if the kernel saturates on this CPU, as one that adds two products in 16 bits does."""
     matrix = np.repeat(np.array([[127], [-127]] * 32, np.int8), 256, axis=1)
     queries = np.full((8, 256), 255, np.uint8)
-    multiply, expected = create_onnx_product(matrix), create_numpy_product(matrix)(queries)
+    multiply, expected = create_onnx_product(matrix, is_signed), create_numpy_product(matrix)(queries)
     # A single row takes another code path than a batch.
     return all(np.array_equal(multiply(queries[:count]), expected[:count]) for count in (1, len(queries)))
 
@@ -39,23 +41,26 @@ def create_numpy_product(matrix: NDArray[np.int8]) -> MatrixProduct:
     return lambda queries: ((queries.astype(dtype) - QUERY_ZERO_POINT) @ weights).astype(np.int32)
 
 
-def create_onnx_product(matrix: NDArray[np.int8]) -> MatrixProduct:
+def create_onnx_product(matrix: NDArray[np.int8], is_signed: bool) -> MatrixProduct:
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     onnxruntime.disable_telemetry_events()
-    session = onnxruntime.InferenceSession(_encode_model(matrix), options, providers=["CPUExecutionProvider"])
+    model = _encode_model(matrix, is_signed)
+    session = onnxruntime.InferenceSession(model, options, providers=["CPUExecutionProvider"])
     output_names = ["products"]
     return lambda queries: session.run(output_names, {"queries": queries})[0]
 
 
-def _encode_model(matrix: NDArray[np.int8]) -> bytes:
+def _encode_model(matrix: NDArray[np.int8], is_signed: bool) -> bytes:
     """Return a ModelProto with one MatMulInteger node. The numbers are the field numbers of onnx.proto.
 
     The `onnx` package could build it, but importing that takes longer than the rest of a node's start.
     """
-    node = _encode_message((1, b"queries"), (1, b"matrix"), (1, b"zero_point"), (2, b"products"), (4, b"MatMulInteger"))
-    row_count, dimension = matrix.shape
-    weights = _encode_message((1, dimension), (1, row_count), (2, _INT8), (8, b"matrix"), (9, matrix.T.tobytes()))
+    inputs = [b"queries", b"matrix", b"zero_point"] + ([] if is_signed else [b"zero_point"])
+    node = _encode_message(*((1, name) for name in inputs), (2, b"products"), (4, b"MatMulInteger"))
+    element_type, values = (_INT8, matrix) if is_signed else (_UINT8, matrix.view(np.uint8) ^ QUERY_ZERO_POINT)
+    shape = (1, matrix.shape[1]), (1, len(matrix))
+    weights = _encode_message(*shape, (2, element_type), (8, b"matrix"), (9, values.T.tobytes()))
     zero_point = _encode_message((2, _UINT8), (8, b"zero_point"), (9, bytes([QUERY_ZERO_POINT])))
     queries, products = _encode_value_info(b"queries", _UINT8), _encode_value_info(b"products", _INT32)
     graph = _encode_message((1, node), (2, b"products"), (5, weights), (5, zero_point), (11, queries), (12, products))

@@ -16,26 +16,16 @@ from fedrouter.policy import kernels
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
+from fedrouter.policy.decision import check_parameters as check_parameters
 
 if TYPE_CHECKING:
     from fedrouter.policy.matrix_product import MatrixProduct
 
-MAX_COST_WEIGHT = 1e12
 ALL_MODELS_MASK = 2**64 - 1
 # Below this count of multiplications, the call into ONNX Runtime costs more than it saves.
 _MIN_ONNX_PRODUCT_SIZE = 400_000
 # The products of one chunk stay in the L2 cache between the two kernels.
 _CHUNK_ROW_COUNT = 128
-
-
-def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:
-    """Raise InvalidInputError for a value out of range, NaN included."""
-    if not 0 <= cost_weight <= MAX_COST_WEIGHT:
-        raise InvalidInputError(f"cost_weight={cost_weight}, expected 0 to {MAX_COST_WEIGHT:g}")
-    if not 0 <= min_quality <= 1:
-        raise InvalidInputError(f"min_quality={min_quality}, expected 0 to 1")
-    if not max_cost >= 0:
-        raise InvalidInputError(f"max_cost={max_cost}, expected >= 0")
 
 
 def create_status_error(status: int, subject: str = "embedding") -> FedRouterError:
@@ -91,10 +81,14 @@ class RoutingTable:
 
         With `explore`, choose the eligible model with the highest upper bound instead.
         """
-        parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        cost_weight, min_quality, max_cost, mask, explore = self.parse_parameters(
+            cost_weight, min_quality, max_cost, allowed_models, explore
+        )
+        signed_mask = mask - (mask >> 63 << 64)  # Numba takes a Python integer as int64.
         array = self.convert_embeddings(embedding, axis_count=1)
+        array = array if array.flags.writeable else array.copy()
         status, flags, region, ranking, quality, cost = kernels.decide_query(
-            array if array.flags.writeable else array.copy(), *parameters, *self._packed
+            array, cost_weight, min_quality, max_cost, signed_mask, explore, *self._packed
         )
         if status:
             raise create_status_error(status)
@@ -210,7 +204,6 @@ class RoutingTable:
                 "cost_weight, min_quality and max_cost must be numbers, and allowed_models a list of names"
             ) from None
         check_parameters(*limits)
-        # Only the pool's bits are passed, as int64 where they fit, so that Numba compiles one signature.
         return *limits, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
 
 

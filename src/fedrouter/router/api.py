@@ -16,7 +16,7 @@ from fedrouter.router.http.listeners import check_token
 from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
 from fedrouter.router.messages import Feedback
 from fedrouter.router.openapi import create_openapi_document
-from fedrouter.router.query_queue import OVERLOAD_REPLY, QueryQueue
+from fedrouter.router.query_queue import QueryQueue
 from fedrouter.router.request_decoding import decode_json, decode_json_batch, decode_query_options, decode_raw_batch
 
 MAX_ROUTE_BODY_SIZE = 256 << 10
@@ -34,9 +34,10 @@ class RouterApi:
         render_metrics: Callable[[RoutingTable | None], bytes],
     ) -> None:  # fmt: skip
         self._engine, self._feedback_log, self._token = engine, feedback_log, token
-        self._counters, self._render_metrics = counters, render_metrics
+        self._render_metrics = render_metrics
         self._queue = queue = QueryQueue(engine, counters)
         self.flush_replies, self.count_error = queue.flush_replies, counters.count_error
+        self.shed_requests = queue.shed_requests
         self._endpoints = {
             b"/v1/route": (b"POST", Endpoint(queue.add_request, MAX_ROUTE_BODY_SIZE)),
             b"/v1/route/batch": (b"POST", Endpoint(self._route_batch, MAX_BATCH_BODY_SIZE)),
@@ -60,11 +61,10 @@ class RouterApi:
 
     def _route_batch(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         self.flush_replies()
-        if not self._queue.admit_load(1 + len(body) // _BATCH_BYTES_PER_QUERY):
-            self._counters.count_shed_requests(1)
-            connection.write(OVERLOAD_REPLY)
+        start_time, load = time.perf_counter(), 1 + len(body) // _BATCH_BYTES_PER_QUERY
+        if refusal := self._queue.shed_requests(1, load):
+            connection.write(refusal)
             return
-        start_time_ns = time.perf_counter_ns()
         table = self._engine.get_table()
         dimension = table.embedding_space.dimension
         if head.headers.get(b"content-type", b"").lower().startswith(b"application/octet-stream"):
@@ -72,7 +72,7 @@ class RouterApi:
         else:
             embeddings, options = decode_json_batch(body, dimension)
         _send_json(connection, self._engine.route_batch(table, embeddings, options))
-        self._counters.count_duration(start_time_ns, 1)
+        self._queue.count_served_requests(1, load, start_time)
 
     def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         feedback = decode_json(body, Feedback)

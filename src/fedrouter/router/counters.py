@@ -2,7 +2,6 @@
 
 import hashlib
 import mmap
-import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -46,8 +45,8 @@ class RequestCounters:
         self._values[SHED_COUNT] += request_count
         self.count_error(503, request_count)
 
-    def count_duration(self, start_time_ns: int, request_count: int) -> None:
-        duration_us = (time.perf_counter_ns() - start_time_ns) // 1000
+    def count_duration(self, duration_seconds: float, request_count: int) -> None:
+        duration_us = int(duration_seconds * 1e6)
         bucket_index = min((duration_us >> 4).bit_length(), DURATION_BUCKET_COUNT - 1)
         self._values[FIRST_DURATION_BUCKET + bucket_index] += request_count
         self._values[DURATION_SUM_US] += duration_us * request_count

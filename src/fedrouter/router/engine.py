@@ -89,7 +89,10 @@ class DecisionEngine:
     def route_queries(
         self, table: RoutingTable, embeddings: NDArray[np.float32], packed_parameters: bytearray
     ) -> list[Decision | FedRouterError]:
-        """Route independent queries, each with its own parameters. An invalid one does not affect the others."""
+        """Route independent queries, each with its own parameters. An invalid one does not affect the others.
+
+        Decisions share their `fallback_models` lists, so a caller must not change them.
+        """
         parameters = self._mark_exploration(packed_parameters, len(embeddings))
         queries, decisions = table.decide(embeddings, parameters)
         sequence = self._record_decisions(table, parameters, decisions, queries)
@@ -103,7 +106,7 @@ class DecisionEngine:
                 model, fallback_models = models_by_ranking.get(ranking) or self._cache_ranking(table, ranking)
                 results.append(
                     Decision(
-                        model, fallback_models.copy(), version, region, quality, cost, f"{stream_id}-{sequence}",
+                        model, fallback_models, version, region, quality, cost, f"{stream_id}-{sequence}",
                         flags & kernels.FLAG_UNFAMILIAR != 0, flags & kernels.FLAG_EXPLORED != 0, blend_digest,
                     )
                 )  # fmt: skip

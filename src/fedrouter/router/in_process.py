@@ -8,6 +8,7 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Self, Unpack
 
+import msgspec
 from numpy.typing import ArrayLike
 
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, RetryLaterError
@@ -123,7 +124,7 @@ class Router:
             result = engine.route_queries(table, embeddings, bytearray(engine.pack_parameters(table, options)))[0]
         if isinstance(result, FedRouterError):
             raise result
-        return result
+        return msgspec.structs.replace(result, fallback_models=result.fallback_models.copy())
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]

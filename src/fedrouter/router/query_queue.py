@@ -13,17 +13,13 @@ from fedrouter.router.counters import RequestCounters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.messages import RequestHead, convert_exception, encode_error_reply
+from fedrouter.router.load_shedding import LoadShedder
 from fedrouter.router.request_decoding import QueryDecoder
 
-# One iteration serves this many single queries, about 15 ms of work. Under lasting overload the rest get 503.
-MAX_ITERATION_LOAD = 2048
-# The backlog after a burst or a pause is served in full, so shedding starts only after this many such iterations.
-_GRACE_ITERATION_COUNT = 2
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
 _MAX_QUEUE_LENGTH = 128
 _REPLY_TEMPLATE = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
-
-OVERLOAD_REPLY = encode_error_reply(RetryLaterError("the node is overloaded", "overloaded"))
+_OVERLOAD_REPLY = encode_error_reply(RetryLaterError("the node is overloaded", "overloaded"))
 
 
 class QueryQueue:
@@ -31,40 +27,44 @@ class QueryQueue:
         self._engine, self._counters = engine, counters
         self._connections: list[HttpConnection] = []
         self._bodies: list[bytes] = []
-        self._start_time_ns = 0
+        self._start_time = 0.0
         self._decoder: QueryDecoder | None = None
         self._decoder_table: RoutingTable | None = None
         self._call_soon = asyncio.get_running_loop().call_soon
         self._encode = msgspec.json.Encoder().encode
         self._is_end_scheduled = False
-        self._iteration_load = 0
-        self._overloaded_iteration_count = 0
+        self._shedder = LoadShedder()
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        if not self._bodies:
-            self._start_time_ns = time.perf_counter_ns()
+        bodies = self._bodies
+        if not bodies:
+            self._start_time = time.perf_counter()
             self._schedule_iteration_end()
         self._connections.append(connection)
-        self._bodies.append(body)
-        if len(self._bodies) >= _MAX_QUEUE_LENGTH:
+        bodies.append(body)
+        if len(bodies) >= _MAX_QUEUE_LENGTH:
             self.flush_replies()
 
-    def admit_load(self, load: int) -> bool:
-        """Add work worth `load` single queries to this iteration, and return whether to do it."""
+    def shed_requests(self, request_count: int, load: int | None = None) -> bytes:
+        """Return the replies that refuse `request_count` requests, or nothing if they are to be served."""
         self._schedule_iteration_end()
-        is_full = self._iteration_load >= MAX_ITERATION_LOAD
-        self._iteration_load += load
-        return not is_full or self._overloaded_iteration_count < _GRACE_ITERATION_COUNT
+        if not self._shedder.shed_load(load or request_count):
+            return b""
+        self._counters.count_shed_requests(request_count)
+        return _OVERLOAD_REPLY * request_count
+
+    def count_served_requests(self, request_count: int, load: int, start_time: float) -> None:
+        self._shedder.count_served_load(load, start_time)
+        self._counters.count_duration(time.perf_counter() - start_time, request_count)
 
     def flush_replies(self) -> None:
         connections, bodies = self._connections, self._bodies
         if not bodies:
             return
         self._connections, self._bodies = [], []
-        if not self.admit_load(len(bodies)):
-            self._counters.count_shed_requests(len(bodies))
+        if self.shed_requests(len(bodies)):
             for connection in connections:
-                connection.write(OVERLOAD_REPLY)
+                connection.write(_OVERLOAD_REPLY)
             return
         try:
             results = self._route_requests(bodies)
@@ -78,7 +78,7 @@ class QueryQueue:
             else:
                 self._counters.count_error(result.http_status)
                 connection.write(encode_error_reply(result))
-        self._counters.count_duration(self._start_time_ns, len(bodies))
+        self.count_served_requests(len(bodies), len(bodies), self._start_time)
 
     def _schedule_iteration_end(self) -> None:
         if not self._is_end_scheduled:
@@ -87,9 +87,8 @@ class QueryQueue:
 
     def _end_iteration(self) -> None:
         self.flush_replies()
-        is_overloaded = self._iteration_load > MAX_ITERATION_LOAD
-        self._overloaded_iteration_count = self._overloaded_iteration_count + 1 if is_overloaded else 0
-        self._iteration_load, self._is_end_scheduled = 0, False
+        self._shedder.end_iteration()
+        self._is_end_scheduled = False
 
     def _route_requests(self, bodies: list[bytes]) -> list[Decision | FedRouterError]:
         table = self._engine.get_table()

@@ -49,3 +49,5 @@ class TableStore:
         for version in self.list_versions()[_RETAINED_TABLE_COUNT:]:
             if version not in audited_versions:
                 self.get_path(version).unlink(missing_ok=True)
+        for path in self._directory.glob(".*.tmp"):  # Left by a crash during `save_table`.
+            path.unlink(missing_ok=True)

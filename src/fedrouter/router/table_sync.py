@@ -57,6 +57,7 @@ class TableFollower:
         self._mutex = threading.Lock()
         self._table: _SignedTable | None = None
         self._floor_proof: TableProof | None = None
+        self._directory_change_times: list[int] = []
         self._min_version = 0
         self._is_confirmed = False
         self.last_error: FedRouterError | OSError | None = None
@@ -172,7 +173,13 @@ class TableFollower:
             _logger.info("table activated", extra={"table_version": version})
 
     def _delete_old_files(self) -> None:
+        directories = [self._settings.data_directory / name for name in ("audit", "tables")]
         try:
+            # Listing and examining every segment takes about a millisecond, and is needed only after a new file.
+            change_times = [path.stat().st_mtime_ns for path in directories if path.exists()]
+            if change_times == self._directory_change_times:
+                return
+            self._directory_change_times = change_times
             segments = delete_old_segments(self._settings.data_directory, self._settings.audit_size_mib << 20)
             self._store.delete_old_tables({self._words[ACTIVE_VERSION], *(entry.table_version for entry in segments)})
         except OSError as error:

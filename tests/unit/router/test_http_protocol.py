@@ -17,6 +17,7 @@ class EchoApplication:
 
     def __init__(self):
         self.deferred_replies = []
+        self.is_overloaded = False
 
     def resolve_endpoint(self, head):
         if head.path == b"/private":
@@ -35,6 +36,9 @@ class EchoApplication:
         while self.deferred_replies:
             connection, body = self.deferred_replies.pop(0)
             connection.write(encode_reply(200, body))
+
+    def shed_requests(self, request_count):
+        return encode_reply(503, b"") * request_count * self.is_overloaded
 
     def count_error(self, http_status):
         pass
@@ -157,6 +161,13 @@ def test_continue_is_sent_before_the_body_and_after_earlier_replies():
     client = Client().send(encode_request(b"first") + request[:-4])
     assert client.get_statuses() == [200, 100]
     assert client.send(b"body").get_replies()[-1] == (200, b"body")
+
+
+def test_shed_requests_keep_their_order_and_the_connection():
+    client, request = Client(), encode_request(b"body")
+    client.connection.data_received(request)
+    client.state.application.is_overloaded = True
+    assert client.send(request * 3 + request[:-1], request[-1:]).get_statuses() == [200, 503, 503, 503, 200]
 
 
 def test_offer_to_upgrade_is_ignored():

@@ -33,6 +33,9 @@ class Application(Protocol):
     def flush_replies(self) -> None:
         """Write every deferred reply now."""
 
+    def shed_requests(self, request_count: int) -> bytes:
+        """Under overload, return the replies that refuse a run of pipelined requests. Otherwise return nothing."""
+
     def count_error(self, http_status: int) -> None: ...
 
 
@@ -64,6 +67,11 @@ class ServerState:
 
 class HttpConnection(asyncio.Protocol):
     """Handlers use `write`, `send_reply` or `reply_from_thread`."""
+
+    __slots__ = (
+        "_body_parts", "_buffer", "_chunk_parser", "_deadline", "_endpoint", "_head", "_is_closing", "_is_idle",
+        "_is_last_request", "_is_waiting", "_is_write_paused", "_received_size", "_state", "_transport", "write",
+    )  # fmt: skip
 
     _transport: asyncio.Transport
     write: Callable[[bytes], None]
@@ -168,16 +176,32 @@ class HttpConnection(asyncio.Protocol):
         if self._buffer:
             self._deadline = min(self._deadline, state.seconds + state.limits.head_timeout_seconds)
 
+    def _read_known_requests(self, data: bytes, offset: int) -> int:
+        """Handle the run of whole requests with cached heads that starts at `offset`, and return its end."""
+        state, requests = self._state, []
+        while cached := state.cached_heads.get(data[offset : (body_start := data.find(b"\r\n\r\n", offset) + 4)]):
+            if body_start + cached[2] > len(data):
+                break
+            offset = body_start + cached[2]
+            requests.append((cached, body_start))
+        if not requests:
+            return offset
+        self._deadline = state.seconds + state.limits.idle_timeout_seconds
+        if refusals := state.application.shed_requests(len(requests)):
+            self.send_reply(refusals)
+            return offset
+        for (handle, head, body_size), body_start in requests:
+            self._call_handler(handle, head, data[body_start : body_start + body_size])
+            if self._is_waiting:
+                return body_start + body_size
+        return offset
+
     def _read_head(self, data: bytes, offset: int) -> int:
         """Return the offset of the first byte that was not consumed."""
         state = self._state
+        if (end := self._read_known_requests(data, offset)) > offset:
+            return end
         body_start = data.find(b"\r\n\r\n", offset, offset + state.limits.max_head_size) + 4
-        head_bytes = data[offset:body_start]
-        cached = state.cached_heads.get(head_bytes)
-        if cached is not None and body_start + cached[2] <= len(data):
-            self._deadline = state.seconds + state.limits.idle_timeout_seconds
-            self._call_handler(cached[0], cached[1], data[body_start : body_start + cached[2]])
-            return body_start + cached[2]
         if data.startswith(b"\r\n", offset):
             return offset + 2
         if body_start < 4:
@@ -185,7 +209,8 @@ class HttpConnection(asyncio.Protocol):
                 raise HttpError(431, "too_large", f"the request head exceeds {state.limits.max_head_size} bytes")
             RequestParser().feed_data(data[offset:])  # Refuses other protocols and bare line feeds at once.
             return offset
-        parser = RequestParser()
+        head_bytes, parser = data[offset:body_start], RequestParser()
+        cached = state.cached_heads.get(head_bytes)
         head = cached[1] if cached else parser.parse_head(head_bytes)
         self._endpoint = endpoint = state.application.resolve_endpoint(head)
         self._check_body_size(head.content_length)

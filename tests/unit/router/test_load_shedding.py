@@ -1,0 +1,40 @@
+from types import SimpleNamespace
+
+import pytest
+
+from fedrouter.router import load_shedding
+from fedrouter.router.load_shedding import MAX_ITERATION_LOAD, LoadShedder
+
+SERVING_SECONDS, SHEDDING_SECONDS = 1.0, 0.1
+
+
+@pytest.fixture
+def run_iteration(monkeypatch):
+    """A function that offers `load` in units of 64, on a simulated clock, and returns the load that was served."""
+    clock, shedder = SimpleNamespace(now=0.0), LoadShedder()
+    monkeypatch.setattr(load_shedding, "time", SimpleNamespace(perf_counter=lambda: clock.now))
+
+    def offer_load(load):
+        served_load = 0
+        for _ in range(load // 64):
+            is_shed = shedder.shed_load(64)
+            clock.now += SHEDDING_SECONDS if is_shed else SERVING_SECONDS
+            if not is_shed:
+                shedder.count_served_load(64, clock.now - SERVING_SECONDS)
+                served_load += 64
+        shedder.end_iteration()
+        return served_load
+
+    return offer_load
+
+
+def test_bursts_are_served_in_full_and_lasting_overload_is_shed(run_iteration):
+    factors = [1, 1, 1, 1, 10, 2, 1, 3, 3, 3, 3, 1, 3]
+    served_factors = [run_iteration(factor * MAX_ITERATION_LOAD) / MAX_ITERATION_LOAD for factor in factors]
+    assert served_factors == [1, 1, 1, 1, 10, 2, 1, 3, 3, 1, 1, 1, 3]
+
+
+def test_shedding_takes_a_bounded_share_of_the_time(run_iteration):
+    load = 100 * MAX_ITERATION_LOAD
+    served_load = [run_iteration(load) for _ in range(3)][-1]
+    assert (load - served_load) * SHEDDING_SECONDS / (served_load * SERVING_SECONDS) == pytest.approx(1, abs=0.1)
