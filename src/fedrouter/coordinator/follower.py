@@ -26,6 +26,7 @@ READ_INTERVAL_SECONDS = 0.2
 MIN_READ_INTERVAL_SECONDS = 0.01
 MAX_SNAPSHOT_AGE_SECONDS = 1.0
 STORE_THREAD_COUNT = 8
+WARNING_INTERVAL_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,7 @@ class StoreFollower:
         self.snapshot: Snapshot | None = None
         self.read_count = 0
         self._snapshot_time = 0.0
+        self._next_warning_time = 0.0
         self._failure: StoreUnavailableError | None = None
         self._is_read_requested = asyncio.Event()
         self._is_next_read_done = asyncio.Event()
@@ -83,7 +85,14 @@ class StoreFollower:
             self._require_snapshot()
             return function()
 
-        return await asyncio.get_running_loop().run_in_executor(self._executor, call_if_available)
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, call_if_available)
+        except StoreUnavailableError as error:
+            # On a full disk only writes fail, so the snapshot's reads report nothing.
+            if self._failure is None and time.monotonic() >= self._next_warning_time:
+                self._next_warning_time = time.monotonic() + WARNING_INTERVAL_SECONDS
+                logger.warning("transaction_failed", extra={"error": str(error)})
+            raise
 
     async def run_procedure(
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs

@@ -1,6 +1,8 @@
 """Starting, restarting and restoring coordinator processes."""
 
+import contextlib
 import shutil
+import sqlite3
 
 import msgspec
 import psutil
@@ -55,6 +57,20 @@ def test_new_coordinator_finishes_a_sealed_round_after_its_worker_is_killed(dire
         wait_until(psutil.Process(coordinator.process.pid).children, interval_seconds=0.005)[0].kill()
         assert coordinator.admin.wait_for_round(round_id).state == "published"
         assert "status=-9" in coordinator.log_path.read_text()
+
+
+def test_failed_write_is_logged_and_polls_continue(directory):
+    with run_coordinator(directory) as coordinator:
+        firm = coordinator.admin.add_firm("x", 100)
+        round_id = coordinator.admin.open_round().round_id
+        with contextlib.closing(sqlite3.connect(directory / "store.sqlite", timeout=60)) as blocker:
+            blocker.execute("BEGIN IMMEDIATE")
+            with pytest.raises(RetryLaterError):
+                coordinator.upload(firm, round_id)
+            with CoordinatorConnection(firm, retry_seconds=0) as connection:
+                assert connection.send_request("POST", "/v1/tables/poll", TablePoll("node")).status_code == 204
+        assert "transaction_failed" in coordinator.log_path.read_text()
+        assert coordinator.upload(firm, round_id).credited_weight == 100
 
 
 def test_build_that_exceeds_its_timeout_refuses_the_round(directory):

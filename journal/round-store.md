@@ -1,0 +1,30 @@
+# Rounds in the store: exactly once, and published by anyone
+
+## Problem
+
+An acknowledged upload must be counted exactly once across retries and crashes, and a round must publish one table or none, with several stateless coordinators and no leader election. One implementation has to serve SQLite and PostgreSQL.
+
+## Locks
+
+An earlier spike on replicated PostgreSQL sealed a round under 16 writers in 0.10 to 0.44 s with an advisory lock (9 runs), and in 0.24, 0.26 and 3.55 s with a `FOR SHARE` row lock, which new sharers can overtake. So there is one federation-wide lock: uploads share it, and everything rare (seal, publish, every admin change) takes it exclusively. On SQLite both are `BEGIN IMMEDIATE`. A procedure declares its lock next to its code, and the dialects differ only in `begin_transaction`.
+
+The frozen weights and the manifest are one table, `participants`: opening inserts a row per firm, and an upload fills in its digest. The bytes are in a separate table, so retention and firm removal delete them without touching a manifest, and an old retry still gets its receipt. Receipts are not stored: Ed25519 is deterministic, so signing the row again gives the same bytes.
+
+The deadline is not checked on upload; only the round's state is. With a clock check, one coordinator could answer `round_closed` while another with a slower clock accepts the same bytes.
+
+## Publishing
+
+| Option | Outcome |
+|---|---|
+| The builder signs, then compares and sets the parent version and the pool; on a mismatch it derives again | Not built. It needs a retry loop in five callers |
+| Assign the version, apply the current pool and sign inside the exclusive transaction | Chosen. It took 8 ms for a small table. One function publishes everything, so a round that was open during a retirement cannot bring the model back |
+
+The build runs in a child process. A thread would share the GIL with uploads, and an out-of-memory kill would take the coordinator down and repeat on the next one. A cold child cost 1.1 s of imports on a build of 0.14 s, so the child starts while the round is open and exits after it. The 3 s lease only stops three coordinators from building the same table. An owner that loses it builds on, because otherwise two slow coordinators could take it from each other for ever.
+
+## Mistakes found before they shipped
+
+- **Rejections are answers too.** Rolling back on a conflict skips the replicated commit, so a deposed primary could give a final 409 from stale data. A procedure now runs in a savepoint, and its rejection is raised after the commit.
+- **Only successes were recorded per request ID.** A `round open` that was rejected on one coordinator could succeed later, when a paused coordinator woke up with its copy. Rejections are recorded now.
+- **SQLite has PostgreSQL's "visible but not durable" hazard.** A process killed between the WAL write and the fsync leaves a commit that recovery adopts. The retry finds the row and writes nothing, so nothing is synced before the receipt leaves. Each new connection now syncs the WAL. This was found by reasoning, not reproduced.
+- **Server-generated tokens cannot be retried** when only digests are stored: a lost reply loses the token. The operator's client generates it, writes the file, and sends the digest.
+- **The frozen pool must not freeze prices.** Clients divide logged costs by the price history and freeze the sums in their ledgers, so a stale history would be permanent. A round freezes only the names.
