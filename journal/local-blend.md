@@ -20,12 +20,12 @@ The result is a table of the same shape, so a decision costs nothing extra.
 ## Options
 
 Mean regret, 60 firms, seed 1, scale 0.05 (`python -m benchmarks.alternatives.blend_variants`). Each row changes one
-part.
+part. The margin of the last section came later and is off in all rows.
 
 | Variant | Best models differ | Strict and lenient graders |
 |---|---|---|
 | No blend | 0.0530 | 0.0100 |
-| As shipped | 0.0369 | 0.0103 |
+| All parts | 0.0369 | 0.0103 |
 | Raw offset per model | 0.0391 | 0.0196 |
 | Offsets centered over the tried models | 0.0382 | 0.0103 |
 | No region effects | 0.0368 | 0.0103 |
@@ -40,5 +40,17 @@ Region effects and cost factors gain nothing here, because no simulated firm has
 own prices. They stay because real firms plausibly have both, and they shrink to nothing otherwise. The cost factors
 have a unit test; the gain of region effects is unmeasured.
 
-The blend costs 0.0003 to 0.0004 where firms agree, so it is off by default. Most of the regret that remains in the
-first column is likely to be preference for untried models, which no log shows.
+The blend costs a few percent of regret where firms agree, so it is off by default.
+
+## A margin on untried models
+
+Some firms still lost to their own router, because the table chose models for which their preference is unknown. That is
+right on average and bad for an unlucky firm. The blend therefore adds a margin to untried models: a factor times the
+root mean square of the firm's fitted preferences. Same world:
+
+| Factor | Mean regret | Firms that beat their own router | Worst firm's gain |
+|---|---|---|---|
+| 0 | 0.0368 | 54 of 60 | -0.0139 |
+| 0.05 | 0.0373 | 58 | -0.0064 |
+| 0.1 (chosen) | 0.0395 | 59 | -0.0004 |
+| 0.2 | 0.0456 | 60 | +0.0013 |

@@ -21,6 +21,7 @@ VARIANTS = {
     "as shipped": {},
     "raw offsets": {"_estimate_preferences": lambda offsets, _: offsets},
     "fully centered offsets": {"_LENIENCY_VARIANCE": 1e9},
+    "no margin on untried models": {"_UNTRIED_MARGIN_FACTOR": 0},
     "no region effects": {"_estimate_region_effects": lambda sums, _: 0 * sums},
     "no cost factors": {"_estimate_cost_factors": lambda sums, *_: np.ones_like(sums)},
 }

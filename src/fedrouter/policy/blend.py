@@ -28,6 +28,8 @@ Floats = NDArray[np.float64]
 _LENIENCY_VARIANCE = 0.16
 # A model's costs move halfway to the firm's own at this many rows.
 _COST_PRIOR_ROW_COUNT = 200
+# Quality margin per unit of log-odds. It trades mean regret for the worst firm's; see journal/local-blend.md.
+_UNTRIED_MARGIN_FACTOR = 0.1
 _NEWTON_STEP_COUNT = 6
 _MIN_MODEL_ROW_COUNT = 20
 _CHUNK_ROW_COUNT = 2048
@@ -116,10 +118,16 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     )
     quality_scores = arrays.quality_scores + preferences + _estimate_region_effects(residual_sums, slope_sums)
     cost_factors = _estimate_cost_factors(sum_models(observed_costs), sum_models(predicted_costs), sum_models(None))
-    return TableData(
-        msgspec.structs.replace(table.header, blend_digest=blend.digest),
-        replace(arrays, quality_scores=quality_scores.astype("f4"), costs=(arrays.costs * cost_factors).astype("f4")),
+    # A firm that differs on the models that it tried also differs, in an unknown direction, on the others.
+    preference_spread = math.sqrt(math.fsum(preferences * preferences) / max(int(is_tried.sum()), 1))
+    margins = arrays.quality_margins + _UNTRIED_MARGIN_FACTOR * preference_spread * ~is_tried
+    blended_arrays = replace(
+        arrays,
+        quality_scores=quality_scores.astype(np.float32),
+        quality_margins=margins.astype(np.float32),
+        costs=(arrays.costs * cost_factors).astype(np.float32),
     )
+    return TableData(msgspec.structs.replace(table.header, blend_digest=blend.digest), blended_arrays)
 
 
 def _predict_rows(table: TableData, blend: Blend) -> list[NDArray[Any]]:

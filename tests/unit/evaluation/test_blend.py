@@ -31,6 +31,8 @@ def test_preferences_and_cost_level_are_recovered():
     shifts = (blended.arrays.quality_scores - TABLE.arrays.quality_scores).mean(axis=0)
     np.testing.assert_allclose(shifts, [0.6, -0.6, 0, 0], atol=0.06)
     np.testing.assert_allclose(blended.arrays.costs, 2 * TABLE.arrays.costs, rtol=1e-3)
+    added_margins = (blended.arrays.quality_margins - TABLE.arrays.quality_margins).mean(axis=0)
+    np.testing.assert_allclose(added_margins, [0, 0, 0, 0.049], atol=0.005)  # 0.1 * sqrt((0.36 + 0.36 + 0) / 3)
     assert (blended.header.version, blended.header.blend_digest) == (TABLE.header.version, blend.digest)
 
 

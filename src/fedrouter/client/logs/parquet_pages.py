@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidLogError
 
-TARGET_VALUE_COUNT = 1 << 21
+TARGET_VALUE_COUNT = 1 << 22
 _MAX_VALUE_COUNT = 1 << 25
 _MAX_HEADER_SIZE = 512
 _VALUE_TYPES: dict[str, np.dtype[Any]] = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
@@ -57,18 +57,13 @@ class PageRun:
 
     def read_lists(self) -> pa.Array:
         buffer = pa.allocate_buffer(4 * self.row_count * self.dimension)
-        values, start, dictionary = np.frombuffer(buffer, np.float32), 0, np.empty(0, self.value_type)
+        values, start, dictionary = np.frombuffer(buffer, np.float32), 0, np.empty(0, np.float32)
         with self.path.open("rb", buffering=0) as file, np.errstate(over="ignore"):
             if self.dictionary_page and not all(page.is_plain for page in self.pages):
-                dictionary = self._read_page(file.fileno(), self.dictionary_page).view(self.value_type)
+                dictionary = self._read_page(file.fileno(), self.dictionary_page).view(self.value_type).astype("f4")
             for page in self.pages:
-                content = self._skip_levels(self._read_page(file.fileno(), page), page, start)
-                output = values[start : start + page.value_count]
-                if page.is_plain:
-                    output[:] = content[: len(output) * self.value_type.itemsize].view(self.value_type)
-                else:
-                    indices = _decode_runs(content[1:], int(content[0]), np.empty(len(output), np.uint32))
-                    output[:] = dictionary.take(indices)
+                if not self._decode_page(file.fileno(), page, dictionary, values, start):
+                    raise InvalidLogError(f"{self.path} has embeddings of different dimensions or with a null value")
                 start += page.value_count
         return pa.FixedSizeListArray.from_arrays(
             pa.Array.from_buffers(pa.float32(), start, [None, buffer]), self.dimension
@@ -76,11 +71,7 @@ class PageRun:
 
     def has_uniform_first_page(self) -> bool:
         with self.path.open("rb", buffering=0) as file:
-            try:
-                self._skip_levels(self._read_page(file.fileno(), self.pages[0]), self.pages[0], 0)
-            except InvalidLogError:
-                return False
-        return True
+            return self._decode_page(file.fileno(), self.pages[0], np.empty(0, "f4"), np.empty(0, "f4"), 0)
 
     def _read_page(self, descriptor: int, page: Page) -> NDArray[np.uint8]:
         content = os.pread(descriptor, page.compressed_size, page.offset)
@@ -92,25 +83,18 @@ class PageRun:
         array.flags.writeable = False
         return array
 
-    def _skip_levels(self, content: NDArray[np.uint8], page: Page, start: int) -> NDArray[np.uint8]:
-        """Verify that the levels describe rows of `dimension` values without a null, and return the rest."""
-        levels = []
-        for index, bit_width in enumerate((1, self.max_definition_level.bit_length())):
-            if page.level_sizes:
-                size = page.level_sizes[index]
-            else:
-                size, content = int.from_bytes(content[:4].tobytes(), "little"), content[4:]
-            levels.append(_decode_runs(content[:size], bit_width, np.empty(page.value_count, np.uint8)))
-            content = content[size:]
-        repetition_levels, definition_levels = levels
-        row_starts = repetition_levels[-start % self.dimension :: self.dimension]
-        if (
-            row_starts.any()
-            or np.count_nonzero(repetition_levels) != page.value_count - len(row_starts)
-            or definition_levels.min() != self.max_definition_level
-        ):
-            raise InvalidLogError(f"{self.path} has embeddings of different dimensions or with a null value")
-        return content
+    def _decode_page(
+        self, descriptor: int, page: Page, dictionary: NDArray[np.float32], values: NDArray[np.float32], start: int
+    ) -> bool:
+        # One kernel call per page: every call that releases the GIL costs a thread switch.
+        return _decode_values(
+            self._read_page(descriptor, page),
+            page.level_sizes or (-1, -1),
+            (page.value_count, -start % self.dimension, self.dimension, self.max_definition_level),
+            self.value_type.itemsize if page.is_plain else 0,
+            dictionary,
+            values[start : start + page.value_count],
+        )
 
 
 def get_chunk_offset(chunk: Any) -> int:
@@ -231,3 +215,50 @@ def _decode_runs(content: NDArray[np.uint8], bit_width: int, output: NDArray[Any
             run[:] = bits
         filled_count += len(run)
     return output
+
+
+@numba.njit(cache=True, nogil=True)
+def _decode_values(
+    content: NDArray[np.uint8],
+    level_sizes: tuple[int, int],
+    layout: tuple[int, int, int, int],
+    value_size: int,
+    dictionary: NDArray[np.float32],
+    output: NDArray[np.float32],
+) -> bool:
+    """Fill `output`, or return False unless the levels describe rows of `dimension` values without a null.
+
+    A level size of -1 is stored before the levels, and a `value_size` of 0 means dictionary indices.
+    """
+    value_count, first_row_start, dimension, max_definition_level = layout
+    levels, mismatch = np.empty(value_count, np.uint8), np.uint8(0)
+    for index in range(2):
+        size, expected_level = level_sizes[index], np.uint8(max_definition_level if index else 1)
+        if size < 0:
+            size, content = content[:4].copy().view(np.uint32)[0], content[4:]
+        _decode_runs(content[:size], 1 + int(expected_level > 1) + int(expected_level > 3), levels)
+        content = content[size:]
+        if index == 0:
+            for position in range(first_row_start, value_count, dimension):
+                levels[position] ^= 1  # The repetition level is 0 exactly at the start of a row.
+        for position in range(value_count):
+            mismatch = np.uint8(mismatch | levels[position] ^ expected_level)
+    if mismatch or not len(output):
+        return not mismatch
+    if len(content) < max(value_size * value_count, 1):
+        raise IndexError("truncated page")
+    if value_size == 4:
+        output_bytes = output.view(np.uint8)
+        for position in range(len(output_bytes)):
+            output_bytes[position] = content[position]
+    elif value_size == 8:
+        doubles = content[: 8 * value_count].copy().view(np.float64)
+        for position in range(value_count):
+            output[position] = doubles[position]
+    else:
+        indices = _decode_runs(content[1:], np.int64(content[0]), np.empty(value_count, np.uint32))
+        if indices.max() >= len(dictionary):
+            raise IndexError("dictionary index out of range")
+        for position in range(value_count):
+            output[position] = dictionary[indices[position]]
+    return True
