@@ -59,6 +59,13 @@ def test_failed_node_costs_one_attempt_and_is_probed_later(behavior):
     assert simulation.attempt_counts[0] == 34
 
 
+def test_hedging_is_delayed_when_every_node_is_suspended():
+    simulation = Simulation(SILENT, 5)
+    simulation.pool.nodes[0].probe_time, simulation.pool.nodes[1].probe_time = 100.3, 100.4
+    assert simulation.get_versions(1) == {5}
+    assert simulation.now == pytest.approx(100.24)
+
+
 def test_lagging_node_is_used_only_when_no_other_answers():
     simulation = Simulation(5, 6)
     simulation.get_versions(2)

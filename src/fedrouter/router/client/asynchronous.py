@@ -49,6 +49,11 @@ class _Connection(asyncio.Protocol):
             self.is_reused = True
             self.transport.write(content)
 
+    def abandon(self, timeout_seconds: float) -> None:
+        """Let a late reply return this connection to the pool. Under load, reconnecting would make matters worse."""
+        self.inbox = inbox = _Inbox()
+        self.loop.call_later(timeout_seconds, self._close_if_waiting, inbox)
+
     def close(self) -> None:
         self.inbox = None
         if self.transport is not None and not self.loop.is_closed():
@@ -77,6 +82,10 @@ class _Connection(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._report_outcome(ConnectionError(f"the node closed the connection: {error or 'end of stream'}"))
+
+    def _close_if_waiting(self, inbox: _Inbox) -> None:
+        if self.inbox is inbox:
+            self.close()
 
     async def _connect(self, content: bytes, tls_context: ssl.SSLContext | None) -> None:
         node = self.node
@@ -158,7 +167,7 @@ class AsyncRouterClient(NodePool[_Connection]):
         finally:
             for connection in connections:
                 if connection.inbox is inbox:
-                    connection.close()
+                    connection.abandon(self.timeout_seconds)
 
 
 def _take_connection(node: Node[_Connection], loop: asyncio.AbstractEventLoop) -> _Connection:

@@ -14,8 +14,8 @@ ReplyT = TypeVar("ReplyT")
 # While every node fails, rounds of attempts repeat for this long, which covers the restart of a node.
 _RETRY_SECONDS = 1.5
 _RETRY_INTERVAL_SECONDS = 0.05
-# A reply from a lagging node is used once the other nodes have been silent for this many hedge intervals.
-_LAGGING_HEDGE_COUNT = 12
+# After this many hedge intervals of silence, a lagging node's reply is used, or a suspended node is asked too.
+_LATE_HEDGE_COUNT = 12
 # A large batch takes longer, and is hedged later.
 _HEDGE_BODY_SIZE = 256 << 10
 
@@ -32,6 +32,7 @@ class Call(Generic[ReplyT]):
         self._untried_nodes = pool.nodes.copy()
         self._running_nodes: list[Node[Any]] = []
         self._retriable_nodes: list[Node[Any]] = []
+        self._slow_nodes: tuple[Node[Any], ...] = ()
         self._lagging_reply: Any = None
         self._lagging_deadline = 0.0
         self._error: FedRouterError | None = None
@@ -43,6 +44,7 @@ class Call(Generic[ReplyT]):
         deadline = self._start_time + self._pool.timeout_seconds
         for node in self._running_nodes:
             node.probe_time = now + SUSPENSION_SECONDS
+            self._slow_nodes += (node,)
         if self._lagging_reply is not None:
             self._untried_nodes = [node for node in self._untried_nodes if not node.is_silent]
             deadline = min(deadline, self._lagging_deadline)
@@ -56,6 +58,11 @@ class Call(Generic[ReplyT]):
             raise RetryLaterError(
                 f"no reply within timeout_seconds={self._pool.timeout_seconds}: {urls or self._error}"
             )
+        late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
+        if self._running_nodes and now < late_hedge_time and all(node.probe_time > now for node in self._untried_nodes):
+            # If every node is slow, the cause is overload, and a second attempt would add to it.
+            self.wake_time = min(late_hedge_time, deadline)
+            return None
         if self._untried_nodes:
             node = self._pool.select_node(self._untried_nodes, now)
             self._untried_nodes.remove(node)
@@ -87,11 +94,13 @@ class Call(Generic[ReplyT]):
         pool = self._pool
         version = getattr(reply, "table_version", pool.highest_version)
         if version >= pool.highest_version:
-            pool.highest_version, node.probe_time, self.reply = version, 0.0, reply
+            pool.highest_version, self.reply = version, reply
+            if node not in self._slow_nodes:
+                node.probe_time = 0.0
             return
         self._end_attempt(node, now)
         if self._lagging_reply is None:
-            self._lagging_deadline = now + _LAGGING_HEDGE_COUNT * self._hedge_seconds
+            self._lagging_deadline = now + _LATE_HEDGE_COUNT * self._hedge_seconds
         if self._lagging_reply is None or version > self._lagging_reply.table_version:
             self._lagging_reply = reply
 
