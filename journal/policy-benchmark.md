@@ -25,7 +25,7 @@ changed since.
 
 `nonlinear` was not on the list of required families. We added it because the other families share one set of linear
 directions across all topics, which is exactly what a builder with a linear term assumes. It proved to be the most
-informative family. At full size the first builder reached 0.13 of the published method's regret on `default`, and 0.55
+informative family. At full size an early builder reached 0.13 of the published method's regret on `default`, and 0.55
 on `nonlinear`. Read the other families' ratios as the favorable case.
 
 The family name is part of the seed. Ten families are therefore ten independent draws of topics, skills and model
@@ -51,8 +51,9 @@ baseline lost because it was badly tuned. Each firm gets the best of 63 quality 
 all from one pass of sufficient statistics.
 
 **Local routers are still poor**, at 0.06 to 0.09, about as poor as the best single model. We expected a bug. The cause
-is that a firm cannot choose a model that it never tried: a unit test checks that the local router comes close to the
-oracle restricted to those models. "Wins for every firm" is therefore mostly a statement about model coverage, and the
+is that a firm cannot choose a model that it never tried: on `default` at full size, an oracle restricted to each
+firm's tried models already has regret 0.0714, of the local routers' 0.0780.
+"Wins for every firm" is therefore mostly a statement about model coverage, and the
 centralized router is the real test of estimation.
 
 **The centralized router removes grader offsets.** The plain form, shrunk k-means on pooled rows, was easy to beat
@@ -66,7 +67,7 @@ those offsets by least squares and judge the target against the stronger form:
 | `flat`, 36 firms | 0.0228 | 0.0153 | 0.0049 |
 | `graders`, one twentieth | 0.0376 | 0.0342 | 0.0168 |
 
-The first builder scored 0.0050 on `flat` with 36 firms: a threefold win against the plain form and a miss against this.
+An early builder scored 0.0050 on `flat` with 36 firms: a threefold win against the plain form and a miss against this.
 
 **The best K needs a search.** The prototype stopped at K = 2,048. On `default` at full size the published method
 gives 0.0197, 0.0187, 0.0180 and 0.0177 at K = 1,024 to 8,192; with 36 firms its best K is 128 to 512. The search doubles
