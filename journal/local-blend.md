@@ -40,7 +40,7 @@ Region effects and cost factors gain nothing here, because no simulated firm has
 own prices. They stay because real firms plausibly have both, and they shrink to nothing otherwise. The cost factors
 have a unit test; the gain of region effects is unmeasured.
 
-The blend costs a few percent of regret where firms agree, so it is off by default.
+The blend costs 0.0003 to 0.0007 of regret where firms agree, so it is off by default.
 
 ## A margin on untried models
 

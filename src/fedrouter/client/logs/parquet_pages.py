@@ -256,7 +256,7 @@ def _decode_values(
         for position in range(value_count):
             output[position] = doubles[position]
     else:
-        indices = _decode_runs(content[1:], np.int64(content[0]), np.empty(value_count, np.uint32))
+        indices = _decode_runs(content[1:], content[0] + 0, np.empty(value_count, np.uint32))
         if indices.max() >= len(dictionary):
             raise IndexError("dictionary index out of range")
         for position in range(value_count):
