@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
+from fedrouter.policy.design import Design
 from fedrouter.policy.effects import sum_cells
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.margins import compute_margins
@@ -39,7 +40,7 @@ def assemble_arrays(
     design = quality.design
     weights = np.bincount(regions.labels, evidence.sizes)
     weights /= weights.sum()
-    sample_counts, firm_counts = _count_evidence(quality)
+    sample_counts, firm_counts = _count_evidence(design)
     (scores, variances), (log_costs, _) = executor.map(_average_trees, (quality, cost))
     smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
     qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
@@ -80,15 +81,13 @@ def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.
     return np.vstack([values, weights @ values]).astype(np.float32)
 
 
-def _count_evidence(quality: Regression) -> tuple[Floats, Floats]:
-    """Return the samples and the firms [K + 1, M] behind each estimate of quality."""
-    design = quality.design
+def _count_evidence(design: Design) -> tuple[Floats, Floats]:
+    """Return the samples and the firms [K + 1, M] behind each estimate, with the cooperative's totals last."""
     shape = design.region_count, design.model_count
-    is_used = quality.is_firm_used[design.firms].astype(np.float32)
-    sample_counts = sum_cells(design.region_models, design.counts * is_used, *shape)
-    shares = is_used / np.bincount(design.contributions)[design.contributions]
+    sample_counts = sum_cells(design.region_models, design.counts, *shape)
+    shares = (1 / np.bincount(design.contributions)).astype(np.float32)[design.contributions]
     firm_counts = np.rint(sum_cells(design.region_models, shares, *shape))
-    model_firm_counts = (sum_cells(design.firm_models, is_used, design.firm_count, shape[1]) > 0).sum(axis=0)
+    model_firm_counts = np.count_nonzero(sum_cells(design.firm_models, None, design.firm_count, shape[1]), axis=0)
     return np.vstack([sample_counts, sample_counts.sum(axis=0)]), np.vstack([firm_counts, model_firm_counts])
 
 

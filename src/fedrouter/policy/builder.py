@@ -90,8 +90,10 @@ def _describe_flags(
     firm_ids: Sequence[str], models: Sequence[ModelSpec], quality: QualityRegression, cost: CostRegression
 ) -> dict[str, str]:
     flags = {}
-    for firm_id, is_used, errors in zip(firm_ids, quality.is_firm_used, cost.cost_errors, strict=True):
-        reasons = [] if is_used else ["quality scores fall where the other firms' rise (inverted scale?); left out"]
+    for firm_id, is_inverted, errors in zip(firm_ids, quality.is_inverted, cost.cost_errors, strict=True):
+        reasons = []
+        if is_inverted:
+            reasons.append("quality scores fall where the other firms' rise (inverted scale?); reversed")
         if errors.any():
             names = ", ".join(models[index].name for index in np.flatnonzero(errors))
             ratio = np.exp(errors[np.abs(errors).argmax()])

@@ -17,12 +17,14 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.policy.assembly import quantize_regions
 from fedrouter.policy.derivation import select_models
 from fedrouter.policy.evidence import Evidence, is_evidence_thin
-from fedrouter.policy.reference import apply_quality_link
+from fedrouter.policy.reference import apply_cost_link, apply_quality_link
 from fedrouter.policy.regions import Metric, compute_merge_distances, count_firms
 from fedrouter.policy.settings import PolicySettings
 
 _CELL_ARRAYS = ("quality_scores", "quality_margins", "costs", "sample_counts", "firm_counts")
 _RETAINED_SHARE = 0.9
+# In units of the merge distance.
+_REPLACEMENT_DISTANCE = 3.0
 # Differences between two estimates from the same evidence stay below these, plus sampling noise.
 _QUALITY_TOLERANCE, _LOG_COST_TOLERANCE = 0.05, 0.2
 
@@ -38,19 +40,26 @@ def carry_over_regions(
 ) -> TableArrays:
     """Return `current` with each weakened region of `previous_table` added, in place of the regions that match it."""
     previous = select_models(previous_table, models)
-    is_carried = _find_weakened_regions(previous, evidence, executor) & (previous.region_ages < settings.max_region_age)
+    is_carried = previous.region_ages < settings.max_region_age
+    # Absent small firms take few samples with them. If many are absent and little is new, every region is weakened.
+    has_lost_firms = len(evidence.firm_ids) < _RETAINED_SHARE * previous_table.header.firm_count
+    if not has_lost_firms or _RETAINED_SHARE * current.sample_counts[-1].sum() > previous.sample_counts[-1].sum():
+        is_carried &= _find_weakened_regions(previous, evidence, executor)
     if not is_carried.any():
         return current
     old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
     distances = 2 - 2 * metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
-    is_match = distances < compute_merge_distances(old_centers, settings)[:, None]
+    distances /= compute_merge_distances(old_centers, settings)[:, None]
     nearest = distances.argmin(axis=1)
-    is_contradicted, is_model_changed = _find_contradictions(previous, current, nearest, is_match.any(axis=1))
+    renewed = _estimate_at_centers(current, old_centers, nearest)
+    is_contradicted, is_model_changed = _find_contradictions(previous, renewed, distances.min(axis=1) < 1)
     is_carried &= ~is_contradicted
     if not is_carried.any():
         return current
 
-    carried, kept = np.flatnonzero(is_carried), np.flatnonzero(~is_match[is_carried].any(axis=0))
+    # A region of this round is dropped if the previous region nearest to it is carried and covers the same queries.
+    is_replaced = is_carried[distances.argmin(axis=0)] & (distances.min(axis=0) < _REPLACEMENT_DISTANCE)
+    carried, kept = np.flatnonzero(is_carried), np.flatnonzero(~is_replaced)
     # A model that has changed or has gained evidence, such as a new one, gets this round's estimates everywhere.
     is_model_renewed = is_model_changed | (_RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1])
     is_renewed = is_model_renewed | (
@@ -60,12 +69,12 @@ def carry_over_regions(
     def join_rows(values: NDArray[Any], carried_values: NDArray[Any]) -> NDArray[Any]:
         return np.concatenate([values[kept], carried_values.astype(values.dtype), values[len(new_centers) :]])
 
-    arrays = {}
-    for name in _CELL_ARRAYS:
-        values = getattr(current, name)
-        arrays[name] = join_rows(
-            values, np.where(is_renewed, values[nearest[carried]], getattr(previous, name)[carried])
+    arrays = {
+        name: join_rows(
+            getattr(current, name), np.where(is_renewed, renewed[name][carried], getattr(previous, name)[carried])
         )
+        for name in _CELL_ARRAYS
+    }
     old_groups, first_indices, groups = np.unique(
         previous.slope_groups[carried], return_index=True, return_inverse=True
     )
@@ -115,21 +124,32 @@ def _find_weakened_regions(previous: TableArrays, evidence: Evidence, executor: 
     return np.asarray(is_weakened[:-1])
 
 
+def _estimate_at_centers(
+    current: TableArrays, centers: NDArray[np.float32], regions: NDArray[np.intp]
+) -> dict[str, NDArray[Any]]:
+    """Return the rows of `current` for `regions`, moved along their slopes to `centers`."""
+    rows = {name: getattr(current, name)[regions] for name in _CELL_ARRAYS}
+    offsets, groups = (
+        centers @ current.feature_vectors.T - current.feature_means[regions],
+        current.slope_groups[regions],
+    )
+    rows["quality_scores"] += np.einsum("kf,kfm->km", offsets, current.quality_slopes[groups])
+    rows["costs"] *= apply_cost_link(np.clip(np.einsum("kf,kfm->km", offsets, current.cost_slopes[groups]), -3, 3))
+    return rows
+
+
 def _find_contradictions(
-    previous: TableArrays, current: TableArrays, nearest: NDArray[np.intp], has_match: NDArray[np.bool_]
+    previous: TableArrays, renewed: dict[str, NDArray[Any]], has_match: NDArray[np.bool_]
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return the previous regions [K] and the models [M] whose estimates this round's evidence contradicts."""
-    sample_counts = current.sample_counts[nearest].astype(np.float64)
-    is_compared = ~is_evidence_thin(sample_counts, current.firm_counts[nearest]) & has_match[:, None]
+    is_compared = ~is_evidence_thin(renewed["sample_counts"], renewed["firm_counts"]) & has_match[:, None]
     is_compared &= previous.sample_counts[:-1] > 0
-    quality_changes = apply_quality_link(current.quality_scores[nearest]) - apply_quality_link(
-        previous.quality_scores[:-1]
-    )
-    cost_changes = np.log(current.costs[nearest] + 1e-9) - np.log(previous.costs[:-1] + 1e-9)
+    quality_changes = apply_quality_link(renewed["quality_scores"]) - apply_quality_link(previous.quality_scores[:-1])
+    cost_changes = np.log(renewed["costs"] + 1e-9) - np.log(previous.costs[:-1] + 1e-9)
     changes = np.stack([quality_changes / _QUALITY_TOLERANCE, cost_changes / _LOG_COST_TOLERANCE])
-    weights = is_compared * np.minimum(sample_counts, 1000)
+    weights = is_compared * np.minimum(renewed["sample_counts"], 1000).astype(np.float64)
     model_weights = np.maximum(weights.sum(axis=0), 1)
     # One standard error of a mean of n scores is at most 10 / sqrt(n) tolerances.
     is_model_changed = np.abs((weights * changes).sum(axis=1) / model_weights) > 1 + 20 / np.sqrt(model_weights)
-    is_cell_changed = is_compared & (np.abs(changes) > 1 + 20 / np.sqrt(np.maximum(weights, 1)))
+    is_cell_changed = is_compared & (np.abs(changes) > 2 + 20 / np.sqrt(np.maximum(weights, 1)))
     return is_cell_changed.any(axis=(0, 2)), is_model_changed.any(axis=0)

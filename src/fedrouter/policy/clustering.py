@@ -86,16 +86,20 @@ def fit_clusters(
     weights: NDArray[Any] | None = None,
     *,
     initial_centers: NDArray[np.float32] | None = None,
+    seeding_weights: NDArray[Any] | None = None,
     iteration_count: int = 10,
     seed: int = 0,
     executor: Executor | None = None,
 ) -> Clustering:
     """Cluster `points` [n, dimension] with positive `weights` [n] into at most `cluster_count` nonempty clusters.
 
-    `initial_centers` are a warm start; k-means++ adds centers up to `cluster_count`.
+    `initial_centers` are a warm start; k-means++ adds centers up to `cluster_count`, by `seeding_weights` if given.
     """
     weights = np.ones(len(points)) if weights is None else np.asarray(weights, np.float64)
-    labels = _seed_labels(points, cluster_count, weights, initial_centers, np.random.default_rng(seed), executor)
+    seeding_weights = weights if seeding_weights is None else seeding_weights
+    labels = _seed_labels(
+        points, cluster_count, seeding_weights, initial_centers, np.random.default_rng(seed), executor
+    )
     clustering = compute_cluster_means(points, labels, weights)
     for _ in range(iteration_count - 1):
         labels = assign_clusters(points, clustering.centers, executor)

@@ -13,6 +13,8 @@ from fedrouter.policy.shrinkage import Tree, create_tree
 
 _REGIONS_PER_GROUP = 10
 _MIN_FEATURE_GAIN = 0.3
+_MIN_FIRM_SAMPLE_COUNT = 30
+_MAX_STRAY_SHARE = 0.02
 # Centroids of more queries than this weigh the same in the choice of features.
 _MAX_FEATURE_WEIGHT = 500
 
@@ -40,6 +42,7 @@ class Design:
     firm_models: NDArray[np.intp]  # [C]
     region_models: NDArray[np.intp]  # [C]
     contributions: NDArray[np.intp]  # [C]; one index per firm, region and model.
+    is_fitted: NDArray[np.bool_]  # [C]; false for a cell that is counted as evidence but moves no estimate.
     counts: NDArray[np.float32]  # [C]
     quality: NDArray[np.float32]  # [C]
     costs: NDArray[np.float32]  # [C]
@@ -90,10 +93,23 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         firm_models=firms * model_count + models,
         region_models=regions.labels[centroids] * model_count + models,
         contributions=(np.cumsum(np.bincount(contribution_keys) > 0) - 1)[contribution_keys],
+        is_fitted=~_find_stray_cells(evidence)[order],
         counts=evidence.cell_counts[order].astype(np.float32),
         quality=evidence.cell_quality[order].astype(np.float32),
         costs=evidence.cell_costs[order].astype(np.float32),
     )
+
+
+def _find_stray_cells(evidence: Evidence) -> NDArray[np.bool_]:
+    """Return the cells of firms that barely tried a model, if they are a negligible share of its evidence.
+
+    Where firms differ widely, each firm has a similar say in a model's overall level, however few its samples.
+    """
+    models, counts = evidence.cell_models, evidence.cell_counts
+    firm_models = evidence.firms[evidence.cell_centroids] * evidence.model_count + models
+    is_stray = np.bincount(firm_models, counts)[firm_models] < _MIN_FIRM_SAMPLE_COUNT
+    is_negligible = np.bincount(models, counts * is_stray) < _MAX_STRAY_SHARE * np.bincount(models, counts)
+    return np.asarray(is_stray & is_negligible[models])
 
 
 def _select_features(
@@ -104,7 +120,7 @@ def _select_features(
     A slope fitted where centroids barely vary would amplify the much larger noise of single queries. Validation on
     centroids cannot detect that, so the gain falls with the ratio of centroid variance to query variance.
     """
-    weights = np.minimum(evidence.sizes, _MAX_FEATURE_WEIGHT)
+    weights = np.minimum(evidence.sizes, _MAX_FEATURE_WEIGHT) * regions.typicalities
     clustering = Clustering(regions.centers, regions.labels)
     variances, directions = compute_residual_spectrum(evidence.centroids, clustering, weights)
     query_variance = float(np.average(spreads, weights=weights)) / evidence.embedding_space.dimension

@@ -10,7 +10,9 @@ from fedrouter.policy.shrinkage import Floats
 
 # At or below this strength, evidence cannot raise a bound at all.
 _IGNORED_STRENGTH = 36
-_MAX_UPSET_PENALTY = 1.25
+# A model without trusted evidence in any region needs this strength in total, or its bound is 0.
+_MIN_MODEL_STRENGTH = 300
+_MAX_UPSET_PENALTY = 1.8
 
 
 def compute_margins(
@@ -37,8 +39,8 @@ def compute_margins(
         bounds -= doubts * np.maximum(
             bounds - _compute_skeptical_bounds(quality, strengths[:-1] >= MIN_EVIDENCE_STRENGTH), 0
         )
-        is_model_thin = strengths[-1] < MIN_EVIDENCE_STRENGTH
-        if not is_model_thin.all():
+        is_model_thin = (strengths[:-1].max(axis=0) < MIN_EVIDENCE_STRENGTH) & (strengths[-1] < _MIN_MODEL_STRENGTH)
+        if strengths[:-1].max() >= MIN_EVIDENCE_STRENGTH:
             bounds[:, is_model_thin] = -np.inf
     return np.asarray(expit(scores) - expit(bounds))
 

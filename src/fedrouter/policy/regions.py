@@ -20,6 +20,7 @@ MIN_REGION_FIRM_COUNT = 3
 # Centers are fitted on at most this many centroids; all centroids are then assigned.
 _MAX_FIT_ROW_COUNT = 131072
 _MAX_COVARIANCE_ROW_COUNT = 16384
+_CHUNK_ROW_COUNT = 4096
 _MAX_WHITENED_COUNT = 64
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
 _MIN_CENTROIDS_PER_DIMENSION = 8
@@ -43,6 +44,7 @@ class Regions(NamedTuple):
 
     centers: NDArray[np.float32]
     labels: NDArray[np.intp]
+    typicalities: NDArray[np.float32]  # [N]; near 1, and near 0 for a centroid far from its region.
     metric: Metric
 
 
@@ -88,7 +90,7 @@ def fit_regions(
     if len(weights) > _MAX_FIT_ROW_COUNT:
         rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
-    chunks = np.array_split(evidence.centroids, 1 + len(weights) // 4096)
+    chunks = np.array_split(evidence.centroids, 1 + len(weights) // _CHUNK_ROW_COUNT)
     points = np.concatenate(list(executor.map(metric.compute_unit_points, chunks)))
     unit_centers = None if initial_centers is None else metric.compute_unit_points(initial_centers[:region_count])
     sample, sample_centroids, sample_weights = points[rows], evidence.centroids[rows], weights[rows]
@@ -99,6 +101,7 @@ def fit_regions(
             region_count,
             sample_weights,
             initial_centers=unit_centers,
+            seeding_weights=sample_weights**settings.seeding_exponent,
             iteration_count=iteration_count,
             seed=settings.seed,
             executor=executor,
@@ -108,7 +111,15 @@ def fit_regions(
         parents = _merge_regions(clustering.centers, totals, compute_merge_distances(centers, settings))
         unit_centers = normalize_rows(compute_cluster_means(clustering.centers, parents, totals).centers)
     labels = _assign_regions(points, unit_centers, evidence, executor)
-    return Regions(*compute_cluster_means(evidence.centroids, labels, weights), metric)
+
+    def compute_distances(start: int) -> NDArray[np.float32]:
+        chunk = slice(start, start + _CHUNK_ROW_COUNT)
+        return compute_squared_norms(points[chunk] - unit_centers[labels[chunk]])
+
+    # A centroid that fits no region still has a label, but should barely move that region's center.
+    distances = np.concatenate(list(executor.map(compute_distances, range(0, len(points), _CHUNK_ROW_COUNT))))
+    typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
+    return Regions(*compute_cluster_means(evidence.centroids, labels, weights * typicalities), typicalities, metric)
 
 
 def _fit_metric(

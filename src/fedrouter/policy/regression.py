@@ -32,7 +32,6 @@ class Regression(ABC):
         self.regions = RegionEffects(design, initial_scores, settings)
         self.slopes = SlopeEffects(design, settings)
         self.firms = FirmEffects(design, basis_count)
-        self.is_firm_used = np.ones(design.firm_count, bool)
         # Variance of a cell's score: per unit of sampling variance, constant, and per unit of mixture distance.
         self.noise_variances = np.array([0.5, 0.05, 0.5 * settings.has_mixture_variance])
         self._leverages: Cells = np.zeros_like(design.counts)
@@ -81,14 +80,14 @@ class Regression(ABC):
         """Refit the noise variances to the squared residuals, and return each cell's precision."""
         design = self.design
         components = np.stack([sampling_variances, np.ones_like(residuals), design.mixture_distances])
-        weights = self.is_firm_used[design.firms] / (self.noise_variances.astype(np.float32) @ components)
+        weights = design.is_fitted / (self.noise_variances.astype(np.float32) @ components)
         if self._iteration_index <= _SCREENING_ITERATION:
             return np.asarray(weights)
         # A residual is smaller than the noise by the share that the fit has absorbed.
-        shares = np.maximum(1 - self._leverages, np.float32(0.05))
+        shares = np.maximum(1 - self._leverages, np.float32(0.05)) * design.is_fitted
         ratios = residuals**2 * weights
         totals, counts = (np.bincount(design.firms, values, design.firm_count) for values in (ratios, shares))
-        has_cells = (counts > 0) & self.is_firm_used
+        has_cells = counts > 0
         typical_ratio = max(float(np.median(totals[has_cells] / counts[has_cells])), 1e-6)
         dispersions = (totals / typical_ratio + _DISPERSION_PRIOR_COUNT) / (counts + _DISPERSION_PRIOR_COUNT)
         cell_dispersions = np.maximum(dispersions, _MIN_DISPERSION).astype(np.float32)[design.firms]
@@ -100,22 +99,24 @@ class Regression(ABC):
             self.noise_variances *= moments / (gram @ self.noise_variances + 1e-20)
         self.noise_variances = np.maximum(self.noise_variances, _MIN_NOISE_VARIANCES)
         variances = (self.noise_variances.astype(np.float32) @ components) * cell_dispersions
-        return np.asarray(self.is_firm_used[design.firms] / variances)
+        return np.asarray(design.is_fitted / variances)
 
 
 class QualityRegression(Regression):
-    """A firm with inverted scores is left out: `is_firm_used` is false."""
+    """A firm with inverted scores has them reversed, and `is_inverted` set."""
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         totals = np.bincount(design.models, design.quality, design.model_count)
         means = (totals + 0.5) / (np.bincount(design.models, minlength=design.model_count) + 1)
         super().__init__(design, logit(means), 4, settings)
+        self.is_inverted = np.zeros(design.firm_count, bool)
+        self._quality = design.quality
         self._selection_shifts: Cells = np.zeros_like(design.counts)
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         means = expit(scores)
         derivatives = np.maximum(means * (1 - means), np.float32(_MIN_DERIVATIVE))
-        return (self.design.quality - means) / derivatives, 1 / (self.design.counts * derivatives)
+        return (self._quality - means) / derivatives, 1 / (self.design.counts * derivatives)
 
     def _screen_firms(self, shared_scores: Cells) -> None:
         design = self.design
@@ -124,7 +125,10 @@ class QualityRegression(Regression):
         slopes = np.einsum("gmf,m->gf", self.slopes.slopes, shares).astype(np.float32)[design.region_groups]
         common_scores = region_scores.astype(np.float32)[design.centroid_regions]
         common_scores += np.einsum("nf,nf->n", design.centroid_features, slopes[design.centroid_regions])
-        self.is_firm_used = ~find_inverted_firms(design, expit(shared_scores), common_scores[design.centroids])
+        self.is_inverted = find_inverted_firms(design, expit(shared_scores), common_scores[design.centroids])
+        is_reversed = self.is_inverted[design.firms]
+        self._quality = np.where(is_reversed, 1 - design.quality, design.quality)
+        self.firms.values[is_reversed] = 0
         if self.settings.has_selection_term:
             # Selection biases a model in proportion to how much its quality depends on difficulty.
             centered = region_scores - region_scores.mean()

@@ -22,10 +22,12 @@ def find_inverted_firms(design: Design, predictions: Cells, common_scores: Cells
     that only prefers other models still agrees on which queries are hard, and passes both.
     """
     weights = np.minimum(design.counts, 100)
-    _, difficulty_agreement = _regress_by_firm(design, common_scores, weights, design.firm_models)
+    difficulty_slopes, difficulty_agreement = _regress_by_firm(design, common_scores, weights, design.firm_models)
     slopes, overall_agreement = _regress_by_firm(design, predictions, weights, design.firms)
+    # A firm that dominates its regions partly agrees with itself, so agreement also needs a typical slope.
+    is_agreeing = (difficulty_agreement > 3) & (difficulty_slopes > 0.4 * np.median(difficulty_slopes))
     is_inverted = (difficulty_agreement < -_MIN_STANDARD_SCORE) | (
-        (slopes < _MAX_INVERTED_SLOPE) & (overall_agreement < -_MIN_STANDARD_SCORE) & (difficulty_agreement < 3)
+        (slopes < _MAX_INVERTED_SLOPE) & (overall_agreement < -_MIN_STANDARD_SCORE) & ~is_agreeing
     )
     firm_count = np.count_nonzero(np.bincount(design.firms))
     return np.asarray(is_inverted & (firm_count >= max(MIN_SCREENED_FIRM_COUNT, 2 * is_inverted.sum() + 1)))
@@ -40,13 +42,20 @@ def find_cost_errors(design: Design, log_ratios: Cells) -> Floats:
     cell_counts = np.bincount(design.firm_models, minlength=shape[0] * shape[1]).reshape(shape)
     means = np.bincount(design.firm_models, log_ratios, cell_counts.size).reshape(shape) / np.maximum(cell_counts, 1)
     has_cells, errors = cell_counts > 0, np.zeros(shape)
-    if has_cells.any(axis=1).sum() < MIN_SCREENED_FIRM_COUNT:
+    firms = np.flatnonzero(has_cells.any(axis=1))
+    if len(firms) < MIN_SCREENED_FIRM_COUNT:
         return errors
-    for model in np.flatnonzero(has_cells.any(axis=0)):
-        firms = has_cells[:, model]
-        peers = means[firms, model] if firms.sum() >= MIN_SCREENED_FIRM_COUNT else means[has_cells]
-        errors[firms, model] = means[firms, model] - np.median(peers)
-    return np.where(np.abs(errors) > np.log(MAX_COST_RATIO), errors, 0)
+
+    def find_outliers(values: Floats) -> Floats:
+        deviations = values - np.median(values)
+        return np.where(np.abs(deviations) > np.log(MAX_COST_RATIO), deviations, 0)
+
+    # Whole firms come first, because bad firms can be the majority of those that tried a rare model.
+    errors[firms] = find_outliers(np.nanmedian(np.where(has_cells, means, np.nan)[firms], axis=1))[:, None]
+    for model in np.flatnonzero(has_cells.sum(axis=0) >= MIN_SCREENED_FIRM_COUNT):
+        peers = has_cells[:, model]
+        errors[peers, model] += find_outliers((means - errors)[peers, model])
+    return np.asarray(errors * has_cells)
 
 
 def _regress_by_firm(

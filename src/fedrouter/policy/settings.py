@@ -13,10 +13,14 @@ class PolicySettings:
     centroids_per_region: float = 4.0
     # A firm's total weight in the clustering is its query count to this power.
     size_exponent: float = 0.5
+    # Seeding uses the weights to this power, so that a small topic far from all others gets a region.
+    seeding_exponent: float = 0.2
     # The clustering metric caps the variance within regions at this multiple of that of a typical direction.
     whitening_ratio: float = 3.0
     # Regions merge below this squared distance, as a share of the variance of their queries.
     merge_distance: float = 0.12
+    # A centroid at this multiple of the median squared distance has half its weight in its region's center.
+    outlier_ratio: float = 10.0
     # The iteration count of each pass of seeding, k-means and merging.
     clustering_passes: tuple[int, ...] = (1, 2)
 
