@@ -38,15 +38,16 @@ def assemble_arrays(
     evidence: Evidence, regions: Regions, quality: Regression, cost: Regression, executor: Executor
 ) -> TableArrays:
     design = quality.design
-    weights = np.bincount(regions.labels, evidence.sizes)
-    weights /= weights.sum()
+    weights = np.bincount(regions.labels, evidence.sizes) / evidence.sizes.sum()
     sample_counts, firm_counts = _count_evidence(design)
     (scores, variances), (log_costs, _) = executor.map(_average_trees, (quality, cost))
     smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
     qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
     costs[costs < 2 * MIN_COST] = 0
-    margins = compute_margins(quality, scores, variances, sample_counts, firm_counts, smoothing_matrix.diagonal())
-    margins = _append_mean_row(smoothing_matrix @ margins, weights)
+    region_margins = compute_margins(
+        quality, scores, variances, sample_counts, firm_counts, smoothing_matrix.diagonal()
+    )
+    margins = _append_mean_row(smoothing_matrix @ region_margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)

@@ -65,8 +65,9 @@ def build_table_data(
     evidence = stack_summaries(summaries, pool, sample_weights or {})
     if previous and previous.header.embedding_space != evidence.embedding_space:
         previous = None
-    initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else None
-    thread_count = min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
+    initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
+    cpu_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    thread_count = min(cpu_count, _MAX_THREAD_COUNT)
     with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
         regions = fit_regions(evidence, initial_centers, settings, executor)
         design = create_design(evidence, regions, settings)
@@ -95,7 +96,7 @@ def _describe_flags(
         if is_inverted:
             reasons.append("quality scores fall where the other firms' rise (inverted scale?); reversed")
         if errors.any():
-            names = ", ".join(models[index].name for index in np.flatnonzero(errors))
+            names = ", ".join(models[index].name for index in np.flatnonzero(errors).tolist())
             ratio = np.exp(errors[np.abs(errors).argmax()])
             reasons.append(f"costs of {names} are about {ratio:.3g} times the other firms' (wrong unit?); rescaled")
         if reasons:

@@ -126,4 +126,4 @@ def _select_features(
     query_variance = float(np.average(spreads, weights=weights)) / evidence.embedding_space.dimension
     gains = variances**2 / (variances**2 + (settings.slope_floor * query_variance) ** 2 + 1e-20)
     feature_count = min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), settings.max_feature_count)
-    return directions[:feature_count], np.sqrt(variances[:feature_count]), gains[:feature_count]
+    return directions[:feature_count], np.sqrt(variances[:feature_count]), gains[:feature_count].astype(np.float32)

@@ -3,6 +3,8 @@
 `update` refits a term to `residuals`, the working response minus all other terms, with `weights` as precisions.
 """
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -18,7 +20,8 @@ from fedrouter.policy.shrinkage import (
     update_covariance,
 )
 
-Cells = NDArray[np.float32]
+# One float32 per cell.
+Cells = NDArray[np.floating[Any]]
 
 _ROOT_VARIANCE = 25.0
 _SELECTION_VARIANCE = 0.1

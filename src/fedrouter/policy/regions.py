@@ -64,7 +64,7 @@ def compute_merge_distances(centers: NDArray[np.float32], settings: PolicySettin
 
 
 def compute_residual_spectrum(
-    centroids: NDArray[np.float32], clustering: Clustering, weights: NDArray[np.float64]
+    centroids: NDArray[np.float32], clustering: Clustering, weights: NDArray[Any]
 ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
     """Return the principal variances (descending) and directions [r, D] of centroids around their region's center."""
     rows = slice(None, None, 1 + len(centroids) // _MAX_COVARIANCE_ROW_COUNT)
@@ -78,9 +78,12 @@ def compute_residual_spectrum(
 
 
 def fit_regions(
-    evidence: Evidence, initial_centers: NDArray[np.float32] | None, settings: PolicySettings, executor: Executor
+    evidence: Evidence, initial_centers: NDArray[np.float32], settings: PolicySettings, executor: Executor
 ) -> Regions:
-    """Fit regions that each draw on at least MIN_REGION_FIRM_COUNT firms, or on all if there are fewer."""
+    """Fit regions that each draw on at least MIN_REGION_FIRM_COUNT firms, or on all if there are fewer.
+
+    `initial_centers` [k, D] are the warm start, and may be empty.
+    """
     firm_sizes = np.bincount(evidence.firms, evidence.sizes)[evidence.firms]
     weights = (
         evidence.sizes / firm_sizes * np.minimum(firm_sizes, np.quantile(firm_sizes, 0.9)) ** settings.size_exponent
@@ -92,7 +95,7 @@ def fit_regions(
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
     chunks = np.array_split(evidence.centroids, 1 + len(weights) // _CHUNK_ROW_COUNT)
     points = np.concatenate(list(executor.map(metric.compute_unit_points, chunks)))
-    unit_centers = None if initial_centers is None else metric.compute_unit_points(initial_centers[:region_count])
+    unit_centers = metric.compute_unit_points(initial_centers[:region_count])
     sample, sample_centroids, sample_weights = points[rows], evidence.centroids[rows], weights[rows]
     # k-means spends most centers on busy topics. Merging frees them, and the next pass seeds them elsewhere.
     for iteration_count in settings.clustering_passes:

@@ -5,14 +5,14 @@ level share a covariance across models, so evidence on one model also informs th
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.policy.clustering import create_membership_matrix, fit_clusters
 
-Floats = NDArray[np.float64]
+Floats = NDArray[np.floating[Any]]
 # Per level, from the regions up: the index of each node's parent. The last level has the root as its parent.
 Tree = list[NDArray[np.intp]]
 
@@ -39,7 +39,7 @@ def create_tree(points: NDArray[np.float32], branching: float, seed: int) -> Tre
     tree, weights = [], np.ones(len(points))
     for _ in range(LEVEL_COUNT - 1):
         points, parents = fit_clusters(points, int(np.ceil(len(points) / branching)), weights, seed=seed)
-        weights = np.bincount(parents, weights)
+        weights = np.bincount(parents, weights).astype(np.float64)
         tree.append(parents)
     return [*tree, np.zeros(len(points), np.intp)]
 
