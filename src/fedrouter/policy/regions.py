@@ -21,6 +21,7 @@ MIN_REGION_FIRM_COUNT = 3
 _MAX_FIT_ROW_COUNT = 131072
 _MAX_COVARIANCE_ROW_COUNT = 16384
 _CHUNK_ROW_COUNT = 4096
+_MIN_SEED_COUNT = 32
 _MAX_WHITENED_COUNT = 64
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
 _MIN_CENTROIDS_PER_DIMENSION = 8
@@ -88,7 +89,8 @@ def fit_regions(
     weights = (
         evidence.sizes / firm_sizes * np.minimum(firm_sizes, np.quantile(firm_sizes, 0.9)) ** settings.size_exponent
     )
-    region_count = int(np.clip(len(weights) / settings.centroids_per_region, 1, settings.max_region_count))
+    region_count = max(int(len(weights) / settings.centroids_per_region), min(len(weights), _MIN_SEED_COUNT))
+    region_count = min(region_count, settings.max_region_count)
     rows: Any = slice(None)
     if len(weights) > _MAX_FIT_ROW_COUNT:
         rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
@@ -122,7 +124,24 @@ def fit_regions(
     # A centroid that fits no region still has a label, but should barely move that region's center.
     distances = np.concatenate(list(executor.map(compute_distances, range(0, len(points), _CHUNK_ROW_COUNT))))
     typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
-    return Regions(*compute_cluster_means(evidence.centroids, labels, weights * typicalities), typicalities, metric)
+    weights = _equalize_firms(weights * typicalities, labels, typicalities > 0.5, evidence)
+    return Regions(*compute_cluster_means(evidence.centroids, labels, weights), typicalities, metric)
+
+
+def _equalize_firms(
+    weights: NDArray[np.float64], labels: NDArray[np.intp], is_typical: NDArray[np.bool_], evidence: Evidence
+) -> NDArray[np.float64]:
+    """Weight firms equally in each region that has enough firms only through outliers.
+
+    The center of such a region would otherwise show the topic of one or two firms.
+    """
+    region_count = int(labels.max()) + 1
+    firm_counts = count_firms(labels[is_typical], evidence.firms[is_typical], region_count)
+    rows = np.flatnonzero(firm_counts[labels] < min(MIN_REGION_FIRM_COUNT, len(evidence.firm_ids)))
+    pairs = np.unique(evidence.firms[rows] * region_count + labels[rows], return_inverse=True)[1]
+    equalized = weights.copy()
+    equalized[rows] /= np.bincount(pairs, weights[rows])[pairs]
+    return equalized
 
 
 def _fit_metric(

@@ -151,7 +151,7 @@ class CostRegression(Regression):
         medians = np.maximum(medians, MIN_COST)
         self._log_costs = np.log(np.maximum(design.costs, (1e-3 * medians)[design.models]))
         super().__init__(design, np.log(medians).astype(np.float64), 1, settings)
-        self.cost_errors = np.zeros((design.firm_count, design.model_count))
+        self.cost_errors: Floats = np.zeros((design.firm_count, design.model_count))
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         residuals = self._log_costs - scores

@@ -55,7 +55,8 @@ def infer_tree(tree: Tree, covariances: Sequence[Floats], precisions: Floats, we
     """
     model_count = precisions.shape[1]
     identity = np.eye(model_count)
-    information, potentials = precisions[:, :, None] * identity, weighted_sums
+    information: Floats = precisions[:, :, None] * identity
+    potentials = weighted_sums
     messages = []
     for parents, covariance in zip(tree, covariances[:-1], strict=True):
         prior_precision = np.linalg.inv(covariance)
