@@ -172,15 +172,18 @@ class Suite:
         }
 
     def measure_overload(self):
-        """Pipelining raises the capacity, so the peak is found by raising an open-loop rate until requests are shed."""
+        """Twice the closed-loop peak, offered open loop on few connections, so that requests are pipelined."""
         with self.federation.run_node() as node:
-            closed_rate = self.load_node(node)["decisions_per_second"]
-            runs = [self.load_node(node, rate=factor * closed_rate, connection_count=32) for factor in (2, 3)]
-            peak_rate = max(closed_rate, *(run["decisions_per_second"] for run in runs))
+            peak_rate = self.load_node(node)["decisions_per_second"]
             figures = self.load_node(node, rate=2 * peak_rate, connection_count=32)
+            extreme_figures = self.load_node(node, rate=4 * peak_rate, connection_count=32)
             sizes = [child.memory_info().rss for child in psutil.Process(node.process.pid).children()]
-        goodput_ratio = figures["decisions_per_second"] / peak_rate
-        return figures | {"peak": peak_rate, "goodput_ratio": goodput_ratio, "rss_mib": max(sizes) / 2**20}
+        return figures | {
+            "goodput_ratio": figures["decisions_per_second"] / peak_rate,
+            "goodput_ratio_4x": extreme_figures["decisions_per_second"] / peak_rate,
+            "p99_ms_4x": extreme_figures["p99_ms"],
+            "rss_mib": max(sizes) / 2**20,
+        }
 
     def measure_restart(self):
         """Seconds from starting the command after SIGKILL until /readyz is 200, on one core."""
@@ -238,7 +241,10 @@ def main():
         print(f"{suite.table.region_count} regions; median(min-max) of {arguments.repeats} runs")
         for name in arguments.scenarios or names:
             runs = [getattr(suite, f"measure_{name}")() for _ in range(arguments.repeats)]
-            cells = [f"{key}={format_range([run[key] for run in runs if key in run])}" for key in runs[0]]
+            cells = [
+                f"{key}={format_range([run[key] for run in runs if key in run])}"
+                for key in dict.fromkeys(itertools.chain(*runs))
+            ]
             print(f"{name}:", *cells, flush=True)
 
 

@@ -33,6 +33,8 @@ class _Evaluation(msgspec.Struct, frozen=True, gc=False):
 class _Row(_Evaluation, frozen=True):
     timestamp: datetime
     embedding_space: str
+    client: str | None
+    matter: str | None
     embedding: str
 
 
@@ -80,8 +82,9 @@ class FeedbackLog:
         time = datetime.fromtimestamp(record.time_ms / 1000, UTC)
         embedding = base64.b64encode((record.query / np.linalg.norm(record.query)).astype("<f4").data).decode()
         row = _Row(
-            feedback.decision_id, model, feedback.quality, feedback.cost, time, header.embedding_space.name, embedding
-        )
+            feedback.decision_id, model, feedback.quality, feedback.cost, time, header.embedding_space.name,
+            feedback.client, feedback.matter, embedding,
+        )  # fmt: skip
         try:
             self._append_row(self._data_directory / "feedback" / f"{time.date()}.jsonl", row)
         except OSError as error:

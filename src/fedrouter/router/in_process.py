@@ -19,7 +19,7 @@ from fedrouter.policy.table import RoutingTable
 from fedrouter.router.counters import create_counters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback import FeedbackLog
-from fedrouter.router.messages import FeedbackReceipt, create_feedback
+from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, create_feedback
 from fedrouter.router.options import RouteKeywords, create_options
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
@@ -136,10 +136,15 @@ class Router:
             return engine.route_batch(table, table.convert_embeddings(embeddings, axis_count=2), options)
 
     def record_feedback(
-        self, decision_id: str | None, quality: float, cost: float, model: str | None = None
+        self,
+        decision_id: str | None,
+        quality: float,
+        cost: float,
+        model: str | None = None,
+        **labels: Unpack[FeedbackKeywords],
     ) -> FeedbackReceipt:
         """Add an evaluation to the log in `data_directory/feedback`. This waits for the disk."""
-        return self._feedback_log.record_feedback(create_feedback(decision_id, quality, cost, model))
+        return self._feedback_log.record_feedback(create_feedback(decision_id, quality, cost, model, labels))
 
     def close(self) -> None:
         with self._mutex:

@@ -1,11 +1,11 @@
 """JSON messages of a routing node, besides decisions."""
 
-from typing import Annotated
+from typing import Annotated, TypedDict
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
+from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, Name
 
 
 class TableInfo(msgspec.Struct, frozen=True):
@@ -26,6 +26,15 @@ class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     quality: Annotated[float, msgspec.Meta(ge=0, le=1)]
     cost: Annotated[float, msgspec.Meta(ge=0, le=1e6)]
     model: ModelName | None = None
+    client: Name | None = None
+    matter: Name | None = None
+
+
+class FeedbackKeywords(TypedDict, total=False):
+    """Labels by which a log configuration can later exclude the evaluation from uploads."""
+
+    client: str | None
+    matter: str | None
 
 
 class FeedbackReceipt(msgspec.Struct, frozen=True):
@@ -35,11 +44,13 @@ class FeedbackReceipt(msgspec.Struct, frozen=True):
     model: str
 
 
-def create_feedback(decision_id: str | None, quality: float, cost: float, model: str | None) -> Feedback:
+def create_feedback(
+    decision_id: str | None, quality: float, cost: float, model: str | None, labels: FeedbackKeywords
+) -> Feedback:
     """Check the arguments of a Python call."""
     try:
         fields = {"decision_id": decision_id, "quality": float(quality), "cost": float(cost), "model": model}
-        return msgspec.convert(fields, Feedback)
+        return msgspec.convert({**labels, **fields}, Feedback)
     except (TypeError, ValueError) as error:
         reason = error if isinstance(error, msgspec.ValidationError) else "quality and cost must be numbers"
         raise InvalidInputError(f"invalid feedback: {reason}") from None

@@ -12,6 +12,7 @@ import httpx
 import jsonschema
 import msgspec
 import numpy as np
+import psutil
 import pytest
 
 import fedrouter
@@ -216,6 +217,16 @@ def test_asynchronous_client(node):
             return [decision.model for decision in decisions], (await client.route_batch(EMBEDDINGS)).models
 
     assert asyncio.run(route_all()) == (get_expected_models(node, EMBEDDINGS),) * 2
+
+
+def test_asynchronous_burst_opens_a_bounded_number_of_connections(node):
+    async def count_connections():
+        async with fedrouter.AsyncRouterClient([node.url], token=TOKEN, timeout_seconds=100) as client:
+            await asyncio.gather(*map(client.route, create_embeddings(3000)))
+            connections = psutil.Process().net_connections()
+            return sum(connection.raddr[1:] == (node.port,) for connection in connections)
+
+    assert 1 <= asyncio.run(count_connections()) <= 256
 
 
 def test_metrics_sum_over_workers(node):

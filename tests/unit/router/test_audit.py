@@ -7,6 +7,7 @@ import stat
 import numpy as np
 import pytest
 
+from fedrouter.client.logs import open_log
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.policy import kernels, reference
 from fedrouter.policy.blend import Blend, BlendHeader, apply_blend
@@ -190,3 +191,12 @@ def test_feedback_becomes_one_row_per_decision_and_model(open_router, directory)
     ]
     stored_embedding = np.frombuffer(base64.b64decode(rows[0]["embedding"]), "<f4")
     assert stored_embedding @ embedding / np.linalg.norm(embedding) == pytest.approx(1, abs=1e-4)
+
+
+def test_feedback_of_an_excluded_client_is_left_out_of_the_log(publisher, open_router, directory, tmp_path):
+    router, table = open_router(), publisher.tables[5]
+    for embedding, quality, client in zip(create_embeddings(2), (0.25, 0.5), ("acme", "other"), strict=True):
+        router.record_feedback(router.route(embedding).decision_id, quality, 0.01, client=client)
+    (tmp_path / "log.toml").write_text('[exclude]\nclients = ["acme"]\n')
+    log = open_log(directory / "feedback", tmp_path / "log.toml")
+    assert [batch.quality.tolist() for batch in log.read_batches(table.models, table.embedding_space)] == [[0.5]]

@@ -78,8 +78,10 @@ def test_lagging_node_is_used_only_when_no_other_answers():
     assert simulation.get_versions(5) == {6}
 
 
-def test_paused_current_node_delays_only_the_first_lagging_reply():
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_paused_current_node_delays_only_the_first_lagging_reply(first_index):
     simulation = Simulation(5, 6)
+    simulation.pool._next_index = first_index
     simulation.get_versions(2)
     simulation.behaviors[1] = SILENT
     assert simulation.get_versions(50) == {5}
@@ -104,7 +106,7 @@ def test_call_fails_within_its_time_limit(behavior, error_class, expected_second
 
 
 def test_feedback_is_unknown_only_if_every_node_says_so():
-    request = wire.create_feedback_request("id", 0.5, 0.1, None)
+    request = wire.create_feedback_request("id", 0.5, 0.1, None, {})
     with pytest.raises(NotFoundError):
         Simulation((404, "not_found"), (404, "not_found")).send_request(request)
     with pytest.raises(RetryLaterError):

@@ -30,14 +30,14 @@ class Call(Generic[ReplyT]):
         self._pool, self._request, self._start_time = pool, request, now
         self._hedge_seconds = pool.hedge_seconds * (1 + len(request.body) // _HEDGE_BODY_SIZE)
         self._untried_nodes = pool.nodes.copy()
-        self._running_nodes: list[Node[Any]] = []
-        self._retriable_nodes: list[Node[Any]] = []
-        self._slow_nodes: tuple[Node[Any], ...] = ()
+        self._running_nodes: list[Node] = []
+        self._retriable_nodes: list[Node] = []
+        self._slow_nodes: tuple[Node, ...] = ()
         self._lagging_reply: Any = None
         self._lagging_deadline = 0.0
         self._error: FedRouterError | None = None
 
-    def advance(self, now: float) -> Node[Any] | None:
+    def advance(self, now: float) -> Node | None:
         """Return the node to send the request to now, if any. Raises the call's error when no hope is left."""
         if now < self.wake_time:
             return None
@@ -45,10 +45,11 @@ class Call(Generic[ReplyT]):
         for node in self._running_nodes:
             node.probe_time = now + SUSPENSION_SECONDS
             self._slow_nodes += (node,)
+        is_reply_expected = any(not node.is_silent for node in self._running_nodes)
         if self._lagging_reply is not None:
             self._untried_nodes = [node for node in self._untried_nodes if not node.is_silent]
             deadline = min(deadline, self._lagging_deadline)
-            if now >= deadline or not (self._untried_nodes or self._running_nodes):
+            if now >= deadline or not (self._untried_nodes or is_reply_expected):
                 for node in self._running_nodes:
                     node.is_silent = True
                 self.reply = self._lagging_reply
@@ -59,7 +60,7 @@ class Call(Generic[ReplyT]):
                 f"no reply within timeout_seconds={self._pool.timeout_seconds}: {urls or self._error}"
             )
         late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
-        if self._running_nodes and now < late_hedge_time and all(node.probe_time > now for node in self._untried_nodes):
+        if is_reply_expected and now < late_hedge_time and all(node.probe_time > now for node in self._untried_nodes):
             # If every node is slow, the cause is overload, and a second attempt would add to it.
             self.wake_time = min(late_hedge_time, deadline)
             return None
@@ -80,7 +81,7 @@ class Call(Generic[ReplyT]):
             raise self._error
         return None
 
-    def record_reply(self, node: Node[Any], http_status: int, body: bytes, now: float) -> None:
+    def record_reply(self, node: Node, http_status: int, body: bytes, now: float) -> None:
         """Raises the error of a request that no node would accept."""
         node.is_silent = False
         if http_status != 200:
@@ -100,11 +101,12 @@ class Call(Generic[ReplyT]):
             return
         self._end_attempt(node, now)
         if self._lagging_reply is None:
-            self._lagging_deadline = now + _LATE_HEDGE_COUNT * self._hedge_seconds
+            wait_start_time = now if self._untried_nodes else self._start_time
+            self._lagging_deadline = wait_start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
         if self._lagging_reply is None or version > self._lagging_reply.table_version:
             self._lagging_reply = reply
 
-    def record_failure(self, node: Node[Any], error: OSError, is_reused: bool, now: float) -> None:
+    def record_failure(self, node: Node, error: OSError, is_reused: bool, now: float) -> None:
         """`is_reused` says that the connection came from the pool, where the node may have closed it long ago."""
         node.is_silent = False
         if is_reused:
@@ -114,7 +116,7 @@ class Call(Generic[ReplyT]):
         else:
             self._record_error(node, RetryLaterError(f"{node.url}: {type(error).__name__}: {error}"), now)
 
-    def _record_error(self, node: Node[Any], error: FedRouterError, now: float) -> None:
+    def _record_error(self, node: Node, error: FedRouterError, now: float) -> None:
         if isinstance(error, NotFoundError) and self._request.is_node_specific:
             self._running_nodes.remove(node)
             self.wake_time, self._error = now, self._error or error
@@ -126,6 +128,6 @@ class Call(Generic[ReplyT]):
             self._retriable_nodes.append(node)
         self._error = error
 
-    def _end_attempt(self, node: Node[Any], now: float) -> None:
+    def _end_attempt(self, node: Node, now: float) -> None:
         self._running_nodes.remove(node)
         node.probe_time, self.wake_time = now + SUSPENSION_SECONDS, now

@@ -11,7 +11,7 @@ from fedrouter.formats.files import PathLike
 from fedrouter.router.client.wire import Request
 from fedrouter.transport import is_loopback_host
 
-ConnectionT = TypeVar("ConnectionT")
+ConnectionsT = TypeVar("ConnectionsT")
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_HEDGE_SECONDS = 0.02
@@ -19,7 +19,7 @@ DEFAULT_HEDGE_SECONDS = 0.02
 SUSPENSION_SECONDS = 0.5
 
 
-class Node(Generic[ConnectionT]):
+class Node:
     def __init__(self, url: str, token: str) -> None:
         try:
             parts = urlsplit(url)
@@ -34,7 +34,6 @@ class Node(Generic[ConnectionT]):
         self.url = url
         self._path = parts.path.rstrip("/").encode()
         self._headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
-        self.idle_connections: list[ConnectionT] = []
         # 0 for a healthy node, and otherwise the monotonic time of the next probe.
         self.probe_time = 0.0
         # Set when the node stayed silent while a caller held a reply from a lagging node.
@@ -47,7 +46,7 @@ class Node(Generic[ConnectionT]):
         )  # fmt: skip
 
 
-class NodePool(Generic[ConnectionT]):
+class NodePool(Generic[ConnectionsT]):
     """The state and the constructor that `RouterClient` and `AsyncRouterClient` share."""
 
     def __init__(
@@ -68,8 +67,9 @@ class NodePool(Generic[ConnectionT]):
                 f"url_count={len(url_list)}, timeout_seconds={timeout_seconds} and hedge_seconds={hedge_seconds} "
                 "must all be positive"
             )
-        self.nodes: list[Node[ConnectionT]] = [Node(url, token.strip()) for url in url_list]
+        self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
         self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
+        self._connections_by_node: dict[Node, ConnectionsT] = {}
         self.highest_version = 0
         self._next_index = random.randrange(len(self.nodes))
         self._tls_context = None
@@ -79,7 +79,7 @@ class NodePool(Generic[ConnectionT]):
             except OSError as error:
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
 
-    def select_node(self, candidates: list[Node[ConnectionT]], now: float) -> Node[ConnectionT]:
+    def select_node(self, candidates: list[Node], now: float) -> Node:
         """Take turns among healthy candidates. Without one, take the candidate whose probe is due first."""
         for _ in candidates:
             self._next_index += 1
@@ -88,4 +88,4 @@ class NodePool(Generic[ConnectionT]):
                 if node.probe_time:
                     node.probe_time = now + SUSPENSION_SECONDS
                 return node
-        return min(candidates, key=lambda node: node.probe_time)
+        return min(candidates, key=lambda node: (node.is_silent, node.probe_time))

@@ -14,7 +14,7 @@ from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decisi
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
-from fedrouter.router.messages import FeedbackReceipt, TableInfo
+from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo
 from fedrouter.router.options import RouteKeywords
 
 ReplyT = TypeVar("ReplyT")
@@ -32,9 +32,11 @@ class _Connection:
 class _Attempt:
     """One request to one node, on a non-blocking socket so that a call can wait for several."""
 
-    def __init__(self, node: Node[_Connection], content: bytes, tls_context: ssl.SSLContext | None) -> None:
-        self.node = node
-        self.connection = _take_connection(node)
+    def __init__(
+        self, node: Node, idle_connections: list[_Connection], content: bytes, tls_context: ssl.SSLContext | None
+    ) -> None:
+        self.node, self._idle_connections = node, idle_connections
+        self.connection = _take_connection(idle_connections)
         self.is_reused = self.connection is not None
         self.exchange = self._exchange(content, tls_context)
 
@@ -62,7 +64,7 @@ class _Attempt:
             if (reply := connection.parser.feed_data(data)) is not None:
                 if connection.parser.is_keep_alive:
                     self.connection = None
-                    self.node.idle_connections.append(connection)
+                    self._idle_connections.append(connection)
                 return reply
 
     def _connect(self, tls_context: ssl.SSLContext | None) -> Generator[tuple[int, int], None, _Connection]:
@@ -96,10 +98,10 @@ class _Attempt:
                 yield stream.fileno(), select.POLLIN if isinstance(error, ssl.SSLWantReadError) else select.POLLOUT
 
 
-def _take_connection(node: Node[_Connection]) -> _Connection | None:
+def _take_connection(idle_connections: list[_Connection]) -> _Connection | None:
     while True:
         try:
-            connection = node.idle_connections.pop()
+            connection = idle_connections.pop()
         except IndexError:
             return None
         if connection.pid == os.getpid():
@@ -107,7 +109,7 @@ def _take_connection(node: Node[_Connection]) -> _Connection | None:
         connection.stream.close()  # Sharing it with the parent process would mix up replies.
 
 
-class RouterClient(NodePool[_Connection]):
+class RouterClient(NodePool[list[_Connection]]):
     """Spreads requests over routing nodes and fails over between them. It is thread-safe and survives `fork`.
 
     It prefers nodes at the highest table version that it has seen, and uses a lagging one only when no other
@@ -128,14 +130,19 @@ class RouterClient(NodePool[_Connection]):
         return self._send_request(wire.create_table_request())
 
     def send_feedback(
-        self, decision_id: str | None, quality: float, cost: float, model: str | None = None
+        self,
+        decision_id: str | None,
+        quality: float,
+        cost: float,
+        model: str | None = None,
+        **labels: Unpack[FeedbackKeywords],
     ) -> FeedbackReceipt:
         """Add an evaluation to the firm's log, on the node that made the decision."""
-        return self._send_request(wire.create_feedback_request(decision_id, quality, cost, model))
+        return self._send_request(wire.create_feedback_request(decision_id, quality, cost, model, labels))
 
     def close(self) -> None:
-        for node in self.nodes:
-            while (connection := _take_connection(node)) is not None:
+        for idle_connections in list(self._connections_by_node.values()):
+            while (connection := _take_connection(idle_connections)) is not None:
                 connection.stream.close()
 
     def __enter__(self) -> Self:
@@ -165,7 +172,8 @@ class RouterClient(NodePool[_Connection]):
         try:
             while True:
                 if (node := call.advance(time.monotonic())) is not None:
-                    continue_attempt(_Attempt(node, node.encode_request(request), self._tls_context))
+                    idle_connections = self._connections_by_node.setdefault(node, [])
+                    continue_attempt(_Attempt(node, idle_connections, node.encode_request(request), self._tls_context))
                 if call.reply is not None:
                     return call.reply
                 for descriptor, _ in poller.poll(max(0.0, call.wake_time - time.monotonic()) * 1000):

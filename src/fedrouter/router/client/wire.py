@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.policy.decision import BatchDecision, Decision
-from fedrouter.router.messages import FeedbackReceipt, TableInfo, create_feedback
+from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo, create_feedback
 from fedrouter.router.options import RouteKeywords, create_options
 
 ReplyT = TypeVar("ReplyT")
@@ -54,9 +54,9 @@ def create_table_request() -> Request[TableInfo]:
 
 
 def create_feedback_request(
-    decision_id: str | None, quality: float, cost: float, model: str | None
+    decision_id: str | None, quality: float, cost: float, model: str | None, labels: FeedbackKeywords
 ) -> Request[FeedbackReceipt]:
-    body = msgspec.json.encode(create_feedback(decision_id, quality, cost, model))
+    body = msgspec.json.encode(create_feedback(decision_id, quality, cost, model, labels))
     return Request(b"POST", b"/v1/feedback", b"application/json", body, msgspec.json.Decoder(FeedbackReceipt), True)
 
 

@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import time
+from typing import Any
 
 from fedrouter.router.http.connection import HttpConnection, ServerState
 
@@ -23,6 +24,7 @@ async def serve_http(
     """Serve until SIGTERM, then finish the requests that have begun."""
     loop, stop_event = asyncio.get_running_loop(), asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop_event.set)
+    loop.set_exception_handler(_log_loop_error)
     server = await loop.create_server(
         lambda: HttpConnection(state),
         sock=listener,
@@ -47,3 +49,9 @@ async def serve_http(
             connection.close_if_idle()
     for connection in list(state.connections):
         connection.abort()
+
+
+def _log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Any client can cause a reset or a failed TLS handshake, so those must not fill the log."""
+    if not isinstance(context.get("exception"), ConnectionError | ssl.SSLError):
+        loop.default_exception_handler(context)
