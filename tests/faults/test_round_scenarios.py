@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from fedrouter.cluster.processes import poll_until
 from fedrouter.errors import ConflictError
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
@@ -116,6 +117,7 @@ def test_crash_at_each_step_from_accept_to_publish(create_cluster, monkeypatch, 
             future = executor.submit(finish_round, report)
             wait_until(lambda future=future: control.get_fired_step(name) or future.done())
             # The outcome is visible to a reader before the last step.
+            poll_until(lambda: control.get_fired_step(name), timeout_seconds=3)
             control.disarm_trigger(name)
             if step := control.get_fired_step(name):
                 steps.append(step)
