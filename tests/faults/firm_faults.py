@@ -27,7 +27,7 @@ class RouterFaults(FaultInjector):
 
     def list_faults(self):
         kinds = ("restart", "kill_child", "pause_child", "kill_supervisor", "reboot", "corrupt_disk", "full_disk_kill")
-        return [("router", kind) for kind in (*_COMMON_KINDS, *kinds)]
+        return [("router", kind) for kind in (*_COMMON_KINDS, *kinds, "old_disk_while_running")]
 
     def choose_names(self, role):
         return [self.rng.choice(self.cluster.routers).name]
@@ -72,6 +72,16 @@ class RouterFaults(FaultInjector):
         self.control.copy_disk(names[0])
         self.workload.wait_for_progress()
         self._lose_disk(names[0], seconds, self.control.restore_disk)
+
+    def inject_old_disk_while_running(self, names, seconds):
+        """The replacement of a killed child then finds other files than those that its siblings have open."""
+        self.control.copy_disk(names[0])
+        self.workload.wait_for_progress()
+        self.control.pause(names[0])
+        self.control.restore_disk(names[0])
+        self.control.resume(names[0])
+        self.inject_kill_child(names, seconds)
+        self.workload.wait_for_progress()
 
     def inject_empty_disk(self, names, seconds):
         self._lose_disk(names[0], seconds, self.control.erase_disk)
