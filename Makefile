@@ -21,6 +21,7 @@ test: lint
 	$(PYTEST) -m "not replicated"
 
 test-replicated: install
+	scripts/install-servers.sh
 	$(PYTEST) -m replicated
 
 lock: $(BIN)/uv

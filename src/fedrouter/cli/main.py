@@ -1,6 +1,7 @@
 """Entry point. Only the module of the requested command group is imported, which keeps start-up short."""
 
 import importlib
+import io
 import sys
 
 import typer
@@ -30,6 +31,8 @@ def _create_overview_application() -> typer.Typer:
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")
     arguments = sys.argv[1:]
     if arguments and arguments[0] in _COMMAND_GROUPS:
         group = arguments.pop(0)
