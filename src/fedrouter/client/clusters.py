@@ -25,6 +25,8 @@ _LLOYD_ITERATION_COUNT = 2
 # After a firm's first window, a cluster may start below the floor, and its rows wait until it fills. Merging such
 # clusters at once raised the regret after ten rounds by a sixth. See journal/streaming-clusters.md.
 _MIN_LATER_MASS = 2
+# A window also counts as the first if almost no earlier evidence is left, as after a reset.
+_MAX_FIRST_WINDOW_OLD_SHARE = 0.1
 
 
 class ClusterSet:
@@ -56,12 +58,11 @@ class ClusterSet:
         # Any ID that maps to a cluster's index identifies it.
         return np.unique(self._ledger.cluster_indices.values, return_index=True)[1][labels]
 
-    def save_clusters(self) -> None:
+    def save_clusters(self, *, enforce_floor: bool = False) -> None:
         """Merge the clusters that are empty or violate a limit that has changed, and store the result."""
         header, settings = self._ledger.header, self._settings
-        min_mass = (
-            settings.min_centroid_size if settings.min_centroid_size > header.min_centroid_size else _MIN_LATER_MASS
-        )
+        enforce_floor |= settings.min_centroid_size > header.min_centroid_size
+        min_mass = settings.min_centroid_size if enforce_floor else _MIN_LATER_MASS
         if len(self._masses):
             targets = _find_merge_targets(self._sums, self._masses, settings.max_centroid_count, min_mass)
             self._commit_merge(self._sums, self._masses, targets)
@@ -77,7 +78,8 @@ class ClusterSet:
     def _fit_clusters(self, rows: EncodedRows, indices: NDArray[np.intp], distances: Array | None) -> Array:
         old_count, total_mass = len(self._masses), self._masses.sum() + len(indices)
         target_count = self._get_target_count(total_mass)
-        min_mass = _MIN_LATER_MASS if old_count else self._settings.min_centroid_size
+        is_first_window = self._masses.sum() < _MAX_FIRST_WINDOW_OLD_SHARE * total_mass
+        min_mass = self._settings.min_centroid_size if is_first_window else _MIN_LATER_MASS
         # Earlier rows cannot move, so the new rows can fill only so many new clusters.
         max_seed_count = 1 + len(indices) // _MIN_ROWS_PER_SEED
         spare_count = 1 + int(_SPARE_CENTER_FRACTION * min(target_count, max_seed_count))

@@ -12,13 +12,15 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT, Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
-from fedrouter.policy.matrix_product import MatrixProduct, create_matrix_product, create_numpy_product
+from fedrouter.policy.matrix_product import MatrixProduct, create_numpy_product, create_onnx_product
 
 TaskT = TypeVar("TaskT")
 
 SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 # Subtracting the origin magnifies the angle between two copies of a query by at most 1 / (1 - _MAX_ORIGIN_NORM).
 _MAX_ORIGIN_NORM = 0.6
+# Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to this, that cannot saturate.
+_MAX_WEIGHT = 63
 _TILE_ROW_COUNT = 1024
 # Below this, building an ONNX Runtime session takes longer than the product itself.
 _MIN_SESSION_ROW_COUNT = 2048
@@ -90,13 +92,17 @@ class RowEncoder:
         return EncodedRows(*(buffer[:row_count] for buffer in self._buffers))
 
 
+def _create_product(matrix: NDArray[np.int8]) -> MatrixProduct:
+    return create_onnx_product(matrix, is_signed=True)
+
+
 @cache
 def _get_projection(dimension: int) -> MatrixProduct:
     """Return the product with random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
     content = hashlib.shake_256(b"fedrouter signature hyperplanes 1").digest(4 * SIGNATURE_BIT_COUNT * dimension)
     # A sum of four uniform variates is close to normal, so the directions are close to isotropic.
-    variates = np.frombuffer(content, np.uint8).reshape(SIGNATURE_BIT_COUNT, dimension, 4) % 63
-    return create_matrix_product((variates.sum(axis=2, dtype=np.int32) - 124).astype(np.int8))
+    variates = np.frombuffer(content, np.uint8).reshape(SIGNATURE_BIT_COUNT, dimension, 4) % 32
+    return _create_product((variates.sum(axis=2, dtype=np.int32) - 62).astype(np.int8))
 
 
 class CenterAssigner:
@@ -104,10 +110,10 @@ class CenterAssigner:
 
     def __init__(self, centers: Array, origin: NDArray[np.int16], row_count: int, executor: Executor | None) -> None:
         offsets = centers - origin / FIXED_POINT_SCALE
-        self._scale = max(float(np.abs(offsets).max()), 1e-12) / 127
+        self._scale = max(float(np.abs(offsets).max()), 1e-12) / _MAX_WEIGHT
         matrix = np.rint(offsets / self._scale).astype(np.int8)
         self._biases = (_SCORE_SCALE / 2 * ((matrix * self._scale) ** 2).sum(axis=1)).astype(np.float32)
-        create_product = create_matrix_product if row_count >= _MIN_SESSION_ROW_COUNT else create_numpy_product
+        create_product = _create_product if row_count >= _MIN_SESSION_ROW_COUNT else create_numpy_product
         self._multiply, self._executor = create_product(matrix), executor
 
     def assign_rows(self, rows: EncodedRows, indices: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.float32]]:

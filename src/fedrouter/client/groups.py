@@ -56,11 +56,19 @@ def freeze_groups(
     groups[:] = 0
     groups["cluster"], groups["size"] = clusters[used], sizes[used]
     ledger.group_means.extend(len(used))[:] = means[used]
-    is_waiting = assignments == WAITING
+    # In log order across clusters, because clusters may merge before these queries are grouped.
+    waiting = np.flatnonzero(assignments == WAITING)
+    waiting = waiting[np.argsort(members[waiting])]
     assignments[is_grouped] = group_indices[assignments[is_grouped]]
     queries["group"][members] = assignments
-    ledger.waiting_queries.replace(members[is_waiting])
-    ledger.waiting_embeddings.replace(_gather_rows(embeddings, waiting_embeddings, sources[is_waiting]))
+    ledger.waiting_queries.replace(members[waiting])
+    ledger.waiting_embeddings.replace(_gather_rows(embeddings, waiting_embeddings, sources[waiting]))
+
+
+def freeze_waiting_queries(ledger: Ledger, min_size: int, executor: Executor | None = None) -> None:
+    """End a pass: group the waiting queries of every cluster that has enough."""
+    no_embeddings, no_rows = ledger.waiting_embeddings.values[:0], np.zeros(0, np.intp)
+    freeze_groups(ledger, no_embeddings, no_rows, no_rows, min_size, is_final=True, executor=executor)
 
 
 @njit(cache=True, nogil=True)

@@ -13,7 +13,7 @@ from threadpoolctl import ThreadpoolController
 
 from fedrouter.client.clusters import ClusterSet
 from fedrouter.client.encoding import EncodedRows
-from fedrouter.client.groups import freeze_groups
+from fedrouter.client.groups import freeze_groups, freeze_waiting_queries
 from fedrouter.client.ledger import NO_INDEX, Array, GrowableArray, Ledger, Segment, get_bytes
 from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource
 from fedrouter.client.query_index import QueryIndex, find_present_queries, register_rows
@@ -148,8 +148,7 @@ class _Ingestion:
         if self._erased_queries:
             erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
         self._clusters.save_clusters()
-        no_rows = np.zeros(0, np.intp)
-        self._freeze_groups(ledger.waiting_embeddings.values[:0], no_rows, no_rows, is_final=True)
+        freeze_waiting_queries(ledger, self._settings.min_centroid_size, self._executor)
         if self._repeated_queries:
             is_repeated = np.zeros(ledger.queries.count, np.bool_)
             is_repeated[np.concatenate(self._repeated_queries)] = True
@@ -207,13 +206,9 @@ class _Ingestion:
             queries["cluster"][members[is_unclustered]] = clusters
         is_recent = queries["time_seconds"][members] >= self._min_time_seconds
         if is_recent.any():
-            self._freeze_groups(rows.embeddings, row_indices[is_recent], members[is_recent], is_final=False)
-
-    def _freeze_groups(self, embeddings: Array, row_indices: Array, members: Array, *, is_final: bool) -> None:
-        min_size = self._settings.min_centroid_size
-        freeze_groups(
-            self._ledger, embeddings, row_indices, members, min_size, is_final=is_final, executor=self._executor
-        )
+            selection = (rows.embeddings, row_indices[is_recent], members[is_recent])
+            min_size = self._settings.min_centroid_size
+            freeze_groups(self._ledger, *selection, min_size, is_final=False, executor=self._executor)
 
 
 def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:

@@ -28,7 +28,7 @@ class ReleaseSettings:
     min_centroid_size: int = MIN_CENTROID_SIZE
     min_cell_size: int = MIN_CELL_SIZE
     max_centroid_count: int = MAX_CENTROID_COUNT
-    queries_per_centroid: int = 50
+    queries_per_centroid: int = 40
     max_age_days: float | None = None
     thread_count: int | None = None
     report_progress: ProgressCallback | None = None

@@ -8,7 +8,9 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
+from fedrouter.client.clusters import ClusterSet
 from fedrouter.client.encoding import add_rows
+from fedrouter.client.groups import freeze_waiting_queries
 from fedrouter.client.ingestion import ingest_log
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger
 from fedrouter.client.ledger_store import LedgerStore
@@ -22,6 +24,9 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 
 DEFAULT_SETTINGS = ReleaseSettings()
+# If more of the queries wait in clusters below the floor, as after a large rotation, those clusters are merged.
+_MAX_STRANDED_SHARE = 1 / 3
+_EMPTY_CLUSTER_MASS = 1e-3
 
 
 class ReleaseStatistics(msgspec.Struct, frozen=True):
@@ -117,14 +122,10 @@ def create_summary(
         raise InvalidInputError(f"firm_id={firm_id!r}, expected 1 to 128 printable characters") from error
     ledger.bind_identity(firm_id, embedding_space)
     now_ms = get_time_ms()
-    min_time_ms = settings.get_min_time_ms(now_ms)
     if excluded_hashes := get_excluded_hashes(source):
         erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms)
-    values = compute_current_values(ledger)
-    edited_fields = apply_corrections(ledger, values, settings.min_cell_size)
-    freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
-    evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+    evidence = _freeze_evidence(ledger, settings, settings.get_min_time_ms(now_ms))
     summary = _sum_live_evidence(ledger, evidence, [model.name for model in pool], settings)
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     if not summary.counts.any():
@@ -152,6 +153,31 @@ def create_summary(
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
 
 
+def _freeze_evidence(ledger: Ledger, settings: ReleaseSettings, min_time_ms: int) -> LiveEvidence:
+    values = compute_current_values(ledger)
+    edited_fields = apply_corrections(ledger, values, settings.min_cell_size)
+    freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
+    evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+    masses = _update_cluster_masses(ledger, evidence)
+    if masses[masses < settings.min_centroid_size].sum() <= _MAX_STRANDED_SHARE * masses.sum():
+        return evidence
+    ClusterSet(ledger, settings, None).save_clusters(enforce_floor=True)
+    freeze_waiting_queries(ledger, settings.min_centroid_size)
+    freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
+    return find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+
+
+def _update_cluster_masses(ledger: Ledger, evidence: LiveEvidence) -> Array:
+    """Count each cluster's live and waiting queries, so that retired evidence stops holding a center in place."""
+    groups, cluster_indices, count = ledger.groups.values, ledger.cluster_indices.values, ledger.cluster_masses.count
+    waiting_clusters = ledger.queries.values["cluster"][ledger.waiting_queries.values]
+    masses = np.bincount(cluster_indices[groups["cluster"]], groups["size"] * evidence.is_group_live, count)
+    masses = masses + np.bincount(cluster_indices[waiting_clusters], minlength=count)
+    ledger.cluster_masses.replace(np.maximum(masses, _EMPTY_CLUSTER_MASS))
+    ledger.header.cluster_mass_at_fit = min(ledger.header.cluster_mass_at_fit, float(masses.sum()))
+    return masses
+
+
 def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str], settings: ReleaseSettings) -> Summary:
     """Add up whole groups and cells per cluster, and mark those that the result holds as released."""
     header, groups, cells = ledger.header, ledger.groups.values, ledger.cells.values
@@ -165,11 +191,6 @@ def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str]
     add_rows(sums, ledger.group_means.values, live_groups, labels, group_sizes)
     is_released = (sizes >= settings.min_centroid_size) & sums.any(axis=1)
     centroids = (sums[is_released] / (FIXED_POINT_SCALE * sizes[is_released, None])).astype(np.float32)
-    # Retired evidence stops holding a cluster in place. A cluster without any is merged in the next pass.
-    waiting_labels = cluster_indices[ledger.queries.values["cluster"][ledger.waiting_queries.values]]
-    ledger.cluster_masses.replace(np.maximum(sizes + np.bincount(waiting_labels, minlength=cluster_count), 1))
-    header.cluster_mass_at_fit = min(header.cluster_mass_at_fit, float(ledger.cluster_masses.values.sum()))
-
     shape = (cluster_count, len(header.models))
     buckets = cluster_indices[cells["cluster"]].astype(np.intp) * shape[1] + cells["model"]
     counts, quality_sums, cost_sums = (

@@ -8,7 +8,7 @@ from contextlib import suppress
 from unittest import mock
 
 import numpy as np
-from hypothesis import HealthCheck, given, settings
+from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 from fedrouter import summarize_log
@@ -154,6 +154,7 @@ STEPS = st.tuples(
     derandomize=True,
     deadline=None,
     database=None,
+    phases=[Phase.generate],
     suppress_health_check=list(HealthCheck),
 )
 @given(st.integers(60, 200), st.lists(STEPS, min_size=6, max_size=20))

@@ -6,11 +6,12 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure import erase_rows
+from fedrouter.client.erasure import bar_existing_queries, erase_rows
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.preview import preview_offline
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidLogError, LedgerError
-from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms
+from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms, parse_model_pool
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, get_topic_centers, summarize_rows
 
 DAY_MS = 86_400_000
@@ -113,6 +114,18 @@ def test_rotation_retires_whole_groups_and_their_other_rows_stay_out():
     summary = summarize_single_cluster(rows[33:], ledger)
     np.testing.assert_allclose(summary.centroids[0], rows.embedding[40:].mean(axis=0), atol=3e-5)
     assert summary.quality_sums[0, 0] == pytest.approx(rows.quality[35:].sum())
+
+
+def test_log_replaced_by_a_much_shorter_one_is_released(summarize):
+    assert len(summarize(create_rows(3000)).sizes) > 40
+    assert summarize(create_rows(300, seed=1)).sizes.sum() >= 270
+
+
+def test_reset_of_a_readable_ledger_does_not_strand_new_rows():
+    rows, ledger = create_rows(1100), Ledger()
+    summarize_rows(rows, ledger)
+    bar_existing_queries(ledger, rows, parse_model_pool(MODELS), ReleaseSettings())
+    assert summarize_rows(rows + create_rows(330, seed=1), ledger).sizes.sum() >= 320
 
 
 def test_pass_over_a_partial_log_loses_no_evidence(summarize):
