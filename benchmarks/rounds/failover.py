@@ -16,6 +16,7 @@ import psycopg
 from benchmarks.rounds import workload
 from fedrouter.cluster.launcher import start_cluster
 from fedrouter.cluster.processes import find_group_members, kill_group, send_signal
+from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.coordinator.settings import load_settings
 from fedrouter.transport import CoordinatorConnection
 
@@ -38,17 +39,28 @@ def find_primary(cluster):
     return next(process for process in cluster.processes if port in process.ports)
 
 
+def find_processes(target):
+    """Return the process group and the PostgreSQL server, which runs outside it."""
+    servers = find_server_processes(Path(target.data_directory, "pgdata"))
+    if target.role == "postgres" and not servers:
+        raise RuntimeError(f"{target.name} runs no server")
+    return find_group_members(target) + servers
+
+
 def measure_fault(admin, credentials, summaries, target, is_pause):
     round_id, stop_event = admin.open_round().round_id, threading.Event()
     uploads = [(credentials[entry.firm_id], round_id, workload.encode_upload(entry, round_id)) for entry in summaries]
     with ThreadPoolExecutor(FIRM_COUNT) as executor:
         futures = [executor.submit(upload_until, stop_event, *upload) for upload in uploads]
         time.sleep(2)
-        members = find_group_members(target)
-        send_signal(members, signal.SIGSTOP if is_pause else signal.SIGKILL)
+        members = find_processes(target)
+        send_signal(members, signal.SIGSTOP)
+        if not is_pause:
+            send_signal(members, signal.SIGKILL)
         time.sleep(4)
         stop_event.set()
         longest_wait = max(future.result() for future in futures)
+    send_signal(members, signal.SIGKILL)
     kill_group(target)
     if (upload_count := admin.cancel_round().upload_count) != FIRM_COUNT:
         raise RuntimeError(f"upload_count={upload_count}, expected {FIRM_COUNT}")
