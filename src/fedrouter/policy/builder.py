@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import ModelSpec, compute_next_identifier, get_time_ms, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 from fedrouter.formats.summary import Summary
@@ -35,6 +36,8 @@ def build_table(
     summaries: Iterable[Summary], models: Iterable[str | ModelSpec], previous: RoutingTable | None = None
 ) -> RoutingTable:
     """Merge one summary per firm into an unsigned table for `models`, with a version above that of `previous`."""
+    if not isinstance(previous, RoutingTable | None):
+        raise InvalidInputError(f"previous has type={type(previous).__name__}, expected a RoutingTable or None")
     result = build_table_data(
         summaries,
         models,

@@ -12,6 +12,9 @@ from fedrouter.policy.shrinkage import Floats
 _IGNORED_STRENGTH = 36
 # A model without trusted evidence in any region needs this strength in total, or its bound is 0.
 _MIN_MODEL_STRENGTH = 300
+# Between these shares of all samples in thin evidence, doubt fades out: in a small cooperative, thin evidence is
+# all that most regions have, and shrinkage alone does better.
+_THIN_SHARES = (0.08, 0.2)
 _MAX_UPSET_PENALTY = 1.8
 
 
@@ -35,7 +38,8 @@ def compute_margins(
     if settings.has_thin_margin:
         strengths = compute_evidence_strengths(sample_counts, firm_counts)
         doubts = np.clip((MIN_EVIDENCE_STRENGTH - strengths[:-1]) / (MIN_EVIDENCE_STRENGTH - _IGNORED_STRENGTH), 0, 1)
-        doubts *= (strengths[:-1] > 0) * own_shares[:, None] ** 2
+        thin_share = (sample_counts[:-1] * (doubts > 0)).sum() / sample_counts[-1].sum()
+        doubts *= (strengths[:-1] > 0) * own_shares[:, None] ** 2 * np.interp(thin_share, _THIN_SHARES, (1, 0))
         bounds -= doubts * np.maximum(
             bounds - _compute_skeptical_bounds(quality, strengths[:-1] >= MIN_EVIDENCE_STRENGTH), 0
         )

@@ -27,6 +27,8 @@ _MIN_NOISE_VARIANCES = (0.02, 1e-4, 0.0)
 class Regression(ABC):
     """Iteratively reweighted backfitting of `score = region effect + slopes . features + firm effect`."""
 
+    max_noise_variances: tuple[float, float, float]
+
     def __init__(self, design: Design, initial_scores: Floats, basis_count: int, settings: PolicySettings) -> None:
         self.design, self.settings = design, settings
         self.regions = RegionEffects(design, initial_scores, settings)
@@ -97,13 +99,19 @@ class Regression(ABC):
         # Multiplicative updates solve the least-squares problem with nonnegative variances.
         for _ in range(50):
             self.noise_variances *= moments / (gram @ self.noise_variances + 1e-20)
-        self.noise_variances = np.maximum(self.noise_variances, _MIN_NOISE_VARIANCES)
+        # Only cells that share a region and model tell noise from region effects. Without any, noise would absorb both.
+        replicate_share = 1 - np.count_nonzero(self.regions.precisions) / np.count_nonzero(design.is_fitted)
+        limits = np.multiply(self.max_noise_variances, (1, replicate_share, 1))
+        self.noise_variances = np.maximum(np.minimum(self.noise_variances, limits), _MIN_NOISE_VARIANCES)
         variances = (self.noise_variances.astype(np.float32) @ components) * cell_dispersions
         return np.asarray(design.is_fitted / variances)
 
 
 class QualityRegression(Regression):
     """A firm with inverted scores has them reversed, and `is_inverted` set."""
+
+    # Independent scores in 0 to 1 have at most the variance of binary ones, a factor of 1.
+    max_noise_variances = (1.5, 0.1, np.inf)
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         totals = np.bincount(design.models, design.quality, design.model_count)
@@ -143,6 +151,8 @@ class QualityRegression(Regression):
 
 class CostRegression(Regression):
     """A firm's costs in another unit are rescaled: `cost_errors` [firm_count, M] are the log ratios removed."""
+
+    max_noise_variances = (20.0, 0.5, np.inf)
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         medians = np.full(design.model_count, design.costs.max())

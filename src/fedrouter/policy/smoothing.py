@@ -13,6 +13,8 @@ from fedrouter.policy.regression import Regression
 from fedrouter.policy.shrinkage import Floats
 
 _FOLD_COUNT = 5
+# With few regions, one split is noisy and further splits are cheap.
+_SMALL_REGION_COUNT, _SMALL_REPEAT_COUNT = 150, 6
 # In units of the median distance from a region to its nearest neighbor.
 _BANDWIDTHS = np.geomspace(0.1, 1.4, 16)
 # Queries are noisier than the centroids that validation uses, and need a wider kernel. The bandwidth grows past the
@@ -29,23 +31,15 @@ def fit_smoothing_matrix(quality: Regression, centers: NDArray[np.float32], weig
     distances /= max(float(np.median(np.partition(distances, 1, axis=1)[:, 1])), 1e-6)
     np.fill_diagonal(distances, 0)
 
-    design, effects = quality.design, quality.regions
-    region_count, model_count = effects.scores.shape
-    indices = (design.centroids % _FOLD_COUNT) * effects.scores.size + design.region_models
-    precisions, sums = (
-        sum_cells(indices, values, _FOLD_COUNT * region_count, model_count).reshape(_FOLD_COUNT, region_count, -1)
-        for values in (effects.cell_weights, effects.cell_weights * effects.cell_responses)
-    )
-    held_out_scores = np.stack(
-        [
-            effects.infer(0, effects.precisions - precisions[fold], effects.weighted_sums - sums[fold]).means
-            for fold in range(_FOLD_COUNT)
-        ]
-    ).astype(np.float32)
+    rng = np.random.default_rng(quality.settings.seed)
+    repeat_count = _SMALL_REPEAT_COUNT if len(centers) <= _SMALL_REGION_COUNT else 1
+    held_out_scores, precisions, sums = np.concatenate([_cross_validate(quality, rng) for _ in range(repeat_count)], 1)
+    if not precisions.any():
+        return matrix
 
     def compute_loss(candidate: NDArray[np.float32]) -> float:
         """Return the weighted squared error on held-out cells, up to a constant."""
-        predictions = candidate @ held_out_scores
+        predictions = candidate @ held_out_scores.astype(np.float32)
         return float(np.vdot(predictions, precisions * predictions - 2 * sums))
 
     unsmoothed_loss, best_gain = compute_loss(matrix), 0.0
@@ -59,3 +53,22 @@ def fit_smoothing_matrix(quality: Regression, centers: NDArray[np.float32], weig
             break
         matrix = candidate
     return matrix
+
+
+def _cross_validate(quality: Regression, rng: np.random.Generator) -> Floats:
+    """Return [3, fold_count, K, M]: the scores fitted without each fold, and its precisions and weighted sums."""
+    design, effects = quality.design, quality.regions
+    region_count, model_count = effects.scores.shape
+    folds = rng.integers(_FOLD_COUNT, size=len(design.centroid_firms))
+    indices = folds[design.centroids] * effects.scores.size + design.region_models
+    precisions, sums = (
+        sum_cells(indices, values, _FOLD_COUNT * region_count, model_count).reshape(_FOLD_COUNT, region_count, -1)
+        for values in (effects.cell_weights, effects.cell_weights * effects.cell_responses)
+    )
+    scores = [
+        effects.infer(0, effects.precisions - precisions[fold], effects.weighted_sums - sums[fold]).means
+        for fold in range(_FOLD_COUNT)
+    ]
+    # A region with all its evidence in one fold would always favor its neighbors, so it is not validated.
+    is_validated = np.count_nonzero(precisions.any(axis=2), axis=0)[:, None] > 1
+    return np.stack([np.stack(scores), precisions * is_validated, sums * is_validated])

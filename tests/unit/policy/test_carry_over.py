@@ -1,0 +1,85 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+from fedrouter import build_table
+from fedrouter.policy import reference
+from tests.support.cooperative import MODELS, create_cooperative
+
+
+@pytest.fixture
+def cooperative():
+    return create_cooperative()
+
+
+@pytest.fixture
+def summaries(cooperative):
+    """Only the last 3 of 40 firms ask about topic 0."""
+    return [cooperative.create_summary(index, topics=range(index < 37, 12 if index < 37 else 1)) for index in range(40)]
+
+
+def get_age(table, center):
+    return table.data.arrays.region_ages[table.route(center).region]
+
+
+def test_full_round_carries_nothing(summaries):
+    table = build_table(summaries, MODELS, build_table(summaries, MODELS))
+    assert table.data.arrays.region_ages.tolist() == [0] * 12
+
+
+def test_region_of_absent_firms_is_carried_unchanged_and_then_expires(cooperative, summaries):
+    table = build_table(summaries, MODELS)
+    expected = table.route(cooperative.centers[0])
+    for age in (1, 2, 3):
+        table = build_table(summaries[:37], MODELS, table)
+        decision = table.route(cooperative.centers[0])
+        assert decision.model == "cheap"
+        assert decision.expected_quality == pytest.approx(expected.expected_quality, abs=0.002)
+        assert get_age(table, cooperative.centers[0]) == age == table.data.arrays.region_ages.sum()
+    table = build_table(summaries[:37], MODELS, table)
+    assert table.region_count == 11
+    assert table.route(cooperative.centers[0]).is_unfamiliar
+
+
+def test_region_is_renewed_when_its_firms_return(summaries):
+    table = build_table(summaries[:37], MODELS, build_table(summaries, MODELS))
+    assert build_table(summaries, MODELS, table).data.arrays.region_ages.tolist() == [0] * 12
+
+
+def test_dropout_of_a_fifth_of_the_firms_keeps_the_estimates(cooperative, summaries):
+    first = build_table(summaries, MODELS)
+    second = build_table(summaries[8:], MODELS, first)
+    centers = cooperative.centers.astype(np.float32)
+    old, new = (reference.compute_center_estimates(table.data, centers) for table in (first, second))
+    assert_allclose(new.quality, old.quality, atol=0.001)
+    assert second.data.arrays.sample_counts[-1].tolist() == [100 * (29 * 11 + 3)] * 3
+
+
+def test_new_evidence_that_contradicts_a_region_replaces_it(cooperative):
+    first = build_table(cooperative.create_summaries(10), MODELS)
+    cooperative.quality[1] = [0.9, 0.3, 0.3]
+    second = build_table(cooperative.create_summaries(7), MODELS, first)
+    assert second.route_batch(cooperative.centers).models == cooperative.best_models
+    assert [get_age(second, center) for center in cooperative.centers] == [1, 0, *[1] * 10]
+
+
+def test_carried_regions_use_a_new_model(cooperative):
+    summaries = cooperative.create_summaries(10)
+    first = build_table(summaries, MODELS[1:])
+    second = build_table(summaries[:7], MODELS, first)
+    assert second.data.arrays.region_ages.all()
+    assert second.route_batch(cooperative.centers).models == cooperative.best_models
+
+
+def test_carried_regions_follow_a_change_in_cost(cooperative):
+    summaries = cooperative.create_summaries(10)
+    changed = [replace(summary, cost_sums=summary.cost_sums * [1, 1, 1.3]) for summary in summaries[:7]]
+    table = build_table(changed, MODELS, build_table(summaries, MODELS))
+    assert table.route(cooperative.centers[1]).expected_cost == pytest.approx(1.3 * 0.012, rel=0.03)
+
+
+def test_table_of_another_embedding_space_is_not_carried(summaries):
+    previous = build_table(create_cooperative(dimension=32).create_summaries(50), MODELS)
+    assert not build_table(summaries, MODELS, previous).data.arrays.region_ages.any()
