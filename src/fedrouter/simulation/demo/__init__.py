@@ -1,0 +1,1 @@
+"""`fedrouter demo`: a simulated cooperative on a real local cluster."""

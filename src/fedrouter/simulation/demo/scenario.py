@@ -1,0 +1,208 @@
+"""The demo's steps: four rounds, a new model and a coordinator crash."""
+
+import contextlib
+import http.client
+import tempfile
+from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+from fedrouter.client.uploader import PreparedUpload
+from fedrouter.cluster.info import ClusterInfo
+from fedrouter.cluster.launcher import start_cluster, stop_cluster
+from fedrouter.cluster.processes import kill_group
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.cores import count_usable_cores
+from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.simulation.baselines import score_best_single_model, score_local_routers, score_oracle
+from fedrouter.simulation.demo.firm_tasks import (
+    CALIBRATION_SHARE,
+    DemoFirm,
+    prepare_firm_upload,
+    score_routing_node,
+    upload_firm_log,
+)
+from fedrouter.simulation.demo.results import DemoResult, FirmResult, RoundResult, RouterResult
+from fedrouter.simulation.demo.traffic import LiveTraffic
+from fedrouter.simulation.scoring import Score, compare_scores, compute_spend_saved, concatenate_scores
+from fedrouter.simulation.workers import create_worker_pool
+from fedrouter.simulation.world import World
+
+ResultT = TypeVar("ResultT")
+
+MIN_FIRM_COUNT = 5
+# A worker needs up to 1 GiB for a log of 2 million rows.
+MAX_WORKER_COUNT = 16
+_ROUND_DEADLINE_SECONDS = 86_400
+_SAMPLE_DECISION_COUNT = 500
+
+
+def run_demo(world: World, output_directory: Path, print_line: Callable[[str], None]) -> DemoResult:
+    """Run the scenario on a temporary cluster under `output_directory`, which is stopped and removed afterwards."""
+    if world.firm_count < MIN_FIRM_COUNT:
+        raise InvalidInputError(f"firm_count={world.firm_count}, expected >= {MIN_FIRM_COUNT}")
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="state-", dir=output_directory)))
+        print_line("Starting a coordinator and a routing node (the first run also compiles the kernels)...")
+        cluster = start_cluster(directory / "cluster", world.models, worker_count=2)
+        stack.callback(stop_cluster, cluster.directory)
+        admin = stack.enter_context(AdminClient(load_credentials(cluster.admin_credentials)))
+        executor = create_worker_pool(min(MAX_WORKER_COUNT, count_usable_cores()))
+        stack.callback(executor.shutdown, cancel_futures=True)
+        return _Scenario(world, directory, cluster, admin, executor, print_line).run()
+
+
+class _Scenario:
+    def __init__(
+        self,
+        world: World,
+        directory: Path,
+        cluster: ClusterInfo,
+        admin: AdminClient,
+        executor: Executor,
+        print_line: Callable[[str], None],
+    ) -> None:
+        self._world, self._cluster, self._admin, self._executor = world, cluster, admin, executor
+        self._print_line, self._node = print_line, cluster.routers[0]
+        credentials = admin.add_firms(dict(zip(world.firm_ids, world.row_counts, strict=True)))
+        firms = [DemoFirm(world, index, credentials[name], directory / name) for index, name in enumerate(credentials)]
+        # The largest logs start first, which balances the workers' load.
+        self._firms = sorted(firms, key=lambda firm: -firm.row_count)
+        self._observations: list[str] = []
+        self._rounds: list[RoundResult] = []
+        self._version = 0
+
+    def run(self) -> DemoResult:
+        world = self._world
+        self._print_line(f"{world.firm_count} firms summarize and upload {sum(world.row_counts):,} evaluations...")
+        self._admin.open_round(_ROUND_DEADLINE_SECONDS)
+        self._upload_logs(self._firms)
+        self._close_round("every firm uploads", "published")
+        with LiveTraffic(world, self._node.url, self._node.token) as traffic:
+            self._print_line("Scoring the node's replies against each firm's own router...")
+            shared, local = self._score_node(traffic), score_local_routers(world, self._executor)
+            comparison, spend_saved = compare_scores(shared, local), compute_spend_saved(shared, local)
+            self._observe(
+                f"The shared table beats {comparison.won_count} of {world.firm_count} firms' own routers: regret "
+                f"{shared.mean_regret:.4f} against {local.mean_regret:.4f}, and {spend_saved:.0%} less spend at equal "
+                "quality."
+            )
+            self._run_stalled_round(traffic, shared)
+            self._run_refused_round()
+            self._add_model(traffic)
+            self._crash_coordinator(traffic)
+        report = traffic.check_replies(self._admin.download_table, self._admin.credentials.public_key)
+        self._observe(
+            f"Live traffic: {report.decision_count:,} decisions from {report.version_count} table versions, "
+            f"{report.failure_count} failed, {report.rollback_count} from an older version, "
+            f"{report.mismatch_count} different from the reference."
+        )
+        if report.failure_count or report.rollback_count or report.mismatch_count:
+            raise FedRouterError(f"the routing node broke a promise: {report}", "demo_failed")
+        scores = {
+            "Oracle": score_oracle(world),
+            "Shared table": shared,
+            "Firms' own routers": local,
+            "Best single model": score_best_single_model(world),
+        }
+        firm_columns = world.firm_ids, world.row_counts, comparison.gains.tolist(), comparison.error_bars.tolist()
+        return DemoResult(
+            firm_count=world.firm_count,
+            evaluation_count=sum(world.row_counts),
+            regret=shared.mean_regret,
+            local_regret=local.mean_regret,
+            firms_won=comparison.won_count,
+            spend_saved=spend_saved,
+            observations=self._observations,
+            rounds=self._rounds,
+            traffic=report,
+            routers=[_describe_router(name, score) for name, score in scores.items()],
+            firms=list(map(FirmResult, *firm_columns)),
+        )
+
+    def _run_stalled_round(self, traffic: LiveTraffic, first_score: Score) -> None:
+        stalled_firms = self._firms[4::5]
+        self._admin.open_round(_ROUND_DEADLINE_SECONDS)
+        uploads = self._map_firms(partial(prepare_firm_upload, round_index=len(self._rounds)), stalled_firms)
+        with contextlib.ExitStack() as connections:
+            for firm, upload in zip(stalled_firms, uploads, strict=True):
+                connections.callback(_send_half_upload(firm, upload).close)
+            self._upload_logs([firm for firm in self._firms if firm not in stalled_firms])
+            self._close_round(f"{len(stalled_firms)} firms stall mid-upload", "published")
+        indices = [firm.index for firm in stalled_firms]
+        before, after = (score.select_firms(indices).mean_regret for score in (first_score, self._score_node(traffic)))
+        self._observe(f"The stalled firms' regret goes from {before:.4f} to {after:.4f}.")
+
+    def _run_refused_round(self) -> None:
+        self._admin.open_round(_ROUND_DEADLINE_SECONDS)
+        self._upload_logs(self._firms[-(len(self._firms) // 4) :])
+        self._close_round("only the smallest quarter uploads", "refused")
+
+    def _add_model(self, traffic: LiveTraffic) -> None:
+        model = self._world.held_back_model
+        self._version = self._admin.add_model(model).table_version or self._version
+        self._observe(f"{model} joins the pool and gets {self._measure_share(traffic, model):.0%} of live traffic.")
+        self._admin.open_round(_ROUND_DEADLINE_SECONDS)
+        self._upload_logs(self._firms, calibrate=True)
+        self._close_round(f"firms try {model} on {CALIBRATION_SHARE:.0%} of their queries", "published")
+        self._observe(f"With that evidence, {model} gets {self._measure_share(traffic, model):.0%} of live traffic.")
+
+    def _crash_coordinator(self, traffic: LiveTraffic) -> None:
+        for process in self._cluster.get_processes("coordinator"):
+            kill_group(process)
+        earlier_failure_count = traffic.failure_count
+        decision_count = len(traffic.collect_models(_SAMPLE_DECISION_COUNT, self._version))
+        self._observe(
+            f"The coordinator is killed. The node answers {decision_count} more requests and fails "
+            f"{traffic.failure_count - earlier_failure_count}."
+        )
+        start_cluster(self._cluster.directory)
+
+    def _measure_share(self, traffic: LiveTraffic, model: str) -> float:
+        return traffic.collect_models(_SAMPLE_DECISION_COUNT, self._version).count(model) / _SAMPLE_DECISION_COUNT
+
+    def _upload_logs(self, firms: Sequence[DemoFirm], calibrate: bool = False) -> None:
+        self._map_firms(partial(upload_firm_log, round_index=len(self._rounds), calibrate=calibrate), firms)
+
+    def _score_node(self, traffic: LiveTraffic) -> Score:
+        traffic.collect_models(1, self._version)
+        firms = sorted(self._firms, key=lambda firm: firm.index)
+        score_firm = partial(score_routing_node, url=self._node.url, token=self._node.token)
+        return concatenate_scores(self._map_firms(score_firm, firms))
+
+    def _map_firms(self, function: Callable[[DemoFirm], ResultT], firms: Sequence[DemoFirm]) -> list[ResultT]:
+        return list(self._executor.map(function, firms))
+
+    def _close_round(self, name: str, expected_state: str) -> None:
+        report = self._admin.close_round()
+        self._rounds.append(RoundResult(name, report.state, report.upload_count, report.coverage, report.table_version))
+        self._version = report.table_version or self._version
+        self._observe(
+            f"Round {len(self._rounds)}, {name}: {report.upload_count} uploads cover {report.coverage:.0%} of the "
+            f"weight, {report.state}; table {self._version} is in force."
+        )
+        if report.state != expected_state:
+            raise FedRouterError(
+                f"round_id={report.round_id} is {report.state}, expected {expected_state}", "demo_failed"
+            )
+
+    def _observe(self, observation: str) -> None:
+        self._observations.append(observation)
+        self._print_line(observation)
+
+
+def _send_half_upload(firm: DemoFirm, upload: PreparedUpload) -> http.client.HTTPConnection:
+    """Announce the whole body, send half of it, and leave the connection open."""
+    connection = http.client.HTTPConnection(urlsplit(firm.credentials.coordinator_urls[0]).netloc, timeout=60)
+    headers = {"authorization": f"Bearer {firm.credentials.token}", "content-length": str(len(upload.content))}
+    connection.request("PUT", upload.path, upload.content[: len(upload.content) // 2], headers)
+    return connection
+
+
+def _describe_router(name: str, score: Score) -> RouterResult:
+    costs, qualities = score.get_frontier()
+    return RouterResult(name, score.mean_regret, costs.tolist(), qualities.tolist())
