@@ -1,6 +1,6 @@
 """Time, memory and inertia of `summarize_log` on a Parquet log, against faiss and scikit-learn.
 
-    python -m benchmarks.client.summarize [--rows 2000000] [--cores 4] [--repeats 3] [--no-peers]
+    python -m benchmarks.client.summarize [--rows 2000000] [--cores 4] [--repeats 3] [--peers ""]
 
 Every run is a new process on the same cores, with the log in the page cache. `seconds` starts after the imports and
 a warm-up on a small log; `process_seconds` includes both. The next round's log is the same file written again with
@@ -18,7 +18,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -32,6 +31,7 @@ PEER_SETTINGS = [(8192, 5), (16384, 10), (65536, 10), (65536, 25), (262144, 25)]
 INERTIA_TOLERANCE = 1.005
 # 32,768 rows.
 BATCHES_PER_ROW_GROUP = 4
+MAX_FILE_ROW_COUNT = 2_000_000
 
 
 def measure_run(contender, log_path, work_directory, sample_size, iteration_count):
@@ -63,6 +63,16 @@ def measure_run(contender, log_path, work_directory, sample_size, iteration_coun
         "inertia": 1 - float(sizes @ np.square(centroids, dtype=np.float64).sum(axis=1) / sizes.sum()),
         "query_count": int(sizes.sum()),
     }
+
+
+def compile_kernels():
+    from fedrouter import summarize_log
+    from fedrouter.simulation.world import create_world
+
+    with tempfile.TemporaryDirectory() as directory:
+        for row_count in (40_000, 41_000):
+            write_parquet(create_world().get_log(0, row_count), path := Path(directory) / "log.parquet")
+            summarize_log(path, firm_id="firm", models=MODELS, state_directory=directory)
 
 
 def run_child(contender, log_path, work_directory, setting=(0, 0)):
@@ -102,13 +112,25 @@ def write_parquet(log, path):
 
 
 def write_logs(directory, options):
+    """A log above MAX_FILE_ROW_COUNT is a directory of files, each from another firm, and grows by a new file."""
+    from fedrouter.simulation.workers import create_worker_pool
     from fedrouter.simulation.world import create_world
 
     world = create_world(options.family, seed=options.seed)
-    row_counts = {"small": 5000, "first": options.rows, "next": options.rows * 101 // 100}
-    with ThreadPoolExecutor() as executor:
-        paths = {directory / f"{name}.parquet": row_count for name, row_count in row_counts.items()}
-        logs = {path: world.get_log(options.firm, row_count) for path, row_count in paths.items() if not path.exists()}
+    logs = {directory / "small.parquet": world.get_log(options.firm, 5000)}
+    if options.rows <= MAX_FILE_ROW_COUNT:
+        logs[directory / "first.parquet"] = world.get_log(options.firm, options.rows)
+        logs[directory / "next.parquet"] = world.get_log(options.firm, options.rows * 101 // 100)
+    elif not (directory / "first.parquet").exists():
+        for name in ("first.parquet", "next.parquet"):
+            (directory / name).mkdir()
+        for index, start in enumerate(range(0, options.rows, MAX_FILE_ROW_COUNT)):
+            path = directory.absolute() / "first.parquet" / f"{index}.parquet"
+            logs[path] = world.get_log(options.firm + 1 + index, min(MAX_FILE_ROW_COUNT, options.rows - start))
+            (directory / "next.parquet" / path.name).symlink_to(path)
+        logs[directory / "next.parquet" / "new.parquet"] = world.get_log(options.firm, options.rows // 100)
+    logs = {path: log for path, log in logs.items() if not path.exists()}
+    with create_worker_pool() as executor:
         list(executor.map(write_parquet, logs.values(), logs))
     # Otherwise the first fsync of a run would wait for the logs to be written back.
     os.sync()
@@ -118,12 +140,14 @@ def run_benchmark(directory, options):
     write_logs(directory, options)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     log_path, runs, peer_settings = directory / "first.parquet", {}, {}
+    # Numba compiles each kernel once after installation.
+    subprocess.run([sys.executable, "-m", __spec__.name, "--compile"], check=True)
     for repeat in range(options.repeats):
         subprocess.run(["rm", "-rf", directory / "state"], check=True)
         runs.setdefault("first round", []).append(run_child("fedrouter", log_path, directory))
         runs.setdefault("next round", []).append(run_child("fedrouter", directory / "next.parquet", directory))
-        for peer in () if options.no_peers else ("faiss", "scikit-learn"):
-            for setting in PEER_SETTINGS if repeat == 0 else {PEER_SETTINGS[0], peer_settings[peer]}:
+        for peer in options.peers.split():
+            for setting in PEER_SETTINGS if repeat == 0 else [peer_settings[peer]]:
                 run = run_child(peer, log_path, directory, setting)
                 runs.setdefault(f"{peer} {setting}", []).append(run)
                 if repeat == 0:
@@ -149,10 +173,14 @@ def main():
     for name, default in (("rows", 2_000_000), ("cores", 4), ("repeats", 3), ("seed", 7), ("firm", 11)):
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--family", default="default")
-    parser.add_argument("--no-peers", action="store_true")
+    parser.add_argument("--peers", default="faiss scikit-learn")
     parser.add_argument("--directory", type=Path, help="keep the generated logs here and reuse them")
+    parser.add_argument("--compile", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--child", nargs=5, help=argparse.SUPPRESS)
     options = parser.parse_args()
+    if options.compile:
+        compile_kernels()
+        return
     if options.child:
         contender, log_path, directory, *setting = options.child
         print(json.dumps(measure_run(contender, Path(log_path), Path(directory), *map(int, setting))))

@@ -131,7 +131,7 @@ class ClusterSet:
         sample = indices[np.sort(np.argpartition(-priorities, sample_size - 1)[:sample_size])]
         points = rows.embeddings[sample] * np.float32(1 / FIXED_POINT_SCALE)
         seed = int(self._rng.integers(2**32))
-        centers, labels = fit_clusters(points, seed_count, iteration_count=2, seed=seed, executor=self._executor)
+        centers, labels = fit_clusters(points, seed_count, iteration_count=2, seed=seed)
         return centers, np.bincount(labels)
 
     def _has_new_topic(self, rows: EncodedRows, indices: Array, distances: Array) -> bool:

@@ -50,8 +50,10 @@ def ingest_log(
         executor = stack.enter_context(ThreadPoolExecutor(thread_count)) if thread_count > 1 else None
         ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, executor)
         reader = stack.enter_context(ThreadPoolExecutor(1)) if executor else None
+        # With a shared pool, the current window's tasks would queue behind those of the next.
+        encoders = stack.enter_context(ThreadPoolExecutor(thread_count // 2)) if thread_count >= 4 else None
         kept_row_count = ledger.rows.count
-        for window in read_windows(ledger, batches, reader, executor):
+        for window in read_windows(ledger, batches, reader, encoders):
             ingestion.add_window(window, bar_queries)
             if settings.report_progress:
                 settings.report_progress(ledger.rows.count, row_count_estimate)

@@ -23,6 +23,7 @@ from fedrouter.errors import InvalidLogError
 ResultT = TypeVar("ResultT")
 
 MAX_THREAD_COUNT = 8
+_MAX_PARQUET_THREAD_COUNT = 2
 # Hashing is spread over threads in pieces, each read through a buffer that stays in the L2 cache.
 _PIECE_SIZE, _READ_SIZE = 16 << 20, 256 << 10
 _READERS = {
@@ -114,7 +115,11 @@ def map_batches(
                 for read_batch in _READERS[_get_format_suffix(path)](segment, request, encoding):
                     yield partial(run_task, path, read_batch)
 
+    segments = list(segments)
     thread_count, tasks = _get_thread_count(), create_tasks()
+    if all(segment.metadata for segment in segments):
+        # Parquet decoding is mostly short calls, and more threads only contend for the GIL with the consumer.
+        thread_count = min(thread_count, _MAX_PARQUET_THREAD_COUNT)
     executor = ThreadPoolExecutor(thread_count, "log-reader")
     try:
         pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count + 1)))

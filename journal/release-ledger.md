@@ -1,0 +1,63 @@
+# The release ledger
+
+## Problem
+
+"Every centroid summarizes at least 20 queries" does not survive a second round. In an experiment before this code
+existed, the centroids of 20 queries and of the same 20 plus one gave back the added vector to within 1e-7, and float16
+did not hide it. Fifteen copies of one query and five others gave a centroid at cosine 0.99 to that query.
+`test_client_without_its_ledger_leaks` shows the first leak with this summarizer: two fresh ledgers over 200 and 201
+rows leak in the embeddings, the quality sums and the cost sums.
+
+The starting design froze disjoint groups (20 queries) and cells (5 evaluations) and sent only sums of whole ones. This
+entry records where the implementation had to decide more, or differently.
+
+## Decisions
+
+**One vote per query and model.** If a cell counted rows, 1,000 repeats of one query and four others would reveal that
+query's mean score. Repeats are averaged. It also gives an evaluation an identity that no reordering changes. The price:
+a firm with many repeats gets less credit toward coverage than its row count.
+
+**Retirement by absence is not permanent.** The design retired a group for good when most of its rows had left the log.
+Then one run on the wrong file, or on a half-written export, would destroy a firm's evidence forever. Sending a frozen
+sum again reveals nothing, so liveness is recomputed in each pass, and only erasure and exclusion are permanent.
+
+**"At least 5 values changed" is not a safe rule for corrections.** Two counterexamples, found while writing the checker's
+specification:
+
+- A cell of six has five costs divided by 100. Its sums are `100a + b` and `a + b`, which give `b`.
+- One correction changes five values, and a second reverts four. The first and third sums differ in one value.
+
+A correction is accepted if no ratio shared by two or more values leaves 1 to 4 others, and only once per field, unless
+all values change by one factor. A cell that is mostly edited and cannot be corrected is left out, so cents entered as
+dollars never stay in an upload merely because of the rule. Differences under 0.006 in quality or 2% in cost count as
+rounding; without that, a CSV export with fewer decimals would look like an edit of every row.
+
+**Models that left the pool are still read.** Otherwise queries evaluated only on a retired model seem to have left the
+log, their groups retire, and the centroids that other models' cells need disappear with them.
+
+**The maximum age is off by default.** Any default would silently drop an archive with old timestamps, which is what a
+firm brings on its first day. Rotating the log fades evidence as well. Its gain under drift was not measured.
+
+**A preview is not recorded.** Recording would freeze groups that the confidentiality officer may then reject. Instead the
+pass is deterministic, and `--approved-digest` refuses anything but the previewed content.
+
+**The ledger's digest at the coordinator is random.** A sequence number alone cannot tell two copies apart that both
+advanced from 3 to 4, and a hash of the ledger would be a function of private rows.
+
+## Storage
+
+The ledger of 2 million rows is 244 MiB. Arrays are cut into 2 MiB blocks named by their hash, and one manifest, replaced
+atomically, holds the header and each array's last partial block. Saving took 0.15 s after the first round and 0.04 s
+after a round with 1% new rows. A small ledger is a single file, which keeps the number of fsyncs per summary constant.
+SQLite was considered for its transactions and not built. Group means are int16, an error of 1.5e-5 per coordinate.
+
+## How it is checked
+
+The checker sees only bytes. Each query owns an embedding coordinate and each value a power of two, so every transmitted
+sum decodes to its exact set. "Every class of queries that always occur together has 20 members" would be a sufficient
+test, but it rejects safe histories, such as sets that overlap in one query. The checker searches the row space instead.
+
+The property test found no leak. It did find a crash when a ledger's first window had a single row. The fault campaign
+found the worse bug: after a reset, 21 empty clusters remained, 330 new queries spread over them at under 20 each, and the
+firm had nothing to release. A large rotation did the same. Now, if over a third of the queries wait in clusters below
+the floor, those clusters are merged in the same pass.
