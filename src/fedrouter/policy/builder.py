@@ -65,15 +65,15 @@ def build_table_data(
     `sample_weights` are the firms' registered weights, by firm ID.
     """
     pool: Sequence[ModelSpec] = parse_model_pool(models)
-    evidence = stack_summaries(summaries, pool, sample_weights or {})
-    if previous and previous.header.embedding_space != evidence.embedding_space:
-        previous = None
-    initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
     cpu_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     thread_count = min(cpu_count, _MAX_THREAD_COUNT)
     with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
+        evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
+        if previous and previous.header.embedding_space != evidence.embedding_space:
+            previous = None
+        initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
         regions = fit_regions(evidence, initial_centers, settings, executor)
-        design = create_design(evidence, regions, settings)
+        design = create_design(evidence, regions, settings, executor)
         quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
         list(executor.map(Regression.fit, (quality, cost)))
         arrays = assemble_arrays(evidence, regions, quality, cost, executor)

@@ -3,6 +3,7 @@
 Work is split into chunks of a fixed size, so the result does not depend on the number of threads.
 """
 
+from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import Any, NamedTuple
 
@@ -22,6 +23,12 @@ class Clustering(NamedTuple):
 
     centers: NDArray[np.float32]
     labels: NDArray[np.intp]
+
+
+def run_on_chunks(function: Callable[[slice], None], row_count: int, executor: Executor | None) -> None:
+    """Call `function` on consecutive slices of `row_count` rows, in parallel if there is an executor."""
+    chunks = [slice(start, min(start + _TASK_ROW_COUNT, row_count)) for start in range(0, row_count, _TASK_ROW_COUNT)]
+    list((executor.map if executor and len(chunks) > 1 else map)(function, chunks))
 
 
 def compute_squared_norms(points: NDArray[Any]) -> NDArray[Any]:
@@ -51,17 +58,15 @@ def _search_centers(
     squared_norms, scaled_centers = compute_squared_norms(centers), np.ascontiguousarray(-2 * centers.T)
     chunk_row_count = min(max(_CHUNK_SCORE_COUNT // len(centers), 256), _TASK_ROW_COUNT)
 
-    def assign_rows(task_start: int) -> None:
-        task_stop = min(task_start + _TASK_ROW_COUNT, len(points))
-        for start in range(task_start, task_stop, chunk_row_count):
-            chunk = slice(start, min(start + chunk_row_count, task_stop))
+    def assign_rows(rows: slice) -> None:
+        for start in range(rows.start, rows.stop, chunk_row_count):
+            chunk = slice(start, min(start + chunk_row_count, rows.stop))
             scores = points[chunk] @ scaled_centers
             scores += squared_norms
             labels[chunk] = scores.argmin(axis=1)
             distances[chunk] = scores[np.arange(len(scores)), labels[chunk]]
 
-    task_starts = range(0, len(points), _TASK_ROW_COUNT)
-    list((executor.map if executor and len(task_starts) > 1 else map)(assign_rows, task_starts))
+    run_on_chunks(assign_rows, len(points), executor)
     return labels, distances
 
 

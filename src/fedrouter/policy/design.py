@@ -1,11 +1,12 @@
 """The regression design: each cell's region, firm, slope group and position within its region."""
 
+from concurrent.futures import Executor
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.clustering import Clustering, compute_squared_norms, fit_clusters
+from fedrouter.policy.clustering import Clustering, compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.regions import Regions, compute_residual_spectrum
 from fedrouter.policy.settings import PolicySettings
@@ -48,7 +49,7 @@ class Design:
     costs: NDArray[np.float32]  # [C]
 
 
-def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings) -> Design:
+def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings, executor: Executor) -> Design:
     model_count, region_count = evidence.model_count, len(regions.centers)
     points = regions.metric.compute_unit_points(regions.centers)
     group_count = int(np.clip(region_count // _REGIONS_PER_GROUP, 1, settings.max_group_count))
@@ -59,11 +60,13 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
     spreads = np.maximum(1 - squared_norms, 1e-3)
     directions, deviations, gains = _select_features(evidence, regions, spreads, settings)
     features, distances = np.empty((len(spreads), len(directions)), np.float32), np.empty_like(spreads)
-    for start in range(0, len(spreads), 1024):
-        rows = slice(start, start + 1024)
+
+    def project_centroids(rows: slice) -> None:
         residuals = evidence.centroids[rows] - regions.centers[regions.labels[rows]]
         features[rows] = residuals @ directions.T
         distances[rows] = compute_squared_norms(residuals) - compute_squared_norms(features[rows])
+
+    run_on_chunks(project_centroids, len(spreads), executor)
     features /= deviations
     distances = np.maximum(distances - spreads / evidence.sizes, 0).astype(np.float32)
 

@@ -1,6 +1,7 @@
 """One round's summaries, stacked into flat arrays."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import Any
 
@@ -44,20 +45,28 @@ def is_evidence_thin(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> 
 
 
 def stack_summaries(
-    summaries: Iterable[Summary], models: Sequence[ModelSpec], sample_weights: Mapping[str, int]
+    summaries: Iterable[Summary], models: Sequence[ModelSpec], sample_weights: Mapping[str, int], executor: Executor
 ) -> Evidence:
     """Validate and stack `summaries`. Models are matched by name, and those outside `models` are ignored."""
-    ordered = _validate_summaries(summaries)
-    firms = np.repeat(np.arange(len(ordered)), [len(summary.sizes) for summary in ordered])
+    ordered = _sort_summaries(summaries)
+    firms = np.repeat(np.arange(len(ordered)), [summary.sizes.size for summary in ordered])
     indices_by_name = {model.name: index for index, model in enumerate(models)}
     sums = np.zeros((3, len(models), len(firms)))
-    start = 0
-    for summary in ordered:
+    centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
+
+    def copy_summary(summary: Summary, start: int) -> None:
+        try:
+            summary.validate()
+        except InvalidSummaryError as error:
+            raise InvalidSummaryError(f"summary of firm_id={summary.firm_id!r}: {error}") from error
+        rows = slice(start, start + summary.sizes.size)
+        centroids[rows] = summary.centroids
         columns = [column for column, name in enumerate(summary.models) if name in indices_by_name]
         indices = [indices_by_name[summary.models[column]] for column in columns]
         for target, values in zip(sums, (summary.counts, summary.quality_sums, summary.cost_sums), strict=True):
-            target[indices, start : start + len(values)] = values.T[columns]
-        start += len(summary.sizes)
+            target[indices, rows] = values.T[columns]
+
+    list(executor.map(copy_summary, ordered, np.searchsorted(firms, np.arange(len(ordered)))))
     cell_models, cell_centroids = np.nonzero(sums[0])
     if len(cell_models) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
@@ -67,7 +76,7 @@ def stack_summaries(
         firm_ids=tuple(summary.firm_id for summary in ordered),
         model_count=len(models),
         embedding_space=ordered[0].embedding_space,
-        centroids=np.concatenate([summary.centroids for summary in ordered]),
+        centroids=centroids,
         sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
         cell_centroids=cell_centroids,
@@ -78,7 +87,7 @@ def stack_summaries(
     )
 
 
-def _validate_summaries(summaries: Iterable[Summary]) -> list[Summary]:
+def _sort_summaries(summaries: Iterable[Summary]) -> list[Summary]:
     entries = list(summaries) if isinstance(summaries, Iterable) else []
     if not entries or not all(isinstance(entry, Summary) for entry in entries):
         raise InvalidInputError("summaries must be a nonempty sequence of Summary objects")
@@ -88,10 +97,6 @@ def _validate_summaries(summaries: Iterable[Summary]) -> list[Summary]:
         if index > 0 and summary.firm_id == entries[index - 1].firm_id:
             raise InvalidInputError(f"{subject} occurs twice, expected one summary per firm")
         entries[0].embedding_space.check_match(summary.embedding_space, subject)
-        try:
-            summary.validate()
-        except InvalidSummaryError as error:
-            raise InvalidSummaryError(f"{subject}: {error}") from error
     return entries
 
 

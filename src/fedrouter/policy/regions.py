@@ -12,6 +12,7 @@ from fedrouter.policy.clustering import (
     compute_cluster_means,
     compute_squared_norms,
     fit_clusters,
+    run_on_chunks,
 )
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.settings import PolicySettings
@@ -20,7 +21,6 @@ MIN_REGION_FIRM_COUNT = 3
 # Centers are fitted on at most this many centroids; all centroids are then assigned.
 _MAX_FIT_ROW_COUNT = 131072
 _MAX_COVARIANCE_ROW_COUNT = 16384
-_CHUNK_ROW_COUNT = 4096
 _MIN_SEED_COUNT = 32
 _MAX_WHITENED_COUNT = 64
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
@@ -95,8 +95,12 @@ def fit_regions(
     if len(weights) > _MAX_FIT_ROW_COUNT:
         rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
-    chunks = np.array_split(evidence.centroids, 1 + len(weights) // _CHUNK_ROW_COUNT)
-    points = np.concatenate(list(executor.map(metric.compute_unit_points, chunks)))
+    points, distances = np.empty_like(evidence.centroids), np.empty(len(weights), np.float32)
+    run_on_chunks(
+        lambda chunk: np.copyto(points[chunk], metric.compute_unit_points(evidence.centroids[chunk])),
+        len(points),
+        executor,
+    )
     unit_centers = metric.compute_unit_points(initial_centers[:region_count])
     sample, sample_centroids, sample_weights = points[rows], evidence.centroids[rows], weights[rows]
     # k-means spends most centers on busy topics. Merging frees them, and the next pass seeds them elsewhere.
@@ -117,12 +121,11 @@ def fit_regions(
         unit_centers = normalize_rows(compute_cluster_means(clustering.centers, parents, totals).centers)
     labels = _assign_regions(points, unit_centers, evidence, executor)
 
-    def compute_distances(start: int) -> NDArray[np.float32]:
-        chunk = slice(start, start + _CHUNK_ROW_COUNT)
-        return compute_squared_norms(points[chunk] - unit_centers[labels[chunk]])
+    def fill_distances(chunk: slice) -> None:
+        distances[chunk] = compute_squared_norms(points[chunk] - unit_centers[labels[chunk]])
 
     # A centroid that fits no region still has a label, but should barely move that region's center.
-    distances = np.concatenate(list(executor.map(compute_distances, range(0, len(points), _CHUNK_ROW_COUNT))))
+    run_on_chunks(fill_distances, len(points), executor)
     typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
     weights = _equalize_firms(weights * typicalities, labels, typicalities > 0.5, evidence)
     return Regions(*compute_cluster_means(evidence.centroids, labels, weights), typicalities, metric)

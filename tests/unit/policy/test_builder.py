@@ -43,9 +43,9 @@ def test_query_far_from_every_topic_is_unfamiliar():
 
 def test_result_depends_on_neither_order_nor_core_count(monkeypatch):
     summaries = [create_summary(f"firm-{index}", centroid_count=256, dimension=16, seed=index) for index in range(20)]
-    expected = build_table_data(summaries, "a b c".split(), None, version=1).data.to_bytes()
+    expected = build_table_data(summaries, ["a", "b", "c"], None, version=1).data.to_bytes()
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0}, raising=False)
-    assert build_table_data(summaries[::-1], "a b c".split(), None, version=1).data.to_bytes() == expected
+    assert build_table_data(summaries[::-1], ["a", "b", "c"], None, version=1).data.to_bytes() == expected
 
 
 def test_table_names_its_parent_and_no_firm():
@@ -191,7 +191,7 @@ def test_extreme_valid_summaries_give_a_usable_table(quality, cost, count):
     arrays = {"counts": counts, "quality_sums": quality * counts, "cost_sums": cost * counts}
     arrays["centroids"] = np.tile(np.float32([1, 0]), (8, 1))
     summaries = [replace(create_summary(f"firm-{index}", dimension=2), **arrays) for index in range(4)]
-    table = build_table(summaries, "a b c".split(), build_table(summaries, "a b c".split()))
+    table = build_table(summaries, ["a", "b", "c"], build_table(summaries, ["a", "b", "c"]))
     decision = RoutingTable.from_bytes(table.to_bytes()).route([1, 0])
     assert decision.expected_quality == pytest.approx(quality, abs=0.02)
     assert decision.expected_cost == pytest.approx(cost, rel=0.01)
