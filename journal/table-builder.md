@@ -1,0 +1,133 @@
+# The table builder's estimator
+
+## The problem
+
+The coordinator sees only centroids and per-model means. A prototype, on one synthetic world of 400 firms, gave:
+
+| Method | Regret |
+|---|---|
+| Each firm's own router | 0.0846 |
+| Published two-pass method, best K (2,048) | 0.0206 |
+| One upload, pooled means, K = 1,024 | 0.0255 |
+| + shrinkage, grader offsets, weight cap | 0.0194 |
+| + linear term within regions, hand-set ridge | 0.0071 to 0.0077 |
+
+Its penalties did not transfer. Where quality is constant within a topic, the linear term raised regret from 0.0017
+to between 0.0020 and 0.0202, and on RouterBench the full prototype scored 0.721, below the published 0.723.
+
+## The design
+
+One generalized linear mixed model per target, with every variance fitted by marginal likelihood
+(`docs/policy.md`). Its first version scored **0.0028** on the prototype's own world and summaries, with 548 regions
+instead of 2,048. We changed the table's link from an algebraic sigmoid to a logistic curve first, so that skill and
+difficulty add; that change was not measured by itself.
+
+We considered a neural network on the centroids and did not build it. Validation on centroids cannot see the error
+that matters, which is noise amplified on single queries, and a closed-form posterior also gives the margins.
+
+## What each part gains by itself
+
+`python -m benchmarks.policy.ablation`, tuning seeds, with the release ledger. Cells are 1,000 times the regret, with
+the region count. Lower is better, except for RouterBench (10 seeds). Changing only the clustering seed moves the
+36-firm columns by 5% to 10%, and RouterBench by 0.0003.
+
+| Change | default, twentieth | confounded, twentieth | rare-topics, twentieth | default, 36-firms | flat, 36-firms | RouterBench |
+|---|---|---|---|---|---|---|
+| Defaults | 3.25 (411) | 3.53 (415) | 5.79 (853) | 8.87 (274) | 5.25 (272) | 0.7290 |
+| No slopes | 18.36 (411) | 20.28 (415) | 17.77 (853) | 25.74 (274) | 5.39 (272) | 0.7291 |
+| One slope group | 3.75 (411) | 3.81 (415) | 6.22 (853) | 9.31 (274) | 5.25 (272) | 0.7290 |
+| No floor or gate on slopes | 4.02 (411) | 4.24 (415) | 6.32 (853) | 11.49 (274) | 6.08 (272) | 0.7289 |
+| No firm effects | 4.73 (411) | 8.61 (415) | 7.50 (853) | 12.78 (274) | 10.14 (272) | 0.7293 |
+| Grader offset only | 3.50 (411) | 4.50 (415) | 6.13 (853) | 9.23 (274) | 5.78 (272) | 0.7293 |
+| No selection term | 3.25 (411) | 7.89 (415) | 5.79 (853) | 8.86 (274) | 5.25 (272) | 0.7292 |
+| Equal correlations between models | 3.38 (411) | 3.60 (415) | 5.96 (853) | 9.12 (274) | 4.72 (272) | 0.7278 |
+| One tree | 3.26 (411) | 3.52 (415) | 5.82 (853) | 9.31 (274) | 5.15 (272) | 0.7285 |
+| No smoothing | 3.25 (411) | 3.54 (415) | 5.79 (853) | 8.98 (274) | 5.29 (272) | 0.7249 |
+| No leverage correction | 3.25 (411) | 3.54 (415) | 5.80 (853) | 8.87 (274) | 5.23 (272) | 0.7287 |
+| No mixture variance | 3.27 (411) | 3.54 (415) | 6.49 (853) | 9.08 (274) | 5.74 (272) | 0.7287 |
+| No whitening | 3.37 (372) | 3.71 (388) | 5.96 (841) | 9.61 (286) | 5.38 (285) | 0.7290 |
+| No merging | 3.62 (695) | 3.76 (710) | 6.54 (948) | 10.63 (466) | 4.84 (444) | 0.7276 |
+| No margin | 3.24 (411) | 3.53 (415) | 5.84 (853) | 9.08 (274) | 5.17 (272) | 0.7289 |
+| No rule for thin evidence | 3.09 (411) | 3.38 (415) | 5.37 (853) | 8.53 (274) | 4.65 (272) | 0.7289 |
+| At most 256 regions | 4.57 (237) | 5.09 (229) | 17.33 (256) | 10.69 (212) | 5.79 (208) | 0.7290 |
+| At most 512 regions | 3.37 (362) | 3.68 (356) | 11.35 (502) | 9.00 (272) | 5.37 (266) | 0.7290 |
+| At most 2,048 regions | 3.32 (467) | 3.54 (450) | 5.03 (977) | 9.12 (278) | 4.98 (284) | 0.7290 |
+
+The RouterBench entry for "No smoothing" includes a fault that was fixed afterwards (see `thin-evidence.md`). Since
+then, smoothing gains 0.0023 (0.7267 to 0.7290, 20 seeds).
+
+### Slopes
+
+Slopes are the largest gain, and the part that can go wrong. Centroids that mix topics vary in directions where
+single queries are mostly noise. Three measures keep slopes out of those directions:
+
+- Features are the principal directions of the centroids within regions, with a gain that falls as the centroids'
+  variance drops below a tenth of the queries'. The latter comes free from the centroid's norm.
+- Centroids far from their region are down-weighted in that analysis. This cut the feature count at 36 firms from
+  about 22 to 12, the true number of latent factors.
+- A level of slopes counts only if the data determine most of its prior variance. On RouterBench, ungated slopes cost
+  0.003. With the gate and a smaller initial variance they cost nothing, and gain nothing.
+
+### Selection
+
+Where firms sent hard queries to expensive models, regret was 2.8 times the default world's. We first meant to use a
+model's price rank within its firm as a covariate, but that is confounded with lenient graders. Instead, a multinomial
+regression per firm measures how its model shares vary with the difficulty of its centroids. That slope, times one
+fitted coefficient, is the shift within a centroid. It removes the excess and is inert elsewhere.
+
+### RouterBench
+
+The first version scored 0.7254, and 20 iterations instead of 10 lowered that to 0.7212. The noise variance came from
+in-sample residuals, so it fell as the fit improved, which raised the weights again. Dividing by one minus the
+leverage gained 0.0023 then. After the later changes it gains 0.0003.
+
+Substituting full information showed where the rest was: true costs gained nothing, and true qualities per region
+gained 0.0085. Options tried on 12 seeds, from 0.7262:
+
+| Option | Score |
+|---|---|
+| Gaussian process over the centroids, best of 5 settings | 0.7274 |
+| Gaussian process over the regions instead of the tree, best of 6 | 0.7267 |
+| Shrinking all qualities 30% toward the model's mean | 0.7254 |
+| Soft assignment of each query to all regions | 0.7287 |
+| The same kernel applied once to the regions' centers | 0.7285 |
+| ... plus its gradient as slopes | 0.7286 |
+
+So smoothing at build time gives the gain of soft assignment at no cost per decision. A fixed bandwidth is unusable:
+the one that suits RouterBench multiplies the held-out error by 11 on sharp topics. Cross-validation on centroids picks
+half the best bandwidth for queries, so the rule widens it in proportion to the gain that validation found.
+
+A sweep of 20 other settings moved the score by at most +0.0008. Client clusters of 30 to 160 queries differed by
+0.0015 at most, with no consistent order, and 80 instead of 40 raised simulated regret by 5% to 10%.
+
+Early runs used split seeds 100 to 109, so the reported seeds were moved to 301 to 305.
+
+## Region count
+
+Time per decision in a batch, on one core of a loaded machine (median of 15 alternating runs, 14 models):
+
+| Regions | Features | Microseconds | Table size |
+|---|---|---|---|
+| 256 | 12 | 1.05 | 0.28 MB |
+| 512 | 0 / 12 / 32 | 1.20 / 1.37 / 1.50 | 0.53 / 0.56 / 0.61 MB |
+| 1,024 | 12 | 2.04 | 1.1 MB |
+| 2,048 | 12 | 3.17 | 2.2 MB |
+
+Merging lets the data choose: about 410 regions for 384 topics, and 850 with 600 rare topics added. It is both faster
+and 10% better than not merging. The limit of 1,024 seeds costs the rare-topics world 13% against 2,048, but the
+build's clustering time is linear in it, and the build has a budget of 5 s.
+
+One pass of four k-means iterations spends most centers on busy topics. Seeding, merging, seeding again and one
+iteration gained 6% on rare topics with fewer passes over the data.
+
+## What failed or was left
+
+- **Variation that is not linear.** On the `nonlinear` family we reach 0.0102 at full size. A per-area linear model
+  fitted to the ground truth with the true topics reaches 0.0099, so no estimator of this table format can meet the
+  target there. 2,000 unmerged regions gave 0.0103. Quadratic features would need a new kernel; we estimated their
+  signal in centroids at a third to a tenth of the linear one's, and did not build them.
+- **Shrinking the covariance toward a factor model** (rank 1 or 2) instead of equal correlations: no change beyond
+  noise. Strong shrinkage gains 10% on `flat` at 36 firms and costs RouterBench 0.001, so we kept it weak.
+- **A margin proportional to the variance** instead of the standard deviation: 1%, within noise.
+- **Decomposing mixed centroids** into several regions was not built. At 36 firms, over 80% of the regret is on
+  queries that match their region well; the cause is models that only 1 to 4 firms tried.

@@ -1,0 +1,43 @@
+# Thin evidence
+
+A cheap, poor model that looks best on 15 samples from 2 firms may get at most 1% of that region's traffic. Shrinkage
+and a margin of 0.3 standard deviations gave it 67% to 95% in the benchmark's trials. Their regions are far from all
+others, so the prior is wide, and 40 trials in one build widened it further.
+
+Figures are on tuning seeds: the lucky model's share in two worlds of 36 firms, 1,000 times the regret of the `flat`
+world (4.7 to 4.8 without a rule), and RouterBench (0.7286 to 0.7289 without a rule).
+
+| Rule | Lucky share | Regret | RouterBench |
+|---|---|---|---|
+| Ignore thin evidence that is 1.5 standard deviations above the prior | 40%, 31% | 4.8 | 0.7289 |
+| Thin evidence never raises a bound | 23%, 2% | 5.0 | 0.7291 |
+| ... and 2 standard deviations of margin | 0.4%, 0% | 6.1 | 0.7233 |
+| ... with a margin that grows faster than the deviation, only if the samples look near the best | 0%, 0% | 5.3 | 0.7200 |
+| ... only if the prior ranks the model below the region's best | 6%, 0% | 5.2 | 0.7289 |
+| ... instead only if it is cheaper than the region's best | 0.4%, 2.5% | 5.2 | 0.7280 |
+| ... instead only if it is worse overall than a model with enough evidence there | 0.4%, 0% | 5.0 | 0.7288 |
+| Final: that condition, graded by strength, with a capped penalty | 0%, 0% | 5.2 | 0.7290 |
+
+A margin of 2 standard deviations for every thin or empty cell, the textbook bound, raised regret by 50% and scored
+0.708 on RouterBench. Our first rule called evidence thin below 3 firms at any sample count; it nearly doubled the
+regret at 36 firms, where most models have one or two firms in a region.
+
+The final rule has a price: 4% to 13% more regret in the ablation. It is also not monotone, since a model with a few
+samples can have a lower bound than one with none. We accepted both, because a wrong switch to a poor model is the
+failure that users named.
+
+## Two later faults
+
+- On RouterBench a third of all samples are in thin cells. The rule was damped by the smoothing there, and when
+  cross-validation chose little smoothing, single seeds fell to 0.710. The rule now fades out by the share of thin
+  samples. The worst of 20 seeds is then 0.723.
+- Where firms' preferences differ widely, each firm has about one vote in a model's overall level, so 7 lucky samples
+  could raise a model everywhere. Such stray samples are now left out of the fit, and a model with no region of
+  sufficient evidence needs 100 samples in total. Twelve trials in one build (180 samples of a model that nobody else
+  tried) still get 70%.
+
+## The opposite case
+
+A truly better model with 500 samples from 5 firms won 94% to 100%, except among rare topics (74%). There, centroids
+of dissolved regions moved the new region's center. Down-weighting far centroids in the center gave 93%. That let one
+firm set the center of a region whose other two firms were outliers, so such regions now weigh their firms equally.
