@@ -21,8 +21,8 @@ SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 _MAX_ORIGIN_NORM = 0.6
 # Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to this, that cannot saturate.
 _MAX_WEIGHT = 63
-# Each call that releases the GIL costs a thread switch, which outweighs the cache misses of a large tile.
-_TILE_ROW_COUNT = 4096
+# Tiles of 4,096 rows save thread switches, but add over 200 MiB of allocator arenas.
+_TILE_ROW_COUNT = 1024
 # Below this, building an ONNX Runtime session takes longer than the product itself.
 _MIN_SESSION_ROW_COUNT = 2048
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.

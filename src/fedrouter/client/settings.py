@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from fedrouter.cores import count_usable_cores
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE
 
@@ -56,6 +57,5 @@ class ReleaseSettings:
 
     def get_thread_count(self) -> int:
         requested = os.environ.get("OMP_NUM_THREADS", "")
-        cpu_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-        default = int(requested) if requested.isdecimal() else min(cpu_count, _MAX_DEFAULT_THREAD_COUNT)
+        default = int(requested) if requested.isdecimal() else min(count_usable_cores(), _MAX_DEFAULT_THREAD_COUNT)
         return self.thread_count or max(default, 1)

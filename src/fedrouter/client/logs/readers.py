@@ -18,6 +18,7 @@ from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.csv_reader import read_csv
 from fedrouter.client.logs.json_reader import read_json
 from fedrouter.client.logs.parquet_reader import describe_row_group, list_row_groups, read_parquet
+from fedrouter.cores import count_usable_cores
 from fedrouter.errors import InvalidLogError
 
 ResultT = TypeVar("ResultT")
@@ -96,8 +97,7 @@ def compute_fingerprints(segments: Sequence[Segment]) -> list[bytes]:
 
 
 def _get_thread_count() -> int:
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return min(core_count, MAX_THREAD_COUNT)
+    return min(count_usable_cores(), MAX_THREAD_COUNT)
 
 
 def map_batches(
