@@ -20,6 +20,14 @@ from fedrouter.router.settings import (
 
 app = typer.Typer(no_args_is_help=True)
 
+HostOption = Annotated[str, typer.Option(help="Any address but loopback needs TLS.")]
+PortOption = Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free port.")]
+TokenFileOption = Annotated[
+    Path | None, typer.Option(help="The callers' bearer token. By default DATA_DIRECTORY/token is generated.")
+]
+TlsCertificateOption = Annotated[Path | None, typer.Option(help="PEM certificate chain.")]
+TlsKeyOption = Annotated[Path | None, typer.Option(help="PEM private key.")]
+
 
 @app.callback()
 def describe_group() -> None:
@@ -30,12 +38,10 @@ def describe_group() -> None:
 def serve_router(
     credentials: CredentialsOption,
     data_directory: Annotated[Path, typer.Option(help="Holds tables, the version floor and the audit log.")],
-    host: Annotated[str, typer.Option(help="Any address but loopback needs TLS.")] = "127.0.0.1",
-    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free port.")] = 8700,
+    host: HostOption = "127.0.0.1",
+    port: PortOption = 8700,
     workers: Annotated[int, typer.Option(min=1, max=256, help="HTTP processes; at most one per core.")] = 1,
-    token_file: Annotated[
-        Path | None, typer.Option(help="The callers' bearer token. By default DATA_DIRECTORY/token is generated.")
-    ] = None,
+    token_file: TokenFileOption = None,
     name: Annotated[str | None, typer.Option(help="Shown to the operator. By default the host name.")] = None,
     floor_directory: Annotated[
         Path | None, typer.Option(help="Holds the second version floor; never restore it. By default in memory.")
@@ -50,8 +56,8 @@ def serve_router(
     on_audit_failure: Annotated[
         AuditFailurePolicy, typer.Option(help="On a full disk, serve unrecorded (drop) or reply 503 (block).")
     ] = "drop",
-    tls_certificate: Annotated[Path | None, typer.Option(help="PEM certificate chain.")] = None,
-    tls_key: Annotated[Path | None, typer.Option(help="PEM private key.")] = None,
+    tls_certificate: TlsCertificateOption = None,
+    tls_key: TlsKeyOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Follow the coordinator and serve decisions until SIGTERM."""

@@ -2,17 +2,16 @@
 
 import codecs
 import math
-import tomllib
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 
 import msgspec
 
 from fedrouter.client.log_source import IdentifierKind
 from fedrouter.embedders.settings import EmbedderSettings
-from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.settings_files import load_settings_file
 
 MAX_COST_USD = 1000.0
 
@@ -83,18 +82,4 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
 
 def load_log_config(path: PathLike) -> LogConfig:
     """Read a log config. Relative paths in it are relative to its directory."""
-    directory = Path(path).absolute().parent
-
-    def resolve_path(_: type, value: Any) -> Path:
-        return directory / Path(value).expanduser()
-
-    try:
-        settings = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
-        if not settings:
-            # An emptied file would otherwise lift every exclusion without a word.
-            raise InvalidInputError(f"log config {str(path)!r} has no setting; omit --log-config to use the defaults")
-        return msgspec.convert(settings, LogConfig, strict=False, dec_hook=resolve_path)
-    except UnicodeError:
-        raise InvalidInputError(f"log config {str(path)!r} is not UTF-8 text") from None
-    except (OSError, tomllib.TOMLDecodeError, msgspec.ValidationError, RecursionError) as error:
-        raise InvalidInputError(f"cannot read log config {str(path)!r}: {error}") from error
+    return load_settings_file(path, LogConfig, "log config", "omit --log-config to use the defaults")

@@ -74,6 +74,10 @@ def load_token(path: Path, create: bool = False) -> bytes:
 
 
 def check_token(head: RequestHead, token: bytes) -> None:
-    scheme, _, credential = head.headers.get(b"authorization", b"").partition(b" ")
+    check_authorization(head.headers.get(b"authorization", b""), token)
+
+
+def check_authorization(header_value: bytes, token: bytes) -> None:
+    scheme, _, credential = header_value.partition(b" ")
     if scheme.lower() != b"bearer" or not hmac.compare_digest(credential.strip(), token):
         raise AuthenticationError("the request needs the header 'Authorization: Bearer TOKEN' with this server's token")

@@ -1,0 +1,1 @@
+"""An OpenAI-compatible gateway that chooses the model for `model="auto"`."""

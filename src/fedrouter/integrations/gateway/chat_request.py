@@ -1,0 +1,66 @@
+"""Decodes only those fields of a chat completion request that routing needs."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.integrations.context_size import BYTES_PER_TOKEN
+from fedrouter.integrations.gateway.upstream import JsonObject
+from fedrouter.integrations.text_router import FIELD_NAME
+from fedrouter.router.options import RouteOptions
+from fedrouter.router.request_decoding import decode_json
+
+# These definitions become part of the prompt.
+_PROMPT_FIELDS = ("tools", "functions", "response_format")
+_OPTION_NAMES = frozenset(RouteOptions.__struct_fields__)
+_DEFAULT_OPTIONS = RouteOptions()
+_NULL = msgspec.Raw(b"null")
+
+
+@dataclass(frozen=True, repr=False)
+class ChatRequest:
+    """`document` holds the caller's bytes of every field except the routing parameters."""
+
+    document: JsonObject
+    model: str
+    messages: list[dict[str, Any]]
+    is_stream: bool
+    options: RouteOptions
+    extra_token_count: int
+
+
+def decode_chat_request(body: bytes) -> ChatRequest:
+    document = decode_json(body, JsonObject)
+    if misplaced_names := sorted(document.keys() & _OPTION_NAMES):
+        # Forwarding `allowed_models` as an unknown field would silently lift the restriction.
+        raise InvalidInputError(f'routing parameters {misplaced_names} belong in the object "{FIELD_NAME}"')
+    options = _decode_field(document, FIELD_NAME, RouteOptions) or _DEFAULT_OPTIONS
+    document.pop(FIELD_NAME, None)
+    model, messages = _decode_field(document, "model", str), _decode_field(document, "messages", list[dict[str, Any]])
+    if not model or not messages:
+        raise InvalidInputError('the request needs "model" and a non-empty array "messages"')
+    output_token_count = _decode_field(document, "max_completion_tokens", int) or _decode_field(
+        document, "max_tokens", int
+    )
+    definition_size = sum(len(document.get(name, b"")) for name in _PROMPT_FIELDS)
+    return ChatRequest(
+        document,
+        model,
+        messages,
+        bool(_decode_field(document, "stream", bool)),
+        options,
+        max(output_token_count or 0, 0) + definition_size // BYTES_PER_TOKEN,
+    )
+
+
+def _decode_field(document: JsonObject, name: str, field_type: type[Any]) -> Any:
+    """Return None for a missing or null field."""
+    content = document.get(name)
+    if content is None or content == _NULL:
+        return None
+    try:
+        return decode_json(content, field_type)
+    except InvalidInputError as error:
+        raise InvalidInputError(f'field "{name}": {error}') from None

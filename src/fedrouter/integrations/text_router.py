@@ -1,0 +1,117 @@
+"""Routes chat messages: the part that the gateway and the LiteLLM plug-in share."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.embedders import Embedder, extract_query_text
+from fedrouter.errors import EmbeddingSpaceError, NoEligibleModelError, RetryLaterError
+from fedrouter.integrations.context_size import estimate_token_count, select_fitting_models
+from fedrouter.policy.decision import Decision, check_parameters
+from fedrouter.policy.table import RoutingTable
+from fedrouter.router.in_process import Router
+from fedrouter.router.options import RouteOptions
+
+# The key of a request's routing parameters, and of the decision in a reply.
+FIELD_NAME = "fedrouter"
+
+
+class DecisionReport(msgspec.Struct, frozen=True, gc=False):
+    """What a caller learns about the decision for the model that answered."""
+
+    model: str
+    table_version: int
+    decision_id: str
+    expected_quality: float
+    expected_cost: float
+    is_unfamiliar: bool
+    is_exploration: bool
+    failed_models: tuple[str, ...]
+
+    def create_headers(self) -> dict[str, str]:
+        return {
+            "x-fedrouter-model": self.model,
+            "x-fedrouter-table-version": str(self.table_version),
+            "x-fedrouter-decision-id": self.decision_id,
+        }
+
+
+@dataclass(frozen=True, repr=False)
+class PreparedQuery:
+    """An embedded request. `models` are the allowed ones whose context is large enough."""
+
+    embedding: NDArray[np.float32]
+    models: list[str]
+    options: RouteOptions
+
+
+class TextRouter:
+    """`cost_weight` applies to requests that have none."""
+
+    def __init__(self, router: Router, embedder: Embedder, cost_weight: float) -> None:
+        check_parameters(cost_weight, 0, 0)
+        self._router, self._embedder, self._cost_weight = router, embedder, float(cost_weight)
+
+    def get_table(self) -> RoutingTable:
+        """Raise RetryLaterError unless there is a table for the embedder's space."""
+        table = self._router.table
+        try:
+            table.embedding_space.check_match(self._embedder.embedding_space, "the configured embedder")
+        except EmbeddingSpaceError as error:
+            raise RetryLaterError(str(error), error.code) from None
+        return table
+
+    async def prepare_query(
+        self,
+        messages: object,
+        context_tokens_by_model: Mapping[str, int | None],
+        options: RouteOptions,
+        extra_token_count: int = 0,
+    ) -> PreparedQuery:
+        """`context_tokens_by_model` lists the reachable models; a limit in it overrides the pool's."""
+        limits_by_model = {
+            model.name: context_tokens_by_model[model.name] or model.context_tokens
+            for model in self.get_table().data.header.models
+            if model.name in context_tokens_by_model
+            and (options.allowed_models is None or model.name in options.allowed_models)
+        }
+        if not limits_by_model:
+            raise NoEligibleModelError(
+                f"none of models={list(context_tokens_by_model)} is both in the table's pool and in allowed_models"
+            )
+        models = select_fitting_models(limits_by_model, estimate_token_count(messages) + extra_token_count)
+        embeddings = await self._embedder.embed_texts_async([extract_query_text(messages)])
+        return PreparedQuery(embeddings[0], models, options)
+
+    def route_query(
+        self, query: PreparedQuery, failed_models: Collection[str], avoided_models: Collection[str] = ()
+    ) -> DecisionReport:
+        """Make a new decision without `failed_models`, so that its ID names the model that is called.
+
+        One of `avoided_models` is chosen only if no other model is eligible.
+        """
+        try:
+            decision = self._route_without(query, {*failed_models, *avoided_models})
+        except NoEligibleModelError:
+            if not avoided_models:
+                raise
+            decision = self._route_without(query, failed_models)
+        return DecisionReport(
+            decision.model, decision.table_version, str(decision.decision_id), decision.expected_quality,
+            decision.expected_cost, decision.is_unfamiliar, decision.is_exploration, tuple(failed_models),
+        )  # fmt: skip
+
+    def _route_without(self, query: PreparedQuery, excluded_models: Collection[str]) -> Decision:
+        options = query.options
+        return self._router.route(
+            query.embedding,
+            self._cost_weight if options.cost_weight is None else options.cost_weight,
+            allowed_models=[model for model in query.models if model not in excluded_models],
+            min_quality=options.min_quality,
+            max_cost=options.max_cost,
+            min_table_version=options.min_table_version,
+            embedding_space=options.embedding_space,
+        )

@@ -1,0 +1,130 @@
+"""The simulated models and their embedder behind the OpenAI API. The same text is always the same query."""
+
+import base64
+import functools
+import re
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+import xxhash
+from aiohttp import web
+
+from fedrouter.embedders import EmbedderSettings, extract_query_text
+from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.integrations.context_size import estimate_token_count
+from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
+from fedrouter.integrations.gateway.completions import create_json_response
+from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
+from fedrouter.integrations.gateway.upstream import encode_error
+from fedrouter.router.request_decoding import decode_json
+from fedrouter.simulation.world import Queries, World
+
+# Only this prefix identifies a query, so that the embedder's truncation does not change it.
+_PREFIX_LENGTH = 1000
+_FIRM_PATTERN = re.compile(r"firm-([0-9]{1,6})")
+
+
+class _ChatRequest(msgspec.Struct):
+    model: str
+    messages: list[Any]
+    stream: bool | None = None
+    stream_options: dict[str, Any] | None = None
+
+
+class _EmbeddingRequest(msgspec.Struct):
+    model: str
+    input: str | list[str]
+    encoding_format: str | None = None
+
+
+def get_text_query(world: World, text: str) -> tuple[int, int, Queries]:
+    """Return the firm index, random stream and query of a text. "firm-003" in it selects that firm's topics."""
+    prefix = text[:_PREFIX_LENGTH]
+    stream = xxhash.xxh3_64_intdigest(prefix.encode())
+    match = _FIRM_PATTERN.search(prefix)
+    firm_index = (int(match[1]) if match else stream) % world.firm_count
+    return firm_index, stream, world.sample_queries(firm_index, 1, stream)
+
+
+def create_embedder_settings(world: World, base_url: str) -> EmbedderSettings:
+    """Each world has its own embedding space."""
+    name = f"simulated-{world.family}-{world.seed}"
+    return EmbedderSettings(model=name, dimension=world.embedding_space.dimension, base_url=base_url)
+
+
+def format_gateway_config(world: World, base_url: str) -> str:
+    embedder = create_embedder_settings(world, base_url)
+    tables = [f'[embedder]\nmodel = "{embedder.model}"\ndimension = {embedder.dimension}\n']
+    tables += [f"[upstreams.{model}]\n" for model in world.models]
+    return "\n".join(f'{table}base_url = "{base_url}"\n' for table in tables)
+
+
+def create_application(world: World) -> web.Application:
+    application = web.Application(middlewares=[_convert_errors], client_max_size=MAX_BODY_SIZE)
+    application.router.add_post("/v1/chat/completions", functools.partial(_complete_chat, world))
+    application.router.add_post("/v1/embeddings", functools.partial(_create_embeddings, world))
+    return application
+
+
+@web.middleware
+async def _convert_errors(
+    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except FedRouterError as error:
+        return create_json_response(encode_error(error.http_status, error.code, str(error)), error.http_status)
+
+
+async def _create_embeddings(world: World, request: web.Request) -> web.Response:
+    fields = decode_json(await request.read(), _EmbeddingRequest)
+    texts = [fields.input] if isinstance(fields.input, str) else fields.input
+    entries = []
+    for index, text in enumerate(texts):
+        vector = get_text_query(world, text.strip())[2].embeddings[0].astype("<f4")
+        embedding = base64.b64encode(vector.data).decode() if fields.encoding_format == "base64" else vector.tolist()
+        entries.append({"object": "embedding", "index": index, "embedding": embedding})
+    usage = dict.fromkeys(("prompt_tokens", "total_tokens"), estimate_token_count(texts))
+    reply = {"object": "list", "model": fields.model, "data": entries, "usage": usage}
+    return create_json_response(msgspec.json.encode(reply))
+
+
+async def _complete_chat(world: World, request: web.Request) -> web.StreamResponse:
+    """The field `simulation` holds the firm's grade and the cost, and their expected values."""
+    fields = decode_json(await request.read(), _ChatRequest)
+    if fields.model not in world.all_models:
+        raise NotFoundError(f"model is unknown, expected one of {world.all_models}", "model_not_found")
+    model_index = world.all_models.index(fields.model)
+    firm_index, stream, query = get_text_query(world, extract_query_text(fields.messages))
+    evaluation = world.evaluate_models(firm_index, query, model_index, stream + model_index)
+    outcome = {
+        "quality": float(evaluation.quality[0]),
+        "cost": float(evaluation.cost[0]),
+        "expected_quality": float(query.quality[0, model_index]),
+        "expected_cost": float(query.cost[0, model_index]),
+    }
+    tokens = ["Simulated", " answer", " of", f" {fields.model}", " on", " topic", f" {query.topics[0]}", "."]
+    prompt_token_count = estimate_token_count(fields.messages)
+    usage = {
+        "prompt_tokens": prompt_token_count,
+        "completion_tokens": len(tokens),
+        "total_tokens": prompt_token_count + len(tokens),
+    }
+    header = {"id": f"chatcmpl-{stream:x}", "created": int(time.time()), "model": fields.model}
+    if not fields.stream:
+        choice = {"index": 0, "message": {"role": "assistant", "content": "".join(tokens)}, "finish_reason": "stop"}
+        reply = {**header, "object": "chat.completion", "choices": [choice], "usage": usage, "simulation": outcome}
+        return create_json_response(msgspec.json.encode(reply))
+    deltas = [{"role": "assistant", "content": ""}, *({"content": token} for token in tokens)]
+    chunks: list[dict[str, Any]] = [{"choices": [{"index": 0, "delta": delta}]} for delta in deltas]
+    chunks.append({"choices": [{"index": 0, "delta": {}, "finish_reason": "stop"}], "simulation": outcome})
+    if (fields.stream_options or {}).get("include_usage"):
+        chunks.append({"choices": [], "usage": usage})
+    response = web.StreamResponse(headers={"content-type": "text/event-stream"})
+    await response.prepare(request)
+    for chunk in chunks:
+        await response.write(encode_event(msgspec.json.encode({**header, "object": "chat.completion.chunk", **chunk})))
+    await response.write_eof(encode_event(DONE_DATA))
+    return response

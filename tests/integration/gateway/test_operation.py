@@ -1,0 +1,173 @@
+"""Start-up, TLS, outages, shutdown and logs of the gateway."""
+
+import socket
+import ssl
+import threading
+
+import httpx
+import openai
+import psutil
+import pytest
+import trustme
+
+from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
+from tests.support.cluster import run_command, wait_until
+from tests.support.connect_proxy import run_connect_proxy
+from tests.support.gateway import create_completion, format_toml
+from tests.support.logs import MARKER, serve_embeddings
+from tests.support.mock_upstream import DONE_EVENT, encode_chunk, reply_with_error, reply_with_events, run_mock_upstream
+
+
+def send_raw_request(gateway, content):
+    url = httpx.URL(gateway.url)
+    with socket.create_connection((url.host, url.port), 30) as connection:
+        connection.sendall(content)
+        return connection.recv(65536)
+
+
+def test_marker_is_in_no_log_or_data_file(start_gateway, upstream, services):
+    models = services.models
+    upstream.handlers = {
+        models[0]: reply_with_error(503),
+        models[1]: reply_with_events(f"data: {MARKER}\n\n".encode()),
+        models[2]: reply_with_events(encode_chunk(models[2], MARKER)),
+    }
+    with (
+        serve_embeddings(statuses=[400, 503, 503]) as embeddings,
+        start_gateway(
+            {model: {"base_url": upstream.url} for model in models},
+            embedder=services.embedder | {"base_url": embeddings.url},
+        ) as gateway,
+    ):
+        for expected_message in ("http_status=400", "http_status=503", "the answer is incomplete"):
+            with pytest.raises(openai.APIError, match=expected_message) as caught:
+                list(create_completion(gateway, MARKER, stream=True))
+            assert MARKER not in str(caught.value)
+        decision_id = create_completion(gateway, MARKER, model=models[3]).fedrouter["decision_id"]
+        assert gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1, "cost": 1}).is_success
+        for template in (
+            '{"model": "auto", "messages": ["X"]}',
+            '{"model": "X", "messages": [{}]}',
+            '{"model": "auto", "messages": [{}], "fedrouter": {"X": 1}}',
+            '{"model": "auto", "messages": [{"content": "X\\ud83d"}]}',
+            '{"model": "auto", "messages": [{"X": ' + "[" * 100_000,
+            '{"decision_id": "X", "quality": 1, "cost": 1}',
+            "X",
+        ):
+            for path in ("/v1/chat/completions", "/v1/feedback", f"/{MARKER}"):
+                response = gateway.http.post(path, content=template.replace("X", MARKER))
+                assert response.is_client_error and MARKER not in response.text
+        head = f"POST /v1/chat/completions HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {gateway.token}\r\n"
+        for ending in (
+            f"{MARKER}\r\n\r\n",
+            f"transfer-encoding: chunked\r\n\r\n{MARKER}\r\n",
+            f"content-encoding: gzip\r\ncontent-length: {len(MARKER)}\r\n\r\n{MARKER}",
+        ):
+            assert b" 400 " in send_raw_request(gateway, (head + ending).encode())
+        assert b" 413 " in send_raw_request(gateway, f"{head}content-length: {MAX_BODY_SIZE + 1}\r\n\r\n".encode())
+        assert b" 100 " in send_raw_request(
+            gateway, f"{head}content-length: 2\r\nexpect: 100-continue\r\n\r\n".encode()
+        )
+    assert all(MARKER.encode() in body for _, body in upstream.requests) and len(upstream.requests) == 4
+    log_text = gateway.log_path.read_text()
+    assert log_text.count("upstream failed") == 2 and "request failed" not in log_text
+    paths = [gateway.log_path, *gateway.data_directory.rglob("*"), *services.federation.directory.rglob("*")]
+    assert [path for path in paths if path.is_file() and MARKER.encode() in path.read_bytes()] == []
+
+
+def test_unreachable_and_stalled_upstreams(start_gateway, upstream, services):
+    unreachable_model, stalled_model, healthy_model = services.models[:3]
+    upstream.handlers[stalled_model] = reply_with_events(threading.Event())
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        upstreams = {
+            unreachable_model: {"base_url": f"http://127.0.0.1:{closed_port.getsockname()[1]}/v1"},
+            stalled_model: {"base_url": upstream.url, "timeout_seconds": 0.2},
+            healthy_model: {"base_url": upstream.url, "model": "provider/large"},
+        }
+        with start_gateway(upstreams) as gateway:
+            completion = create_completion(gateway)
+            assert (completion.model, completion.fedrouter["model"]) == ("provider/large", healthy_model)
+            assert completion.fedrouter["failed_models"] == [unreachable_model, stalled_model]
+            # A model in its cooldown is still tried when it is the only eligible one.
+            with pytest.raises(openai.InternalServerError, match="ClientConnectorError"):
+                create_completion(gateway, model=unreachable_model)
+            upstream.reset()
+            decision = create_completion(
+                gateway, routing={"allowed_models": [unreachable_model, healthy_model]}
+            ).fedrouter
+            assert (decision["model"], decision["failed_models"]) == (healthy_model, [])
+
+
+def test_other_embedder_with_same_dimension_is_refused(start_gateway, upstream, services):
+    upstreams, embedder = {services.models[0]: {"base_url": upstream.url}}, services.embedder | {"model": "other"}
+    with start_gateway(upstreams, embedder=embedder, is_ready=False) as gateway:
+        wait_until(lambda: gateway.http.get("/readyz").json()["error"]["code"] == "embedding_space_mismatch")
+        with pytest.raises(openai.InternalServerError, match=r"other@.*expected .*mock@"):
+            create_completion(gateway)
+    assert upstream.requests == []
+
+
+def test_tls_private_ca_and_proxy(start_gateway, services, tmp_path):
+    authority, server_context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    certificate = authority.issue_cert("127.0.0.1", "models.test")
+    certificate.configure_cert(server_context)
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    certificate.private_key_and_cert_chain_pem.write_to_path(tmp_path / "server.pem")
+    with run_mock_upstream(server_context) as upstream, run_connect_proxy("models.test", upstream.port) as proxy:
+        proxied_url = f"https://models.test:{upstream.port}/v1"
+        upstreams = {
+            services.models[0]: {"base_url": upstream.url},
+            services.models[1]: {"base_url": proxied_url, "ca_certificate": "ca.pem", "proxy": proxy.url},
+        }
+        with (
+            start_gateway(upstreams, f"--tls-certificate={tmp_path / 'server.pem'}", is_ready=False) as gateway,
+            httpx.Client(verify=ssl.create_default_context(cafile=tmp_path / "ca.pem"), trust_env=False) as client,
+        ):
+            wait_until(lambda: client.get(f"{gateway.url}/readyz", timeout=60).is_success)
+            request = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
+            response = client.post(f"{gateway.url}/v1/chat/completions", json=request, headers=gateway.http.headers)
+        assert gateway.url.startswith("https://") and response.status_code == 200 and proxy.tunneled_bytes
+        # The first upstream's certificate is not trusted, so it receives nothing.
+        assert upstream.requested_models == [services.models[1]]
+
+
+def test_killed_workers_are_replaced_and_sigterm_finishes_streams(start_gateway, upstream, services):
+    model, gate = services.models[0], threading.Event()
+    with start_gateway({model: {"base_url": upstream.url}}, "--workers=2") as gateway:
+        feedback = {"decision_id": create_completion(gateway).fedrouter["decision_id"], "quality": 1, "cost": 1}
+        workers = psutil.Process(gateway.process.pid).children()
+        assert len(workers) == 2
+        for worker in workers:
+            worker.kill()
+        psutil.wait_procs(workers, 60)
+        assert gateway.http.post("/v1/feedback", json=feedback).json()["model"] == model
+        upstream.handlers[model] = reply_with_events(
+            encode_chunk(model, "1"), gate, encode_chunk(model, "2"), DONE_EVENT
+        )
+        stream = create_completion(gateway, stream=True)
+        gateway.process.terminate()
+        wait_until(lambda: len(psutil.Process(gateway.process.pid).children()) == 1)
+        gate.set()
+        assert [chunk.choices[0].delta.content for chunk in stream] == ["1", "2"]
+        assert gateway.process.wait(60) == 0
+
+
+@pytest.mark.parametrize(
+    ("changes", "upstream_changes", "expected_message"),
+    [
+        ({}, {"api_key_variable": "UNSET_TEST_KEY"}, "api_key_variable='UNSET_TEST_KEY'"),
+        ({"node": {"exploration_rate": 0.5}}, {}, "exploration_rate=0.5"),
+        ({"node": {"blend_path": "missing.blend"}}, {}, "missing.blend"),
+    ],
+)
+def test_invalid_config_fails_at_start(services, tmp_path, changes, upstream_changes, expected_message):
+    upstreams = {"a": {"base_url": services.upstream.url, **upstream_changes}}
+    (tmp_path / "gateway.toml").write_text(
+        format_toml({"embedder": services.embedder, "upstreams": upstreams} | changes)
+    )
+    result = run_command(
+        "gateway", "serve", "--config", tmp_path / "gateway.toml", "--data-directory", tmp_path / "data", "--port=0",
+        "--credentials", services.federation.credentials_path, expected_status=1,
+    )  # fmt: skip
+    assert expected_message in result.stderr and "Traceback" not in result.stderr

@@ -1,0 +1,95 @@
+"""A federation with a published table, and gateways in real processes."""
+
+import contextlib
+import json
+import os
+import subprocess
+from pathlib import Path
+from types import SimpleNamespace
+
+import httpx
+import openai
+
+from fedrouter.client.uploader import upload_log
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.formats.credentials import load_credentials
+from tests.support.cluster import run_cluster, wait_until
+
+
+@contextlib.contextmanager
+def run_server_command(log_path, *arguments, environment=None):
+    """Run `fedrouter ARGUMENTS --port=0 --json`, and yield its first output with `process` and `log_path`."""
+    command = [*FEDROUTER_COMMAND, *map(str, arguments), "--port=0", "--json"]
+    with (
+        log_path.open("ab") as log,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=os.environ | (environment or {})) as process,
+    ):
+        try:
+            output = json.loads(process.stdout.readline() or '{"error": null}')
+            assert "error" not in output, log_path.read_text()
+            yield SimpleNamespace(**output, process=process, log_path=log_path)
+        finally:
+            process.terminate()
+
+
+class Federation:
+    def __init__(self, directory, admin, firm_count):
+        self.directory, self.admin = directory, admin
+        self.firms = list(admin.add_firms({f"firm-{index:03d}": 1000 for index in range(firm_count)}).values())
+        self.credentials_path = directory / "node.json"
+        admin.add_node("gateway").save(self.credentials_path)
+
+    def run_round(self, logs, **upload_arguments):
+        """Upload one log for each firm, and return the new table's version."""
+        self.admin.open_round(600)
+        for firm, log in zip(self.firms, logs, strict=True):
+            upload_log(log, firm, self.directory / firm.name, **upload_arguments)
+        return self.admin.close_round().table_version
+
+
+@contextlib.contextmanager
+def run_federation(directory, models, embedding_space, firm_count=4):
+    settings = {"router_count": 0, "embedding_space": embedding_space.name, "dimension": embedding_space.dimension}
+    with (
+        run_cluster(directory / "cluster", models, **settings) as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+    ):
+        yield Federation(directory, admin, firm_count)
+
+
+def format_toml(settings):
+    """Format scalars and nested tables of scalars."""
+
+    def format_lines(prefix, table):
+        for key, value in table.items():
+            name = prefix + json.dumps(key)
+            yield from format_lines(f"{name}.", value) if isinstance(value, dict) else [f"{name}={json.dumps(value)}\n"]
+
+    return "".join(format_lines("", settings))
+
+
+@contextlib.contextmanager
+def run_gateway(directory, federation, config_text, *arguments, environment=None, is_ready=True):
+    """Yield a gateway with `client`, the official one without retries, and `http` for raw requests."""
+    directory.mkdir(exist_ok=True)
+    (directory / "gateway.toml").write_text(f'node.floor_directory = "floor"\n{config_text}')
+    arguments = (f"--config={directory / 'gateway.toml'}", f"--credentials={federation.credentials_path}", *arguments)
+    arguments += (f"--data-directory={directory / 'data'}",)
+    with run_server_command(
+        directory / "gateway.log", "gateway", "serve", *arguments, environment=environment
+    ) as gateway:
+        gateway.data_directory, gateway.token = directory / "data", Path(gateway.token_file).read_text().strip()
+        headers = {"authorization": f"Bearer {gateway.token}"}
+        with (
+            httpx.Client(base_url=gateway.url, headers=headers, timeout=60, trust_env=False) as gateway.http,
+            openai.OpenAI(base_url=f"{gateway.url}/v1", api_key=gateway.token, max_retries=0) as gateway.client,
+        ):
+            if is_ready:
+                wait_until(lambda: gateway.http.get("/readyz").is_success)
+            yield gateway
+
+
+def create_completion(gateway, content="Draft a lease", *, routing=None, **arguments):
+    arguments = {"model": "auto", "messages": [{"role": "user", "content": content}], **arguments}
+    return gateway.client.chat.completions.create(extra_body={"fedrouter": routing}, **arguments)
