@@ -87,6 +87,8 @@ def _run_command_line(arguments, output_pipe, file_size_limit):
 
     for descriptor in (1, 2):
         os.dup2(output_pipe.fileno(), descriptor)
+    # The inherited stream remembers whether the earlier descriptor was seekable.
+    sys.stdout = os.fdopen(1, "w", closefd=False)
     resource.setrlimit(resource.RLIMIT_FSIZE, (file_size_limit, resource.RLIM_INFINITY))
     sys.argv = ["fedrouter", *map(str, arguments), "--json"]
     main()
