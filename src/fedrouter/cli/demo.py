@@ -19,7 +19,7 @@ app = typer.Typer()
 @app.command()
 def run_demo_command(
     firms: Annotated[
-        int | None, typer.Option(min=MIN_FIRM_COUNT, help="Number of firms.", show_default="100; 400 with --full")
+        int | None, typer.Option(min=MIN_FIRM_COUNT, help="Number of firms.", show_default="60; 400 with --full")
     ] = None,
     scale: Annotated[
         float | None,
@@ -32,7 +32,7 @@ def run_demo_command(
 ) -> None:
     """Run a simulated cooperative on a real local cluster and write a report."""
     start_time = time.monotonic()
-    default_firm_count, default_scale = (400, 1.0) if full else (100, 0.05)
+    default_firm_count, default_scale = (400, 1.0) if full else (60, 0.05)
     world = create_world(
         seed=seed, firm_count=firms or default_firm_count, scale=default_scale if scale is None else scale
     )
