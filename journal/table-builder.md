@@ -113,8 +113,8 @@ Time per decision in a batch, on one core of a loaded machine (median of 15 alte
 | 1,024 | 12 | 2.04 | 1.1 MB |
 | 2,048 | 12 | 3.17 | 2.2 MB |
 
-Merging lets the data choose: about 410 regions for 384 topics, and 850 with 600 rare topics added. It is both faster
-and 10% better than not merging. The limit of 1,024 seeds costs the rare-topics world 13% against 2,048, but the
+Merging lets the data choose: about 410 regions for 384 topics, and 850 with 600 rare topics added. It is faster
+and, except on `flat`, 10% to 17% better than not merging. The limit of 1,024 seeds costs the rare-topics world 13% against 2,048, but the
 build's clustering time is linear in it, and the build has a budget of 5 s.
 
 One pass of four k-means iterations spends most centers on busy topics. Seeding, merging, seeding again and one

@@ -19,8 +19,8 @@ world (4.7 to 4.8 without a rule), and RouterBench (0.7286 to 0.7289 without a r
 | Final: that condition, graded by strength, with a capped penalty | 0%, 0% | 5.2 | 0.7290 |
 
 A margin of 2 standard deviations for every thin or empty cell, the textbook bound, raised regret by 50% and scored
-0.708 on RouterBench. Our first rule called evidence thin below 3 firms at any sample count; it nearly doubled the
-regret at 36 firms, where most models have one or two firms in a region.
+0.708 on RouterBench. Our first rule called evidence thin below 3 firms at any sample count; it raised the
+regret by 60% to 85% at 36 firms, where most models have one or two firms in a region.
 
 The final rule has a price: 4% to 13% more regret in the ablation. It is also not monotone, since a model with a few
 samples can have a lower bound than one with none. We accepted both, because a wrong switch to a poor model is the
