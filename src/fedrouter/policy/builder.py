@@ -1,6 +1,5 @@
 """The coordinator's merge: from one round's summaries to a table."""
 
-import os
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -8,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from fedrouter.cores import count_usable_cores
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import ModelSpec, compute_next_identifier, get_time_ms, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
@@ -65,8 +65,7 @@ def build_table_data(
     `sample_weights` are the firms' registered weights, by firm ID.
     """
     pool: Sequence[ModelSpec] = parse_model_pool(models)
-    cpu_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    thread_count = min(cpu_count, _MAX_THREAD_COUNT)
+    thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
     with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:

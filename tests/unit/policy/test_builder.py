@@ -1,4 +1,3 @@
-import os
 from dataclasses import replace
 
 import numpy as np
@@ -44,7 +43,7 @@ def test_query_far_from_every_topic_is_unfamiliar():
 def test_result_depends_on_neither_order_nor_core_count(monkeypatch):
     summaries = [create_summary(f"firm-{index}", centroid_count=256, dimension=16, seed=index) for index in range(20)]
     expected = build_table_data(summaries, ["a", "b", "c"], None, version=1).data.to_bytes()
-    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0}, raising=False)
+    monkeypatch.setattr("fedrouter.policy.builder.count_usable_cores", lambda: 1)
     assert build_table_data(summaries[::-1], ["a", "b", "c"], None, version=1).data.to_bytes() == expected
 
 
