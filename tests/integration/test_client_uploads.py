@@ -257,36 +257,36 @@ def test_commands_print_json_and_use_the_documented_exit_statuses(firm, tmp_path
     assert [record["kind"] for record in history] == ["upload", "erasure", "erasure", "reset"]
 
 
-def upload_until_killed(firm, rows, kill_step):
-    """Run in a child process, which kills itself after its `kill_step`th sync, rename, deletion or request."""
-    steps = itertools.count()
+def upload_until_killed(firm, rows, owner, function_name, call_index):
+    """Run in a child process, which kills itself after call `call_index` of `owner.function_name`."""
+    call_counter, function = itertools.count(), getattr(owner, function_name)
 
-    def add_kill(function):
-        def call_then_kill(*arguments, **options):
-            result = function(*arguments, **options)
-            if next(steps) == kill_step:
-                os.kill(os.getpid(), signal.SIGKILL)
-            return result
+    def call_then_kill(*arguments, **options):
+        result = function(*arguments, **options)
+        if next(call_counter) == call_index:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return result
 
-        return call_then_kill
-
-    for owner, name in ((os, "fsync"), (os, "replace"), (os, "unlink"), (httpx.Client, "request")):
-        setattr(owner, name, add_kill(getattr(owner, name)))
+    setattr(owner, function_name, call_then_kill)
     firm.upload_rows(rows, settings=ReleaseSettings(thread_count=1))
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch):
-    monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 4096)
+@pytest.mark.parametrize(
+    ("owner", "function_name", "min_call_count"),
+    [(os, "fsync", 9), (os, "replace", 4), (os, "unlink", 1), (httpx.Client, "request", 3)],
+)
+def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch, owner, function_name, min_call_count):
+    # With blocks this small, every round writes and deletes some.
+    monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 1024)
     tracer = TraceableRows()
     rows = tracer.create_rows(range(240))
     firm.upload_rows(rows[:80])
-    for kill_step in itertools.count():
+    for call_index in itertools.count():
         firm.start_round()
-        row_count = 80 + 3 * kill_step
-        process = multiprocessing.get_context("fork").Process(
-            target=upload_until_killed, args=(firm, rows[:row_count], kill_step)
-        )
+        row_count = 86 + 6 * call_index
+        arguments = (firm, rows[:row_count], owner, function_name, call_index)
+        process = multiprocessing.get_context("fork").Process(target=upload_until_killed, args=arguments)
         process.start()
         process.join()
         # The log has grown by one row when the client runs again.
@@ -295,6 +295,9 @@ def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch):
         if process.exitcode == 0:
             break
         assert process.exitcode == -signal.SIGKILL
-    assert kill_step > 15
+    assert call_index >= min_call_count
+    # A few new rows may all be waiting, so coverage is checked on the whole log.
+    firm.start_round()
+    firm.upload_rows(rows)
     assert tracer.find_leaks(firm.read_uploads()) == []
-    assert len(tracer.find_covered_queries(firm.read_uploads()[-1])) > 0.8 * min(row_count, 240)
+    assert len(tracer.find_covered_queries(firm.read_uploads()[-1])) > 0.8 * len(rows)
