@@ -12,9 +12,12 @@ import openai
 
 from fedrouter.client.uploader import upload_log
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.support.cluster import run_cluster, wait_until
+
+LITELLM_KEY = "sk-local-test-key-5d1c9a7e30b84f62"
 
 
 @contextlib.contextmanager
@@ -93,3 +96,57 @@ def run_gateway(directory, federation, config_text, *arguments, environment=None
 def create_completion(gateway, content="Draft a lease", *, routing=None, **arguments):
     arguments = {"model": "auto", "messages": [{"role": "user", "content": content}], **arguments}
     return gateway.client.chat.completions.create(extra_body={"fedrouter": routing}, **arguments)
+
+
+def create_model_list(models, base_url):
+    """Return LiteLLM deployments: `models` in the group `auto`, and one other in the group `backup`."""
+    return [
+        {"model_name": group, "litellm_params": {"model": f"openai/{model}", "api_base": base_url, "api_key": "key"}}
+        for group, model in [*(("auto", model) for model in models), ("backup", "backup")]
+    ]
+
+
+_PLUGIN_MODULE = """
+from fedrouter import Router
+from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.integrations.litellm_plugin import RoutingPlugin
+
+router = Router({credentials_path!r}, "data", floor_directory="floor")
+embedder = create_embedder(EmbedderSettings(**{embedder!r}))
+plugin = RoutingPlugin(router, embedder, {{name: f"openai/{{name}}" for name in {models!r}}}, cost_weight={cost_weight})
+"""
+
+
+def write_litellm_config(directory, model_list, **plugin_settings):
+    """Write config.yaml, with the plug-in if `plugin_settings` has the fields of _PLUGIN_MODULE."""
+    config = {"model_list": model_list, "general_settings": {"master_key": LITELLM_KEY}}
+    if plugin_settings:
+        (directory / "routing.py").write_text(_PLUGIN_MODULE.format(**plugin_settings))
+        config["router_settings"] = {"plugins": ["routing.plugin"], "num_retries": 2}
+        config["litellm_settings"] = {"callbacks": ["routing.plugin"]}
+    (directory / "config.yaml").write_text(json.dumps(config))
+
+
+@contextlib.contextmanager
+def run_litellm_proxy(program, directory):
+    """Run `program`, the `litellm` command of an environment with `litellm[proxy]`, on the config in `directory`."""
+    port = allocate_port(directory)
+    command = [Path(program).absolute(), "--config=config.yaml", "--host=127.0.0.1", f"--port={port}"]
+    environment = os.environ | {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_MODE": "PRODUCTION"}
+    log_path, url = directory / "litellm.log", f"http://127.0.0.1:{port}"
+
+    def is_listening():
+        assert process.poll() is None, log_path.read_text()
+        with contextlib.suppress(httpx.TransportError):
+            return httpx.get(f"{url}/health/liveliness", trust_env=False).is_success
+
+    with (
+        log_path.open("ab") as log,
+        subprocess.Popen(command, cwd=directory, env=environment, stdout=log, stderr=log) as process,
+    ):
+        try:
+            wait_until(is_listening, 180, 0.25)
+            with openai.OpenAI(base_url=f"{url}/v1", api_key=LITELLM_KEY, max_retries=0) as client:
+                yield SimpleNamespace(url=url, token=LITELLM_KEY, client=client, process=process, log_path=log_path)
+        finally:
+            process.terminate()

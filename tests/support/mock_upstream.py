@@ -14,8 +14,8 @@ USAGE = {
 DONE_EVENT = b"data: [DONE]\n\n"
 
 
-def encode_chunk(model, content=None, **fields):
-    choices = [] if content is None else [{"index": 0, "delta": {"content": content}}]
+def encode_chunk(model, content=None, finish_reason=None, **fields):
+    choices = [] if content is None else [{"index": 0, "delta": {"content": content}, "finish_reason": finish_reason}]
     chunk = {"id": "c", "object": "chat.completion.chunk", "created": 1, "model": model, "choices": choices, **fields}
     return b"data: %b\n\n" % json.dumps(chunk).encode()
 
@@ -74,7 +74,12 @@ class MockUpstream:
         self.requests.append((request.headers, body))
         fields = json.loads(body)
         model = fields["model"]
-        events = encode_chunk(model, "one"), encode_chunk(model, " two"), encode_chunk(model, usage=USAGE), DONE_EVENT
+        events = (
+            encode_chunk(model, "one"),
+            encode_chunk(model, " two", "stop"),
+            encode_chunk(model, usage=USAGE),
+            DONE_EVENT,
+        )
         default_handler = reply_with_events(*events) if fields.get("stream") else reply_with_completion
         try:
             return await self.handlers.get(model, default_handler)(request, fields)

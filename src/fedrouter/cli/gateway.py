@@ -72,5 +72,5 @@ def serve_simulated_models(
             raise ConflictError(f"{config_output} exists with other content; delete it or choose another path")
         config_output.write_text(content)
     embedding_space = create_embedder(create_embedder_settings(world, base_url)).embedding_space.name
-    print_result({"base_url": base_url, "embedding_space": embedding_space, "models": world.models}, as_json)
+    print_result({"base_url": base_url, "embedding_space": embedding_space, "models": world.all_models}, as_json)
     web.run_app(create_application(world), sock=listener, print=None, access_log=None, loop=uvloop.new_event_loop())

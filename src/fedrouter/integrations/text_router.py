@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders import Embedder, extract_query_text
-from fedrouter.errors import EmbeddingSpaceError, NoEligibleModelError, RetryLaterError
+from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.integrations.context_size import estimate_token_count, select_fitting_models
 from fedrouter.policy.decision import Decision, check_parameters
 from fedrouter.policy.table import RoutingTable
@@ -17,6 +17,12 @@ from fedrouter.router.options import RouteOptions
 
 # The key of a request's routing parameters, and of the decision in a reply.
 FIELD_NAME = "fedrouter"
+
+
+def check_option_location(fields: Mapping[str, object]) -> None:
+    """Refuse routing parameters outside their object: ignoring `allowed_models` would lift the restriction."""
+    if names := [name for name in RouteOptions.__struct_fields__ if name in fields]:
+        raise InvalidInputError(f'routing parameters {names} belong in the object "{FIELD_NAME}"')
 
 
 class DecisionReport(msgspec.Struct, frozen=True, gc=False):

@@ -35,7 +35,11 @@ def create_options(cost_weight: float, keywords: RouteKeywords) -> RouteOptions:
     """Convert and check the arguments of a Python call. NumPy values and any collection of names are accepted."""
     if not keywords and type(cost_weight) is float and math.isfinite(cost_weight):
         return RouteOptions(cost_weight=cost_weight)
-    fields: dict[str, Any] = {"cost_weight": cost_weight, **keywords}
+    return convert_options({"cost_weight": cost_weight, **keywords})
+
+
+def convert_options(fields: dict[str, Any]) -> RouteOptions:
+    """Convert the values of `fields` in place, and check them."""
     for name, value in fields.items():
         if isinstance(value, np.generic):
             fields[name] = value = value.item()

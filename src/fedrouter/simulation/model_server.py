@@ -57,7 +57,7 @@ def create_embedder_settings(world: World, base_url: str) -> EmbedderSettings:
 def format_gateway_config(world: World, base_url: str) -> str:
     embedder = create_embedder_settings(world, base_url)
     tables = [f'[embedder]\nmodel = "{embedder.model}"\ndimension = {embedder.dimension}\n']
-    tables += [f"[upstreams.{model}]\n" for model in world.models]
+    tables += [f"[upstreams.{model}]\n" for model in world.all_models]
     return "\n".join(f'{table}base_url = "{base_url}"\n' for table in tables)
 
 

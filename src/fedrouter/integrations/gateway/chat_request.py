@@ -8,13 +8,12 @@ import msgspec
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.context_size import BYTES_PER_TOKEN
 from fedrouter.integrations.gateway.upstream import JsonObject
-from fedrouter.integrations.text_router import FIELD_NAME
+from fedrouter.integrations.text_router import FIELD_NAME, check_option_location
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.request_decoding import decode_json
 
 # These definitions become part of the prompt.
 _PROMPT_FIELDS = ("tools", "functions", "response_format")
-_OPTION_NAMES = frozenset(RouteOptions.__struct_fields__)
 _DEFAULT_OPTIONS = RouteOptions()
 _NULL = msgspec.Raw(b"null")
 
@@ -33,9 +32,7 @@ class ChatRequest:
 
 def decode_chat_request(body: bytes) -> ChatRequest:
     document = decode_json(body, JsonObject)
-    if misplaced_names := sorted(document.keys() & _OPTION_NAMES):
-        # Forwarding `allowed_models` as an unknown field would silently lift the restriction.
-        raise InvalidInputError(f'routing parameters {misplaced_names} belong in the object "{FIELD_NAME}"')
+    check_option_location(document)
     options = _decode_field(document, FIELD_NAME, RouteOptions) or _DEFAULT_OPTIONS
     document.pop(FIELD_NAME, None)
     model, messages = _decode_field(document, "model", str), _decode_field(document, "messages", list[dict[str, Any]])

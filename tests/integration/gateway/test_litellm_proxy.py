@@ -1,0 +1,63 @@
+"""The plug-in in LiteLLM's real proxy. docs/litellm.md shows how to install it and set LITELLM_PROGRAM."""
+
+import os
+
+import openai
+import pytest
+
+from fedrouter import Router
+from tests.support.gateway import create_completion, create_model_list, run_litellm_proxy, write_litellm_config
+from tests.support.logs import MARKER
+from tests.support.mock_upstream import reply_with_error
+
+pytestmark = pytest.mark.skipif("LITELLM_PROGRAM" not in os.environ, reason="LITELLM_PROGRAM is not set")
+MESSAGES = [{"role": "user", "content": MARKER}]
+
+
+@pytest.fixture(scope="module")
+def proxy(services, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("litellm")
+    write_litellm_config(
+        directory, create_model_list(services.models, services.upstream.url), embedder=services.embedder,
+        credentials_path=str(services.federation.credentials_path), models=services.models, cost_weight=1e6,
+    )  # fmt: skip
+    with run_litellm_proxy(os.environ["LITELLM_PROGRAM"], directory) as proxy:
+        yield proxy
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_headers_name_the_model_that_answered(proxy, upstream, services, is_stream):
+    upstream.handlers[services.models[1]] = reply_with_error(503)
+    response = proxy.client.chat.completions.with_raw_response.create(
+        model="auto", messages=MESSAGES, stream=is_stream,
+        extra_body={"fedrouter": {"allowed_models": services.models[1:]}},
+    )  # fmt: skip
+    assert list(response.parse())
+    assert response.headers["x-fedrouter-model"] == upstream.requested_models[-1] == services.models[2]
+    assert response.headers["x-fedrouter-table-version"] == str(services.table_version)
+    assert not any(b"fedrouter" in body for _, body in upstream.requests)
+    directory = proxy.log_path.parent
+    with Router(services.federation.credentials_path, directory / "data", floor_directory=directory / "floor") as node:
+        assert node.record_feedback(response.headers["x-fedrouter-decision-id"], 1, 0.01).model == services.models[2]
+
+
+def test_other_groups_are_unaffected(proxy, upstream):
+    response = proxy.client.chat.completions.with_raw_response.create(model="backup", messages=MESSAGES)
+    assert upstream.requested_models == ["backup"] and "x-fedrouter-model" not in response.headers
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"fedrouter": {"allowed_models": []}}, {"metadata": {"fedrouter": {"max_cost": 0}}}, {"allowed_models": []}],
+)
+def test_refusal_applies_to_chat_and_responses(proxy, upstream, fields):
+    with pytest.raises(openai.BadRequestError, match="allowed_models"):
+        proxy.client.chat.completions.create(model="auto", messages=MESSAGES, extra_body=fields)
+    with pytest.raises(openai.BadRequestError, match="allowed_models"):
+        proxy.client.responses.create(model="auto", input=MARKER, extra_body=fields)
+    assert upstream.requests == []
+
+
+def test_default_cost_weight_applies(proxy, upstream, services):
+    assert create_completion(proxy).choices[0].message.content == "one two"
+    assert upstream.requested_models == [services.models[0]]
