@@ -14,7 +14,7 @@ import httpx
 import msgspec
 import pytest
 
-from fedrouter.client import ledger_store, uploader
+from fedrouter.client import ledger_store, session, uploader
 from fedrouter.client.erasure import erase_rows, reset_ledger
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.preview import preview_upload
@@ -183,6 +183,20 @@ def test_of_two_copies_that_start_together_only_one_sends(firm, tmp_path):
     with mock.patch.object(LedgerStore, "save_ledger", save_after_other_copy), pytest.raises(LedgerError, match="copy"):
         firm.upload_rows(ROWS)
     assert firm.list_counted_digests() == []
+
+
+def test_coordinator_that_went_back_during_a_run_is_retried(firm):
+    firm.upload_rows(ROWS[:300])
+    firm.start_round()
+    erase_rows(firm.directory, {"query_id": ["query-0-0"]})
+    release = LedgerStore(firm.directory).load_header().releases[-1]
+    with CoordinatorConnection(firm.credentials) as connection:
+        status = session.fetch_status(connection)
+    status_before_restore = msgspec.structs.replace(status, ledger_sequence=2, ledger_digest=release.ledger_digest)
+    replies = [status_before_restore, status]
+    with mock.patch.object(session, "fetch_status", side_effect=replies), pytest.raises(RetryLaterError):
+        firm.upload_rows(ROWS)
+    assert firm.upload_rows(ROWS).was_sent
 
 
 def test_reset_releases_only_rows_added_since(firm):

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from fedrouter.client.ledger import LedgerHeader, Release
 from fedrouter.client.ledger_store import RESET_ADVICE, LedgerStore
-from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, SignatureError
+from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
@@ -61,7 +61,10 @@ class LedgerSession:
         except ConflictError as error:
             if error.code != "ledger_conflict":
                 raise
-            raise LedgerError(f"{error}. Another copy of this ledger may be in use", error.code) from error
+            # Either another copy of the ledger advanced first, or the coordinator was restored meanwhile.
+            self.status = fetch_status(self.connection)
+            self.check_ledger(header)
+            raise RetryLaterError(f"the coordinator's record changed during this run: {error}", error.code) from error
 
     def find_latest_receipt(self, header: LedgerHeader) -> Receipt | None:
         for release in reversed(header.releases):
