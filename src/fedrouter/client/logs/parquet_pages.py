@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidLogError
 
-TARGET_VALUE_COUNT = 1 << 22
+TARGET_VALUE_COUNT = 1 << 21
 _MAX_VALUE_COUNT = 1 << 25
 _MAX_HEADER_SIZE = 512
 _VALUE_TYPES: dict[str, np.dtype[Any]] = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
