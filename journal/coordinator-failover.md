@@ -27,7 +27,7 @@ Each attempt runs in a thread, since HTTPX's blocking client cannot be interrupt
 
 The SQLite trials were lucky: a coordinator paused inside a write holds the file's only write lock, and no client can work around that. PostgreSQL ends such a transaction after 1 s.
 
-For the loss of the database primary, the coordinator must not queue. Each waiting request would hold one of 8 threads for a 3 s timeout, so 400 uploads would take minutes to drain. Requests instead fail at once while the shared store read is failing.
+For the loss of the database primary, the coordinator must not queue. Each waiting request would hold one of 8 threads for a 3 s timeout, so 400 uploads would take minutes to drain. Requests instead fail at once while the shared store read is failing. The longest wait is then the election itself: 10.0, 10.6 and 10.3 s for a killed primary, and 15.8, 15.5 and 15.9 s for a paused one.
 
 ## A wrong measurement
 

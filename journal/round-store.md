@@ -26,5 +26,6 @@ The build runs in a child process. A thread would share the GIL with uploads, an
 - **Rejections are answers too.** Rolling back on a conflict skips the replicated commit, so a deposed primary could give a final 409 from stale data. A procedure now runs in a savepoint, and its rejection is raised after the commit.
 - **Only successes were recorded per request ID.** A `round open` that was rejected on one coordinator could succeed later, when a paused coordinator woke up with its copy. Rejections are recorded now.
 - **SQLite has PostgreSQL's "visible but not durable" hazard.** A process killed between the WAL write and the fsync leaves a commit that recovery adopts. The retry finds the row and writes nothing, so nothing is synced before the receipt leaves. Each new connection now syncs the WAL. This was found by reasoning, not reproduced.
+- **SQLite's WAL-reset bug.** A review pointed out that, up to SQLite 3.51.2, a checkpoint in one process can lose another process's concurrent commit. A file lock now spans each write including its checkpoint. This was not reproduced either.
 - **Server-generated tokens cannot be retried** when only digests are stored: a lost reply loses the token. The operator's client generates it, writes the file, and sends the digest.
 - **The frozen pool must not freeze prices.** Clients divide logged costs by the price history and freeze the sums in their ledgers, so a stale history would be permanent. A round freezes only the names.

@@ -21,4 +21,6 @@ The reader runs every 0.2 s. A long poll simply waits for that read. A poll with
 
 1,000 real nodes on 25 machines, 80 ms from one coordinator, with TLS and a table of 482 KB: the last node served after 2.51, 2.28 and 2.09 s, and the median one after 1.61, 1.40 and 1.21 s. Over the whole run, including the nodes' start, the coordinator made 727 shared reads and used 24 s of CPU time.
 
+With all 1,000 nodes on one fully loaded machine, the last served after 3.5, 3.4 and 4.4 s. The coordinator answered 4,881 requests with 680 shared reads and 9.8 s of CPU time in 54 s.
+
 Each publication moves 482 MB through one process. With tables of several megabytes that would become the limit, and the remedy is more coordinators, over which nodes already spread at random. Deltas and compression were not tried: the table is mostly int8 and float arrays that change in every round.
