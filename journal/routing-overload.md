@@ -1,0 +1,46 @@
+# Overload and failover
+
+## Problem
+
+At twice its capacity a node should refuse promptly and keep 80% of its goodput. If a refusal costs the fraction `r`
+of a decision, then answering everything at twice the capacity leaves a goodput of `(1 - 2r) / (1 - r)`. So both goals
+together need `r <= 1/6`.
+
+We guessed that a refusal would be nearly free. It is not: the request must still be read and answered, and the
+operating system is half of the total cost. For single queries `r` is about 0.35 when they are pipelined, and above 0.5
+when they are not. The two goals conflict, and the node needs a rule for the split.
+
+## What we tried
+
+The trigger is a count, not a time: more than 2,048 queries in three loop iterations in a row. A time limit would
+refuse requests after every pause of the process, when there is no overload at all.
+
+One worker, open loop on 32 connections. The first two rows ran on a busy machine, so only their ratios count.
+
+| Rule | Offered, as a multiple of the peak | Goodput, of the peak | p99 |
+| --- | --- | --- | --- |
+| Refuse all of the excess, one request at a time | 4.8 | 0.59 | 4.0 s |
+| Refuse pipelined runs in bulk, for at most 0.3 of the serving time | 1.8 and 3.6 | 0.92 and 0.96 | 2.0 and 3.7 s |
+| The same, for at most the serving time (**chosen**) | 2 | 0.91 to 0.94 | 1.2 to 1.5 s |
+| | 4 | 0.75 to 1.07 | 1.9 to 3.7 s |
+
+Goodput and memory hold. The refusals are not prompt under pipelining: the backlog waits in the sockets, and libuv
+reads up to 8 MiB from one connection before it turns to the next. Clients that do not pipeline cannot build such a
+backlog, because it is bounded by their connections.
+
+## The client made overload worse
+
+The first `AsyncRouterClient` opened a connection whenever none was idle, and closed the loser of a hedged request.
+It passed every test on plain loopback. With TLS at 4,000 requests/s from a cold start, each waiting request began a
+handshake, the handshakes delayed the replies past the hedge interval, and the hedges began more handshakes.
+
+| Version | Failed, of about 40,000 |
+| --- | --- |
+| Late replies return their connection to the pool, and suspended nodes are hedged to only after 240 ms | 39,383 |
+| Also at most 2 handshakes at a time and 256 connections per node, with a queue | 0 |
+
+The first row was our guess at the cure, and did not help by itself. It stays, because it avoids doubling the load when
+every node is slow.
+
+The clients use sockets and httptools directly. On one machine, a round trip took 185 us with a bare socket, 245 us
+with `RouterClient` and 715 us with HTTPX.
