@@ -1,34 +1,43 @@
 #!/usr/bin/env bash
-# Installs PostgreSQL and etcd for the replicated store, unless fedrouter finds them already.
+# Installs PostgreSQL 15 or later and etcd 3.4 or later for the replicated store, unless fedrouter finds them already.
 # With apt, PostgreSQL is installed system-wide (as root only) and etcd is unpacked into .servers/, so that no etcd
-# service starts. Whatever is still missing then comes from conda-forge, also into .servers/.
+# service starts. If one of them is then still missing or too old, both come from conda-forge, also into .servers/.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 servers_directory=$PWD/.servers
 
-has_program() {
-    .venv/bin/python -c "import sys; from fedrouter.cluster.store.programs import find_program; find_program(sys.argv[1])" \
-        "$1" 2>/dev/null
+check_program() {
+    .venv/bin/python -c \
+        "import sys; from fedrouter.cluster.store.programs import check_program; check_program(sys.argv[1])" "$1"
 }
 
-unpack_debian_etcd() {
-    local download_directory
-    download_directory=$(mktemp -d)
-    if ((EUID == 0)); then
-        apt-get update -qq
-    fi
-    (cd "$download_directory" && apt-get download -qq etcd-server && dpkg-deb --extract etcd-server_*.deb .)
-    install -D "$download_directory/usr/bin/etcd" "$servers_directory/bin/etcd"
-    rm -r "$download_directory"
+has_program() {
+    check_program "$1" 2>/dev/null
 }
+
+unpack_debian_etcd() (
+    download_directory=$(mktemp -d)
+    trap 'rm -r "$download_directory"' EXIT
+    cd "$download_directory" && apt-get download -qq etcd-server && dpkg-deb --extract etcd-server_*.deb . &&
+        install -D usr/bin/etcd "$servers_directory/bin/etcd"
+)
+
+if [[ ! -x .venv/bin/python ]]; then
+    echo "error: .venv does not exist; run 'make install' first" >&2
+    exit 1
+fi
+
+if has_program postgres && has_program etcd; then
+    exit 0
+fi
 
 if command -v apt-get >/dev/null; then
-    if ! has_program postgres && ((EUID == 0)); then
+    if ((EUID == 0)); then
         apt-get update -qq
-        DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql >/dev/null
+        has_program postgres || DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql >/dev/null
     fi
     if has_program postgres && ! has_program etcd; then
-        unpack_debian_etcd
+        unpack_debian_etcd || echo "warning: apt did not provide etcd-server; trying conda-forge" >&2
     fi
 fi
 
@@ -39,8 +48,8 @@ if ! has_program postgres || ! has_program etcd; then
     }
     rm -rf "$servers_directory"
     "$installer" create --quiet --yes --prefix "$servers_directory" --override-channels --channel conda-forge \
-        postgresql etcd
+        'postgresql>=15' 'etcd>=3.4'
 fi
 
-has_program postgres
-has_program etcd
+check_program postgres
+check_program etcd

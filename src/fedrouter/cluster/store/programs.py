@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
@@ -14,18 +15,32 @@ SERVER_PATH_VARIABLE = "FEDROUTER_SERVER_PATH"
 _DEBIAN_POSTGRES_ROOT = Path("/usr/lib/postgresql")
 # The target of scripts/install-servers.sh, in a source checkout.
 _CHECKOUT_SERVER_DIRECTORY = Path(__file__).parents[4] / ".servers" / "bin"
+_MIN_VERSIONS = {"postgres": (15,), "etcd": (3, 4)}
 
 
 def find_program(name: str) -> Path:
     debian_directories = sorted(map(str, _DEBIAN_POSTGRES_ROOT.glob("[1-9][0-9]/bin")), reverse=True)
-    directories = [os.environ.get(SERVER_PATH_VARIABLE), os.environ.get("PATH"), *debian_directories]
-    path = shutil.which(name, path=os.pathsep.join([*filter(None, directories), str(_CHECKOUT_SERVER_DIRECTORY)]))
+    directories = [os.environ.get(SERVER_PATH_VARIABLE), str(_CHECKOUT_SERVER_DIRECTORY), os.environ.get("PATH")]
+    path = shutil.which(name, path=os.pathsep.join([*filter(None, directories), *debian_directories]))
     if path is None:
         raise ClusterError(
             f"the replicated store needs the program {name!r}: install PostgreSQL 15 or later and etcd 3.4 or later, "
             f"and list their directories in PATH or {SERVER_PATH_VARIABLE}"
         )
     return Path(path).resolve()
+
+
+def check_program(name: str) -> None:
+    """Raise ClusterError unless `postgres` or `etcd` is installed in a supported version."""
+    path = find_program(name)
+    output = subprocess.run([path, "--version"], capture_output=True, text=True).stdout
+    version = tuple(map(int, re.findall(r"\d+", output)[:2]))
+    if version < _MIN_VERSIONS[name]:
+        found, expected = (".".join(map(str, numbers)) for numbers in (version, _MIN_VERSIONS[name]))
+        raise ClusterError(
+            f"{path} has version={found or 'unknown'}, expected {expected} or later; "
+            f"list the directory of a newer one in {SERVER_PATH_VARIABLE}"
+        )
 
 
 def find_postgres_directory() -> Path:

@@ -15,7 +15,7 @@ from types import FrameType
 
 from fedrouter.cluster.info import ClusterError
 from fedrouter.cluster.store.configuration import load_node_configuration
-from fedrouter.cluster.store.programs import find_program
+from fedrouter.cluster.store.programs import check_program, find_program
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_private_directory
 from fedrouter.logging_setup import configure_logging
@@ -46,8 +46,8 @@ def create_unprivileged_command(data_directory: Path) -> list[str]:
 
 def check_installation() -> None:
     """Raise ClusterError if a part of the replicated store is not installed."""
-    find_program("etcd")
-    find_program("postgres")
+    check_program("etcd")
+    check_program("postgres")
     if importlib.util.find_spec("patroni") is None:
         raise ClusterError("the replicated store needs Patroni: pip install 'fedrouter[replicated]'")
 

@@ -58,6 +58,11 @@ class Deadline:
                 self._socket.shutdown(socket.SHUT_RDWR)
 
 
+def _is_remote_address(address: str) -> bool:
+    """An empty address, or one that starts with / or @, is a Unix socket."""
+    return address[:1] not in ("", "/", "@") and not is_loopback_host(address)
+
+
 class PrimaryConnector:
     """Tries the hosts of a libpq URL in turn, the one that failed most recently last.
 
@@ -77,7 +82,9 @@ class PrimaryConnector:
         self._lock = threading.Lock()
         # 2 s is libpq's minimum.
         defaults = {"connect_timeout": "2", "target_session_attrs": "read-write"}
-        if any(host and not host.startswith("/") and not is_loopback_host(host) for host in hosts):
+        addresses = [host or os.environ.get("PGHOST", "") for host in hosts]
+        addresses.append(parameters.get("hostaddr") or os.environ.get("PGHOSTADDR", ""))
+        if any(_is_remote_address(address) for address in ",".join(addresses).split(",")):
             # libpq's default falls back to plain text, and never verifies the server.
             defaults["sslmode"] = os.environ.get("PGSSLMODE", "verify-full")
         self._parameters: dict[str, Any] = defaults | parameters

@@ -1,0 +1,47 @@
+"""What fedrouter requires of a database server: a supported version, and verified TLS off loopback."""
+
+import psycopg
+import pytest
+
+from fedrouter.cluster.info import ClusterError
+from fedrouter.cluster.store.programs import SERVER_PATH_VARIABLE, check_program
+from fedrouter.coordinator.store.postgres_connections import PrimaryConnector
+
+
+@pytest.mark.parametrize(
+    ("name", "template", "old_version", "min_version"),
+    [
+        ("postgres", "postgres (PostgreSQL) {} (Debian 1.pgdg120+1)", "14.9", "15.0"),
+        ("etcd", "etcd Version: {}.25", "3.3", "3.4"),
+    ],
+)
+def test_outdated_server_is_refused(tmp_path, monkeypatch, name, template, old_version, min_version):
+    monkeypatch.setenv(SERVER_PATH_VARIABLE, str(tmp_path))
+    path = tmp_path / name
+    path.touch(mode=0o700)
+    path.write_text(f"#!/bin/sh\necho '{template.format(min_version)}'\n")
+    check_program(name)
+    path.write_text(f"#!/bin/sh\necho '{template.format(old_version)}'\n")
+    with pytest.raises(ClusterError, match=f"version={old_version}, expected"):
+        check_program(name)
+
+
+@pytest.mark.parametrize(
+    ("url", "environment", "expected_mode"),
+    [
+        ("postgresql://db.example/name", {}, "verify-full"),
+        ("postgresql:///name", {"PGHOST": "db.example"}, "verify-full"),
+        ("postgresql://localhost/name?hostaddr=192.0.2.1", {}, "verify-full"),
+        ("postgresql://db.example/name?sslmode=require", {}, "require"),
+        ("postgresql://127.0.0.1/name", {"PGHOST": "db.example"}, None),
+        ("postgresql:///name", {}, None),
+    ],
+)
+def test_remote_server_is_verified_by_default(monkeypatch, url, environment, expected_mode):
+    for name in ("PGHOST", "PGHOSTADDR", "PGSSLMODE"):
+        monkeypatch.delenv(name, raising=False)
+    for name, value in environment.items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setattr(psycopg, "connect", lambda **parameters: parameters)
+    parameters, _ = PrimaryConnector(url).open_connection(timeout_seconds=30)
+    assert parameters.get("sslmode") == expected_mode
