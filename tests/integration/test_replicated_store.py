@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import re
 import signal
 import ssl
 
@@ -37,19 +36,6 @@ def store(shared_store):
     return shared_store
 
 
-def read_log(store, name):
-    with open(store.get_process(name).log_path) as log_file:
-        return log_file.read()
-
-
-def wait_for_promotion_attempt(store, index):
-    """Return when the standby at `index` has been promoted, or refused."""
-    log_length = len(read_log(store, f"postgres-{index}"))
-    wait_until(
-        lambda: re.search("promotion_(refused|authorized)", read_log(store, f"postgres-{index}")[log_length:]), 90
-    )
-
-
 def test_failover_despite_a_large_unreplicated_commit_and_rejoin_on_empty_disks(store):
     primary, *standbys = store.wait_until_healthy()
     send_signal([process for index in standbys for process in store.find_wal_sender(primary, index)], signal.SIGSTOP)
@@ -75,7 +61,7 @@ def test_no_promotion_while_a_standby_still_acknowledges_the_previous_primary(st
     primary, follower, candidate = store.wait_until_healthy()
     supervisors = store.find_processes(f"postgres-{primary}", f"postgres-{follower}", include_servers=False)
     with store.write_continuously(), store.pause_processes(supervisors):
-        wait_for_promotion_attempt(store, candidate)
+        store.wait_for_promotion_attempt(candidate)
         store.write_records(20)
     assert store.find_lost_ids() == set()
 
@@ -114,7 +100,7 @@ def test_lagging_standby_is_not_promoted_with_the_vote_of_an_old_disk(store):
     # Only the primary still holds the records.
     store.kill_processes(f"postgres-{primary}")
     store.start_processes(f"postgres-{restored}")
-    wait_for_promotion_attempt(store, lagging)
+    store.wait_for_promotion_attempt(lagging)
     assert not store.try_write()
     store.start_processes(f"postgres-{primary}")
     assert store.find_lost_ids() == set()
@@ -200,7 +186,7 @@ def test_two_etcd_members_restart_while_the_databases_run(store):
     with store.write_continuously():
         store.kill_processes("etcd-0", "etcd-1")
         store.start_processes("etcd-0", "etcd-1")
-        wait_until(lambda: "new_etcd_cluster" in read_log(store, "postgres-2"), 90)
+        wait_until(lambda: "new_etcd_cluster" in store.read_log("postgres-2"), 90)
         store.wait_until_healthy()
     assert store.find_lost_ids() == set()
 

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import os
+import re
 import shutil
 import signal
 import threading
@@ -112,6 +113,15 @@ class ReplicatedStore:
         """Pausing this process stops the standby from receiving WAL."""
         query = f"SELECT pid FROM pg_stat_replication WHERE application_name = 'store-{standby_index}'"
         return [psutil.Process(pid) for (pid,) in wait_until(lambda: self.execute_statement(primary_index, query))]
+
+    def read_log(self, name):
+        return Path(self.get_process(name).log_path).read_text()
+
+    def wait_for_promotion_attempt(self, index):
+        """Return when the standby at `index` has been promoted, or refused."""
+        name = f"postgres-{index}"
+        log_length = len(self.read_log(name))
+        wait_until(lambda: re.search("promotion_(refused|authorized)", self.read_log(name)[log_length:]), 90)
 
     def fetch_status(self):
         return fetch_store_status(self.configuration)

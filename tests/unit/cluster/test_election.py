@@ -7,9 +7,11 @@ from fedrouter.cluster.store.configuration import parse_node_addresses
 from fedrouter.cluster.store.coordination import SharedState
 from fedrouter.cluster.store.election import (
     NO_DATA,
+    UNKNOWN_UPSTREAM,
     DiskState,
     Promotion,
     ServerState,
+    Upstream,
     WalPosition,
     find_promotion_obstacle,
     select_most_advanced,
@@ -21,29 +23,34 @@ from fedrouter.cluster.store.server_tracker import (
     MAX_STALLED_POLLS,
     ServerTracker,
     StopReason,
+    select_upstream,
 )
 
 _, CANDIDATE, _ = parse_node_addresses(["a", "b", "c"])
 LAST_PROMOTION = Promotion("store-0", timeline=2)
+TERM = 7
 
 
-def create_server(lsn, timeline=2, is_primary=False, has_vote=True, upstreams=("b:7430",), start_time="1"):
+def create_server(lsn, timeline=2, is_primary=False, has_vote=True, upstreams=("b:7430",), term=TERM, start_time="1"):
     return ServerState(
         position=WalPosition(timeline, lsn),
         is_primary=is_primary,
         has_vote=has_vote,
         upstreams=frozenset(upstreams),
+        term=term,
         start_time=start_time,
     )
 
 
-def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=()):
+def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=(), leader_name=None):
     values = {f"supervisors/disks/{name}": None for name in announcing_names}
     if promotion:
         values["supervisors/promotion"] = promotion
     entries = {
         f"/service/fedrouter/{key}": Entry(msgspec.json.encode(value), revision, None) for key, value in values.items()
     }
+    if leader_name:
+        entries["/service/fedrouter/leader"] = Entry(leader_name.encode(), TERM, None)
     return SharedState(entries, revision)
 
 
@@ -52,7 +59,9 @@ def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=(
     [
         pytest.param(create_server(100), True, id="equal"),
         pytest.param(create_server(99, upstreams=()), True, id="behind"),
-        pytest.param(create_server(500, timeline=1), True, id="earlier_timeline"),
+        pytest.param(create_server(500, timeline=1), False, id="earlier_timeline"),
+        pytest.param(create_server(99, upstreams=(), term=TERM - 1), False, id="earlier_term"),
+        pytest.param(create_server(99, upstreams=(UNKNOWN_UPSTREAM,)), False, id="connects_or_replays"),
         pytest.param(create_server(101), False, id="ahead"),
         pytest.param(create_server(50, timeline=3), False, id="later_timeline"),
         pytest.param(create_server(99, has_vote=False), False, id="not_caught_up"),
@@ -63,26 +72,46 @@ def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=(
 )
 def test_promotion_needs_the_vote_of_a_peer(peer, is_allowed):
     servers = {"store-1": create_server(100, upstreams=("a:7430",))} | ({"store-2": peer} if peer else {})
-    assert (find_promotion_obstacle(CANDIDATE, servers, LAST_PROMOTION) is None) == is_allowed
+    assert (find_promotion_obstacle(CANDIDATE, TERM, servers, LAST_PROMOTION) is None) == is_allowed
 
 
 def test_candidate_without_a_vote_needs_both_peers():
     servers = {"store-1": create_server(100, has_vote=False), "store-2": create_server(100)}
-    assert "voters=['store-2']" in find_promotion_obstacle(CANDIDATE, servers, LAST_PROMOTION)
-    assert find_promotion_obstacle(CANDIDATE, servers | {"store-0": create_server(90)}, LAST_PROMOTION) is None
+    assert "voters=['store-2']" in find_promotion_obstacle(CANDIDATE, TERM, servers, LAST_PROMOTION)
+    assert find_promotion_obstacle(CANDIDATE, TERM, servers | {"store-0": create_server(90)}, LAST_PROMOTION) is None
 
 
 def test_timeline_number_is_not_used_twice():
     servers = {"store-1": create_server(100), "store-2": create_server(100)}
-    assert "timeline=3" in find_promotion_obstacle(CANDIDATE, servers, Promotion("store-0", timeline=3))
-    assert "reset" in find_promotion_obstacle(CANDIDATE, servers, None)
+    assert "timeline=3" in find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-0", timeline=3))
+    assert "reset" in find_promotion_obstacle(CANDIDATE, TERM, servers, None)
 
 
 def test_election_permits_one_promotion_of_its_winner():
     servers = {"store-1": create_server(100, has_vote=False)}
-    assert find_promotion_obstacle(CANDIDATE, servers, Promotion("store-1", 3, is_pending=True)) is None
-    assert find_promotion_obstacle(CANDIDATE, servers, Promotion("store-1", 3)) is not None
-    assert find_promotion_obstacle(CANDIDATE, servers, Promotion("store-2", 3, is_pending=True)) is not None
+    assert find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-1", 3, WalPosition(2, 100))) is None
+    assert find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-1", 3)) is not None
+    assert find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-2", 3, WalPosition(2, 100))) is not None
+
+
+def test_winner_of_an_election_is_not_promoted_on_an_older_disk():
+    promotion = Promotion("store-1", 3, WalPosition(2, 100))
+    assert "elected_position" in find_promotion_obstacle(CANDIDATE, TERM, {"store-1": create_server(99)}, promotion)
+
+
+@pytest.mark.parametrize(
+    ("leader_name", "leader", "expected"),
+    [
+        pytest.param("store-0", None, Upstream("store-0", TERM), id="silent_primary"),
+        pytest.param("store-2", create_server(1), Upstream("store-2", TERM), id="candidate"),
+        pytest.param("store-2", create_server(1, is_primary=True), Upstream(None, TERM), id="deposed_primary"),
+        pytest.param("store-2", None, Upstream(None, TERM), id="unknown_role"),
+        pytest.param("store-1", create_server(1), Upstream(None, TERM), id="own_lock"),
+        pytest.param(None, None, Upstream(None, None), id="no_lock"),
+    ],
+)
+def test_standby_follows_only_the_last_promoted_node_or_a_candidate(leader_name, leader, expected):
+    assert select_upstream("store-1", create_shared_state(leader_name=leader_name), leader) == expected
 
 
 def test_election_orders_by_timeline_then_lsn_then_role():
@@ -124,6 +153,13 @@ def test_only_a_standby_that_is_behind_and_makes_no_progress_is_copied(tracker, 
         for index in range(MAX_STALLED_POLLS + 2)
     ]
     assert reasons == [None] * (MAX_STALLED_POLLS + 1) + [StopReason.CANNOT_FOLLOW if is_stalled else None]
+
+
+def test_winner_that_started_slowly_has_time_for_its_promotion(tracker):
+    elected, authorized = Promotion("store-1", 3, WalPosition(2, 1)), Promotion("store-1", 3)
+    for revision, promotion in enumerate([elected] * 100 + [authorized] * MAX_POLLS_WITHOUT_PRIMARY):
+        shared = create_shared_state(promotion, revision, ["store-0", "store-2"])
+        assert tracker.record_poll(create_server(1), shared, None) is None
 
 
 def test_server_stops_when_it_is_deposed_or_etcd_is_new(tracker):

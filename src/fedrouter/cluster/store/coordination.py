@@ -34,6 +34,11 @@ class SharedState:
         return entry.value.decode() if entry else None
 
     @property
+    def term(self) -> int | None:
+        """The revision at which the leader lock was acquired. A vote is valid for one term."""
+        return self.get_revision(_LEADER_KEY)
+
+    @property
     def promotion(self) -> Promotion | None:
         entry = self.entries.get(_PROMOTION_KEY)
         return msgspec.json.decode(entry.value, type=Promotion) if entry else None
@@ -43,6 +48,10 @@ class SharedState:
         """The node that holds the leader lock and was the last to be promoted."""
         promotion = self.promotion
         return promotion.name if promotion and promotion.name == self.leader_name else None
+
+    def get_revision(self, key: str) -> int | None:
+        entry = self.entries.get(key)
+        return entry.revision if entry else None
 
     def get_disks(self, min_revision: int) -> dict[str, DiskState | None]:
         """Return what each node announced after `min_revision`: its disk, or None while its server runs."""
@@ -71,9 +80,13 @@ class Coordination:
         """Patroni selects its etcd API by the version that it finds at its start."""
         return self._etcd.has_agreed_version()
 
-    def announce_disk(self, disk: DiskState | None) -> None:
-        """Announce the disk of the stopped server, or None before the server starts and while it runs."""
-        self._etcd.compare_and_set({}, {_DISK_KEY_PREFIX + self._name: msgspec.json.encode(disk)})
+    def announce_disk(self, state: SharedState, disk: DiskState | None) -> bool:
+        """Announce the disk of the stopped server, or None before the server starts and while it runs.
+
+        Fails if another announcement was applied since `state`, so a delayed request cannot overwrite a later one.
+        """
+        key = _DISK_KEY_PREFIX + self._name
+        return self._etcd.compare_and_set({key: state.get_revision(key)}, {key: msgspec.json.encode(disk)})
 
     def release_leader_lock(self, name: str) -> bool:
         return self._etcd.compare_and_set({_LEADER_KEY: name.encode()}, {_LEADER_KEY: None})
@@ -87,7 +100,8 @@ class Coordination:
 
     def record_election(self, disks: Mapping[str, DiskState]) -> bool:
         """Record that this node has won, unless one of `disks` has changed or its server has started."""
-        promotion = Promotion(self._name, disks[self._name].position.timeline + 1, is_pending=True)
+        position = disks[self._name].position
+        promotion = Promotion(self._name, position.timeline + 1, elected_position=position)
         return self._etcd.compare_and_set(
             {_LEADER_KEY: None} | {_DISK_KEY_PREFIX + name: msgspec.json.encode(disk) for name, disk in disks.items()},
             {
@@ -98,8 +112,8 @@ class Coordination:
         )
 
     def record_promotion(self, state: SharedState, timeline: int) -> bool:
-        """Record this node's promotion, if it holds the leader lock and no other was recorded since `state`."""
-        return self._etcd.compare_and_set(
-            {_LEADER_KEY: self._name.encode(), _PROMOTION_KEY: state.entries[_PROMOTION_KEY].value},
+        """Record this node's promotion, if it has held the leader lock and no other was recorded since `state`."""
+        return state.leader_name == self._name and self._etcd.compare_and_set(
+            {_LEADER_KEY: state.term, _PROMOTION_KEY: state.entries[_PROMOTION_KEY].value},
             {_PROMOTION_KEY: msgspec.json.encode(Promotion(self._name, timeline))},
         )

@@ -42,6 +42,8 @@ class DataDirectory:
     def read_control_data(self) -> dict[str, str]:
         """Return the fields of pg_controldata, or nothing if the directory is absent or damaged."""
         result = _run_program("pg_controldata", self.path)
+        if result.returncode < 0:
+            raise ClusterError(f"pg_controldata was ended by signal_number={-result.returncode}")
         if result.returncode != 0 or "WARNING" in result.stdout:
             return {}
         return dict(re.findall(r"^(.+?): +(.*)$", result.stdout, re.MULTILINE))
@@ -70,14 +72,14 @@ class DataDirectory:
     def _find_last_record(self, start: WalPosition, segment_size: int) -> WalPosition:
         wal_directory = self.path / "pg_wal"
         names = [path.name for path in wal_directory.glob(f"{start.timeline:08X}{'[0-9A-F]' * 16}")]
-        if not names:
+        high, low = divmod(start.lsn, 2**32)
+        first_name = f"{start.timeline:08X}{high:08X}{low // segment_size:08X}"
+        if first_name not in names:
             return NO_DATA
-        # Without an end, pg_waldump waits 5 s for the file after the last one.
-        end_lsn = (int(max(names)[8:16], 16) << 32) + (int(max(names)[16:], 16) + 1) * segment_size
+        # Without a first file, pg_waldump reads the header of an arbitrary one, and fails if that is preallocated.
+        # Without a last file, it stops at the end of the first.
         command = [str(find_postgres_directory() / "pg_waldump"), f"--path={wal_directory}"]
-        command += [f"--timeline={start.timeline}"]
-        for option, lsn in (("start", start.lsn), ("end", end_lsn)):
-            command.append(f"--{option}={lsn >> 32:X}/{lsn & 0xFFFFFFFF:X}")
+        command += [f"--start={high:X}/{low:X}", first_name, max(names)]
         # The exit status is 1 at the end of the valid WAL.
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=create_postgres_environment()

@@ -20,6 +20,7 @@ class WalPosition(NamedTuple):
 
 
 NO_DATA = WalPosition(0, 0)
+UNKNOWN_UPSTREAM = "unknown"
 
 
 class DiskState(msgspec.Struct, frozen=True):
@@ -32,26 +33,35 @@ class DiskState(msgspec.Struct, frozen=True):
 class ServerState(msgspec.Struct, frozen=True, kw_only=True):
     """A running server. `position` is the end of its durable WAL.
 
-    `upstreams` holds `HOST:PORT` of each server that it streams from or is configured to. `has_vote` means that it
-    has caught up with a current primary since `start_time`, so it holds every commit that it ever acknowledged.
+    `upstreams` holds `HOST:PORT` of each server that it streams from or is configured to, and UNKNOWN_UPSTREAM while
+    it connects or replays WAL from its disk. `has_vote` means that it has caught up with a current primary since
+    `start_time`, so it holds every commit that it ever acknowledged. `term` is that of its last `Upstream`.
     """
 
     position: WalPosition
     is_primary: bool
     has_vote: bool
     upstreams: frozenset[str]
+    term: int | None
     start_time: str
+
+
+class Upstream(NamedTuple):
+    """The only node that a standby may stream from while the leader lock of `term` is the last one that it knows."""
+
+    name: str | None
+    term: int | None
 
 
 class Promotion(msgspec.Struct, frozen=True):
     """The node that was last allowed to become primary, and on which timeline.
 
-    `is_pending` marks the winner of an election among stopped nodes, until it uses that permission.
+    `elected_position` is set for the winner of an election among stopped nodes, until it uses that permission.
     """
 
     name: str
     timeline: int
-    is_pending: bool = False
+    elected_position: WalPosition | None = None
 
 
 def select_most_advanced(disks: Mapping[str, DiskState]) -> str:
@@ -68,29 +78,31 @@ def should_step_down(free_byte_count: int, peers: Iterable[ServerState | None]) 
 
 
 def find_promotion_obstacle(
-    candidate: NodeAddress, servers: Mapping[str, ServerState], last_promotion: Promotion | None
+    candidate: NodeAddress, term: int | None, servers: Mapping[str, ServerState], last_promotion: Promotion | None
 ) -> str | None:
-    """Return why `candidate` must not be promoted now, or None. `servers` holds the reachable ones, by name."""
+    """Return why `candidate` must not be promoted in `term`, or None. `servers` holds the reachable ones."""
     if candidate.name not in servers:
         return "the local server does not answer"
     position = servers[candidate.name].position
     if last_promotion is None:
         return "etcd has been reset, and no election has followed"
     if last_promotion.name == candidate.name:
-        if last_promotion.is_pending:
-            return None
+        if (elected_position := last_promotion.elected_position) is not None:
+            return None if position >= elected_position else f"{position=} is before {elected_position=}"
     elif last_promotion.timeline > position.timeline:
         # A second promotion would give two different histories the same timeline number.
         return f"{last_promotion.name} may have started timeline={last_promotion.timeline}"
-    # Any two nodes include one that holds each acknowledged commit. A peer that still follows the previous primary
-    # could acknowledge more of its commits. The candidate may, because promotion replays all that it received.
+    # Any two nodes include one that holds each acknowledged commit. A peer that follows the previous primary, or has
+    # not seen `term` and may return to it, could acknowledge more of its commits. The candidate may, because promotion
+    # replays all that it received. A peer on an earlier timeline does not report what it received of this one.
     own_endpoint = f"{candidate.host}:{candidate.postgres_port}"
     voters = [
         name
         for name, server in servers.items()
         if server.has_vote
         and not server.is_primary
+        and server.position.timeline == position.timeline
         and server.position <= position
-        and (name == candidate.name or server.upstreams <= {own_endpoint})
+        and (name == candidate.name or (server.term == term and server.upstreams <= {own_endpoint}))
     ]
     return None if len(voters) >= QUORUM_SIZE else f"voters={sorted(voters)}, expected at least {QUORUM_SIZE}"

@@ -39,6 +39,13 @@ def _encode_bytes(value: str | bytes) -> str:
     return base64.b64encode(value.encode() if isinstance(value, str) else value).decode()
 
 
+def _create_comparison(key: str, expected: bytes | int | None) -> dict[str, str]:
+    comparison = {"key": _encode_bytes(key), "result": "EQUAL"}
+    if isinstance(expected, bytes):
+        return comparison | {"target": "VALUE", "value": _encode_bytes(expected)}
+    return comparison | {"target": "MOD", "mod_revision": str(expected or 0)}
+
+
 class EtcdClient:
     """Each call tries each of `nodes` once, and raises RetryLaterError if none reaches a quorum."""
 
@@ -82,14 +89,9 @@ class EtcdClient:
         }
         return entries, int(reply["header"]["revision"])
 
-    def compare_and_set(self, expected: Mapping[str, bytes | None], updates: Mapping[str, bytes | None]) -> bool:
-        """Apply `updates` atomically if all keys have their `expected` values. None stands for an absent key."""
-        comparisons = [
-            {"key": _encode_bytes(key), "result": "EQUAL"}
-            | ({"target": "CREATE", "create_revision": "0"} if value is None else {"target": "VALUE"})
-            | ({} if value is None else {"value": _encode_bytes(value)})
-            for key, value in expected.items()
-        ]
+    def compare_and_set(self, expected: Mapping[str, bytes | int | None], updates: Mapping[str, bytes | None]) -> bool:
+        """Apply `updates` atomically if each key has its `expected` value or revision. None is an absent key."""
+        comparisons = [_create_comparison(key, value) for key, value in expected.items()]
         operations = [
             {"request_delete_range": {"key": _encode_bytes(key)}}
             if value is None

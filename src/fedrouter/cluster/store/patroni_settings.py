@@ -7,7 +7,9 @@ from pathlib import Path
 
 from fedrouter.cluster.store.configuration import REPLICATION_USER_NAME, SUPERUSER_NAME, NodeAddress, NodeConfiguration
 from fedrouter.cluster.store.coordination import PATRONI_SCOPE
+from fedrouter.cluster.store.election import Upstream
 from fedrouter.cluster.store.programs import find_postgres_directory
+from fedrouter.cluster.store.server_monitor import TERM_SETTING_NAME
 
 _SHARED_SETTINGS = {
     "ttl": 20,
@@ -40,7 +42,11 @@ _SHARED_SETTINGS = {
 
 
 def create_patroni_settings(
-    configuration: NodeConfiguration, data_path: Path, listen_host: str, etcd_nodes: Sequence[NodeAddress]
+    configuration: NodeConfiguration,
+    data_path: Path,
+    listen_host: str,
+    etcd_nodes: Sequence[NodeAddress],
+    upstream: Upstream,
 ) -> dict[str, object]:
     """Patroni exits unless the first of `etcd_nodes` answers at its start."""
     address = configuration.address
@@ -70,7 +76,9 @@ def create_patroni_settings(
             "verify_client": "required",
         },
         "ctl": {"cacert": ca_path, "certfile": certificate_path, "keyfile": key_path},
-        "bootstrap": {"dcs": _SHARED_SETTINGS},
+        # Only the supervisor creates a database. Patroni would do so if it found its data directory empty.
+        "bootstrap": {"dcs": _SHARED_SETTINGS, "method": "refuse", "refuse": {"command": "false"}},
+        "tags": {"replicatefrom": upstream.name} if upstream.name else {"nostream": True},
         "watchdog": {"mode": "off"},
         "postgresql": {
             "listen": f"{listen_host}:{address.postgres_port}",
@@ -86,6 +94,8 @@ def create_patroni_settings(
             },
             "pg_hba": ["hostssl all all all scram-sha-256", "hostssl replication all all scram-sha-256"],
             "parameters": {
+                # Tells a candidate that Patroni has loaded the tags above.
+                TERM_SETTING_NAME: str(upstream.term or 0),
                 "ssl": "on",
                 "ssl_cert_file": certificate_path,
                 "ssl_key_file": key_path,

@@ -3,9 +3,11 @@
 import contextlib
 import logging
 import shutil
+import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -13,13 +15,21 @@ import msgspec
 from fedrouter.cluster.store.configuration import NodeConfiguration
 from fedrouter.cluster.store.coordination import Coordination, SharedState
 from fedrouter.cluster.store.data_directory import DataDirectory
-from fedrouter.cluster.store.election import NO_DATA, DiskState, ServerState, select_most_advanced, should_step_down
+from fedrouter.cluster.store.election import (
+    NO_DATA,
+    DiskState,
+    ServerState,
+    Upstream,
+    select_most_advanced,
+    should_step_down,
+)
 from fedrouter.cluster.store.patroni_settings import create_patroni_settings
 from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
 from fedrouter.cluster.store.programs import create_postgres_environment, run_child
 from fedrouter.cluster.store.server_monitor import ServerMonitor
-from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason
+from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason, select_upstream
 from fedrouter.errors import RetryLaterError
+from fedrouter.formats.files import write_file_atomically
 
 POLL_INTERVAL_SECONDS = 0.5
 _MAX_UNANSWERED_POLLS = 60
@@ -36,6 +46,7 @@ class PostgresSupervisor:
         self._configuration = configuration
         self._name = configuration.name
         self._data = DataDirectory(data_directory)
+        self._settings_path = data_directory / "patroni.json"
         self._listen_host = listen_host
         self._required_peer_count = required_peer_count
         self._coordination = Coordination(configuration)
@@ -47,19 +58,24 @@ class PostgresSupervisor:
         """Wait until this node may start, and run Patroni until there is a reason to stop it."""
         stop_server(self._data.path)
         self._data.restore_interrupted_replacement()
-        self._prepare_start()
+        upstream = self._prepare_start()
         # It names a process of an earlier boot or of another machine.
         (self._data.path / "postmaster.pid").unlink(missing_ok=True)
-        settings = create_patroni_settings(
-            self._configuration, self._data.path, self._listen_host, self._coordination.get_etcd_nodes()
-        )
-        environment = create_postgres_environment({"PATRONI_CONFIGURATION": msgspec.json.encode(settings).decode()})
+        etcd_nodes = self._coordination.get_etcd_nodes()
+
+        def write_settings(upstream: Upstream) -> None:
+            settings = create_patroni_settings(
+                self._configuration, self._data.path, self._listen_host, etcd_nodes, upstream
+            )
+            write_file_atomically(self._settings_path, msgspec.json.encode(settings))
+
+        write_settings(upstream)
         with contextlib.ExitStack() as outer_stack:
-            command = [sys.executable, "-P", "-m", "patroni"]
-            with run_child(command, environment, _SHUTDOWN_TIMEOUT_SECONDS) as patroni:
+            command = [sys.executable, "-P", "-m", "patroni", self._settings_path]
+            with run_child(command, create_postgres_environment(), _SHUTDOWN_TIMEOUT_SECONDS) as patroni:
                 # On the outer stack, so that Patroni's graceful shutdown comes first.
                 outer_stack.enter_context(stop_server_on_exit(self._data.path, patroni.pid))
-                reason = self._watch_server(patroni)
+                reason = self._watch_server(patroni, upstream, write_settings)
                 logger.warning("postgres_stopping", extra={"reason": reason})
                 patroni.kill()
         self._needs_copy = reason is StopReason.CANNOT_FOLLOW
@@ -73,7 +89,7 @@ class PostgresSupervisor:
         server = self._monitors[shared.primary_name].fetch_state() if shared.primary_name else None
         return server if server and server.is_primary else None
 
-    def _prepare_start(self) -> None:
+    def _prepare_start(self) -> Upstream:
         """Return when another node is the primary and this disk can follow it, or when this node is elected."""
         logger.info("postgres_waiting_for_primary_or_all_nodes")
         disk: DiskState | None = None
@@ -88,20 +104,21 @@ class PostgresSupervisor:
                     # Patroni would promote this node because of the lock that its previous run acquired.
                     self._coordination.release_leader_lock(self._name)
                 elif self._fetch_primary(shared):
-                    self._coordination.announce_disk(None)
-                    break
+                    if self._coordination.announce_disk(shared, None):
+                        break
                 else:
                     disk = disk or self._data.measure_disk()
-                    self._coordination.announce_disk(disk)
+                    self._coordination.announce_disk(shared, disk)
                     self._coordination.expire_leader_lock(shared)
                     if self._win_election(shared.get_disks(first_revision)):
                         if disk.position == NO_DATA:
                             self._data.initialize(self._configuration)
-                        return
+                        return Upstream(None, None)
             time.sleep(POLL_INTERVAL_SECONDS / 2)
         # A former primary may hold WAL that no other node received, and its crash recovery would write more.
         if self._needs_copy or not self._data.is_standby():
             self._copy_primary(shared)
+        return Upstream(shared.primary_name, shared.term)
 
     def _win_election(self, announced_disks: dict[str, DiskState | None]) -> bool:
         disks = {name: disk for name, disk in announced_disks.items() if disk}
@@ -127,7 +144,9 @@ class PostgresSupervisor:
         self._data.copy_from_primary(self._configuration, primary, is_still_primary)
         self._needs_copy = False
 
-    def _watch_server(self, patroni: "subprocess.Popen[bytes]") -> StopReason:
+    def _watch_server(
+        self, patroni: "subprocess.Popen[bytes]", upstream: Upstream, write_settings: Callable[[Upstream], None]
+    ) -> StopReason:
         tracker = ServerTracker(self._name, self._required_peer_count, self._max_unanswered_polls)
         monitor = self._monitors[self._name]
         while patroni.poll() is None:
@@ -144,9 +163,16 @@ class PostgresSupervisor:
                 shared = self._coordination.read_state()
                 if self._coordination.expire_leader_lock(shared):
                     logger.warning("leader_lock_expired", extra={"leader": shared.leader_name})
-                primary = self._fetch_primary(shared)
+                leader = self._monitors[shared.leader_name].fetch_state() if shared.leader_name else None
+                # Patroni has installed its SIGHUP handler by the time that its server answers.
+                if local and upstream != (next_upstream := select_upstream(self._name, shared, leader)):
+                    upstream = next_upstream
+                    logger.info("postgres_upstream_changed", extra={"upstream": upstream.name, "term": upstream.term})
+                    write_settings(upstream)
+                    patroni.send_signal(signal.SIGHUP)
+                primary = leader if shared.primary_name and leader and leader.is_primary else None
                 if reason := tracker.record_poll(local, shared, primary):
                     return reason
                 if primary is None:
-                    self._coordination.announce_disk(None)
+                    self._coordination.announce_disk(shared, None)
         return StopReason.PATRONI_EXITED

@@ -34,8 +34,10 @@ def authorize_promotion(configuration: NodeConfiguration) -> bool:
     while True:
         try:
             state = coordination.read_state()
-            servers = fetch_server_states(monitors)
-            obstacle = find_promotion_obstacle(configuration.address, servers, state.promotion)
+            # The previous primary has no vote, and each request to a paused one would cost a timeout.
+            previous_names = {state.promotion.name} - {configuration.name} if state.promotion else set()
+            servers = fetch_server_states({name: monitors[name] for name in monitors.keys() - previous_names})
+            obstacle = find_promotion_obstacle(configuration.address, state.term, servers, state.promotion)
             if obstacle is None:
                 if coordination.record_promotion(state, servers[configuration.name].position.timeline + 1):
                     logger.info("promotion_authorized", extra={"servers": servers})

@@ -8,17 +8,23 @@ import psycopg
 from psycopg.pq import ExecStatus
 
 from fedrouter.cluster.store.configuration import SUPERUSER_NAME, NodeAddress, NodeConfiguration
-from fedrouter.cluster.store.election import ServerState, WalPosition
+from fedrouter.cluster.store.election import UNKNOWN_UPSTREAM, ServerState, WalPosition
 
 TIMEOUT_SECONDS = 2
 # A server has a vote while its supervisor holds a session with this name. The vote thus ends with either process.
 _VOTER_SESSION_NAME = "fedrouter-voter"
+TERM_SETTING_NAME = "fedrouter.term"
+# The startup process has the wait event below only with no WAL receiver, and with no more WAL to replay. It then reads
+# the current primary_conninfo before it starts another receiver.
 _STATE_QUERY = f"""
 SELECT pg_is_in_recovery(),
        EXISTS (SELECT FROM pg_stat_activity
                WHERE application_name = '{_VOTER_SESSION_NAME}' AND usename = '{SUPERUSER_NAME}'),
        current_setting('primary_conninfo'),
-       (SELECT sender_host || ':' || sender_port FROM pg_stat_wal_receiver),
+       coalesce((SELECT sender_host || ':' || sender_port FROM pg_stat_wal_receiver),
+                (SELECT '{UNKNOWN_UPSTREAM}' FROM pg_stat_activity
+                 WHERE backend_type = 'startup' AND wait_event IS DISTINCT FROM 'RecoveryRetrieveRetryInterval')),
+       current_setting('{TERM_SETTING_NAME}', true),
        extract(epoch FROM pg_postmaster_start_time())
 """
 
@@ -59,7 +65,7 @@ class ServerMonitor:
                     self._connection_string, password=self._password, dbname="postgres", replication="database"
                 )
             # Upstreams first: a position is final only if it was read after the server had left its primary.
-            is_in_recovery, has_vote, conninfo, sender, start_time = self._fetch_row(_STATE_QUERY)
+            is_in_recovery, has_vote, conninfo, sender, term, start_time = self._fetch_row(_STATE_QUERY)
             _, timeline, lsn, _ = self._fetch_row("IDENTIFY_SYSTEM")
         except (psycopg.Error, OSError):
             self.close()
@@ -70,6 +76,7 @@ class ServerMonitor:
             is_primary=is_in_recovery == "f",
             has_vote=has_vote == "t",
             upstreams=frozenset({sender, configured_upstream} - {""}),
+            term=int(term or 0) or None,
             start_time=start_time,
         )
 

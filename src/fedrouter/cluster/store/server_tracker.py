@@ -4,7 +4,7 @@ import enum
 from collections import deque
 
 from fedrouter.cluster.store.coordination import SharedState
-from fedrouter.cluster.store.election import ServerState, WalPosition
+from fedrouter.cluster.store.election import Promotion, ServerState, Upstream, WalPosition
 
 # The limits count polls, not seconds, so that a paused machine does not exceed them all when it resumes.
 MAX_STALLED_POLLS = 20
@@ -23,6 +23,12 @@ class StopReason(enum.StrEnum):
     NEW_ETCD_CLUSTER = "new_etcd_cluster"
 
 
+def select_upstream(own_name: str, shared: SharedState, leader: ServerState | None) -> Upstream:
+    """`leader` is the server of `shared.leader_name`. Patroni alone would follow a deposed primary with the lock."""
+    is_current = shared.primary_name is not None or (leader is not None and not leader.is_primary)
+    return Upstream(shared.leader_name if is_current and shared.leader_name != own_name else None, shared.term)
+
+
 class ServerTracker:
     def __init__(self, name: str, required_peer_count: int, max_unanswered_polls: int) -> None:
         self._name = name
@@ -32,6 +38,7 @@ class ServerTracker:
         self._catch_up_target: WalPosition | None = None
         self._last_position: WalPosition | None = None
         self._stalled_poll_count = 0
+        self._promotion: Promotion | None = None
         self._poll_count_without_primary = 0
         self._recent_revisions: deque[int] = deque(maxlen=_PRESENCE_WINDOW_POLLS)
         # The `start_time` of the server process that has caught up.
@@ -46,6 +53,9 @@ class ServerTracker:
             self._start_time, self._catch_up_target = local.start_time, None
         if shared.promotion is None:
             return StopReason.NEW_ETCD_CLUSTER
+        if shared.promotion != self._promotion:
+            # Otherwise a node that started slowly would be stopped between its authorization and its promotion.
+            self._promotion, self._poll_count_without_primary = shared.promotion, 0
         if local and local.is_primary and shared.promotion.name != self._name:
             return StopReason.DEPOSED
         if primary is None:
@@ -70,7 +80,7 @@ class ServerTracker:
         self._stalled_poll_count = 0
         self._poll_count_without_primary += 1
         self._recent_revisions.append(shared.revision)
-        is_elected = shared.promotion is not None and shared.promotion.is_pending
+        is_elected = shared.promotion is not None and shared.promotion.elected_position is not None
         max_poll_count = _MAX_POLLS_BEFORE_PROMOTION if is_elected else MAX_POLLS_WITHOUT_PRIMARY
         present_peers = shared.get_disks(self._recent_revisions[0]).keys() - {self._name}
         # Stopping costs the vote, so it helps only if an election among all nodes can follow.
