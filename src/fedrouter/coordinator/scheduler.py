@@ -83,7 +83,9 @@ class RoundScheduler:
             self._worker = await self._start_worker()
         worker = self._worker
         assert worker.stdin is not None and worker.stdout is not None
-        worker.stdin.write(f"{round_id}\n".encode())
+        # uvloop raises if the worker has just died. Its exit status reports that below.
+        with suppress(RuntimeError):
+            worker.stdin.write(f"{round_id}\n".encode())
         output = asyncio.create_task(worker.stdout.read())
         while not (await asyncio.wait([output], timeout=LEASE_RENEWAL_SECONDS))[0]:
             with suppress(RetryLaterError):

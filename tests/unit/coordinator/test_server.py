@@ -1,15 +1,19 @@
 """Starting, restarting and restoring coordinator processes."""
 
+import asyncio
 import contextlib
 import shutil
 import sqlite3
+from unittest.mock import Mock
 
 import msgspec
 import psutil
 import pytest
 import trustme
+import uvloop
 
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.coordinator.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
 from fedrouter.errors import AuthenticationError, RetryLaterError
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
@@ -57,6 +61,20 @@ def test_new_coordinator_finishes_a_sealed_round_after_its_worker_is_killed(dire
         wait_until(psutil.Process(coordinator.process.pid).children, interval_seconds=0.005)[0].kill()
         assert coordinator.admin.wait_for_round(round_id).state == "published"
         assert "status=-9" in coordinator.log_path.read_text()
+
+
+def test_worker_that_dies_before_reading_its_round_is_a_failed_build(directory):
+    class DyingWorkerScheduler(RoundScheduler):
+        async def _start_worker(self):
+            worker = await super()._start_worker()
+            worker.kill()
+            await worker.wait()
+            while not worker.stdin.is_closing():
+                await asyncio.sleep(0.01)
+            return worker
+
+    reason = uvloop.run(DyingWorkerScheduler(Mock(), directory, 60)._run_worker(1))
+    assert reason == "the build process ended with status=-9"
 
 
 def test_failed_write_is_logged_and_polls_continue(directory):
