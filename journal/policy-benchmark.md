@@ -126,8 +126,8 @@ builder had been tuned on those.
 ## What the reported run showed
 
 The reported seed was run twice, at two commits eight minutes apart, because the client and the builder changed for
-other reasons in between. Nothing was tuned on it. The pair shows the noise of one build: regret moved by under 5% at
-full size, and by up to 8% with 36 firms (`default`: 0.0059 and 0.0064). Misses near a threshold are within that noise,
+other reasons in between. Nothing was tuned on it. The pair shows the noise of one build: regret moved by up to 5% at
+full size, and by up to 7% with 36 firms (`default`: 0.0059 and 0.0064). Misses near a threshold are within that noise,
 such as `flat` with 36 firms at 1.10 and then 1.04 of the centralized router.
 
 Three weaknesses of the benchmark remain.
@@ -135,7 +135,7 @@ Three weaknesses of the benchmark remain.
 - **Dropout is the easy case.** The firms that stay send the same summaries twice, so carrying over the previous table
   is nearly exact and most changes are below 0.2%. A second round with grown logs would test more.
 - **Bad firms lie exactly.** The builder reverses an inverted firm, which works because the inversion is complete.
-- **Full-size `rare-topics` is not converged after one round.** A second build from the same data lowered the absent
+- **Full-size `rare-topics` is not converged after one round.** A second build, with no new data, lowered the absent
   firms' regret by 5% to 9%, and ten rounds lowered everyone's by 23%. The same world gives a truly better cheap model
   only 42% of a new region. On the tuning seed, trial regions in this family were merged into others or flagged as
   unfamiliar, so region finding is the first thing to look at.
