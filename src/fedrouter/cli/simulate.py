@@ -1,6 +1,5 @@
 """`fedrouter simulate`: write the logs of a simulated cooperative as files."""
 
-import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from enum import StrEnum
@@ -10,6 +9,7 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli.output import JsonOption, print_progress, print_result
+from fedrouter.cores import count_usable_cores
 from fedrouter.errors import ConflictError, InputTooLargeError, InvalidInputError
 from fedrouter.formats.federation import DEFAULT_DIMENSION
 from fedrouter.simulation.families import FAMILIES
@@ -25,7 +25,7 @@ class LogFormat(StrEnum):
 
 # Approximate bytes per embedding value; a row's other columns count as 10 values.
 _VALUE_SIZES = {LogFormat.PARQUET: 4, LogFormat.CSV: 12, LogFormat.JSONL: 12}
-_THREAD_COUNT = min(os.cpu_count() or 1, 8)
+_THREAD_COUNT = min(count_usable_cores(), 8)
 
 
 @app.command()

@@ -1,7 +1,6 @@
 """A sentence embedding model in ONNX format that runs in this process."""
 
 import hashlib
-import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import numpy as np
 import onnxruntime
 from numpy.typing import NDArray
 
+from fedrouter.cores import count_usable_cores
 from fedrouter.embedders.base import Embedder, EmbedderError
 from fedrouter.embedders.settings import EmbedderSettings
 
@@ -43,8 +43,7 @@ class LocalEmbedder(Embedder):
             raise EmbedderError(f"dimension={dimension}, expected at most the model's {model_dimension}")
         file_digests = map(_compute_file_digest, (model_path, tokenizer_path))
         super().__init__(settings, dimension, settings.max_tokens, settings.pooling, *file_digests)
-        core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
-        self._thread_count = settings.thread_count or core_count
+        self._thread_count = settings.thread_count or count_usable_cores()
 
     def _compute_vectors(self, texts: list[str]) -> list[NDArray[np.float32]]:
         if len(texts) == 1:

@@ -9,6 +9,7 @@ from typing import TypeVar
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from fedrouter.cores import count_usable_cores
 from fedrouter.simulation.world import World
 
 Result = TypeVar("Result")
@@ -16,9 +17,9 @@ Result = TypeVar("Result")
 
 def create_worker_pool(worker_count: int | None = None) -> ProcessPoolExecutor:
     """Return a pool whose workers each use one thread; by default one worker per usable core."""
-    if worker_count is None and hasattr(os, "sched_getaffinity"):
-        worker_count = len(os.sched_getaffinity(0))
-    return ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn"), _limit_threads)
+    return ProcessPoolExecutor(
+        worker_count or count_usable_cores(), multiprocessing.get_context("spawn"), _limit_threads
+    )
 
 
 def map_firms(function: Callable[[World, int], Result], world: World, executor: Executor | None) -> list[Result]:

@@ -1,6 +1,5 @@
 """Baselines that use every firm's rows: the published two-pass method, and a centralized router."""
 
-import os
 from collections.abc import Callable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -22,6 +21,7 @@ from fedrouter.client.evaluation.shrinkage import (
     shrink_means,
     sum_cells,
 )
+from fedrouter.cores import count_usable_cores
 from fedrouter.policy.clustering import compute_cluster_means, create_membership_matrix, fit_clusters
 from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows, sample_embeddings
 from fedrouter.simulation.models import POOL_SIZE
@@ -136,7 +136,7 @@ def _fit_regions(points: NDArray[np.float32], count: int, weights: Floats | None
     """Run k-means++ and then Lloyd's iterations, the latter in int8."""
     weights = np.ones(len(points)) if weights is None else weights
     chunks = np.array_split(points, 1 + len(points) // _TASK_ROW_COUNT)
-    with threadpool_limits(1), ThreadPoolExecutor(os.cpu_count()) as threads:
+    with threadpool_limits(1), ThreadPoolExecutor(count_usable_cores()) as threads:
         centers = fit_clusters(points, count, weights, iteration_count=1, executor=threads).centers
         for _ in range(_ITERATION_COUNT):
             labels = np.concatenate(list(threads.map(CenterIndex(centers).assign_clusters, chunks)))
