@@ -4,14 +4,16 @@ import asyncio
 import os
 import ssl
 import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
+import aiohttp
 import httpx
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from yarl import URL
 
 from fedrouter.embedders.base import Embedder, EmbedderError
 from fedrouter.embedders.settings import EmbedderSettings
@@ -24,6 +26,8 @@ CONCURRENT_REQUEST_COUNT = 8
 RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0, 15.0)
 # A live query waits for the async form, so it retries only briefly.
 ASYNC_RETRY_DELAYS_SECONDS = (0.05,)
+# Below the 5 s after which uvicorn, and so vLLM, closes an idle connection.
+KEEPALIVE_SECONDS = 4.0
 
 
 class _Embedding(msgspec.Struct):
@@ -58,16 +62,22 @@ class EndpointEmbedder(Embedder):
             if settings.ca_certificate:
                 context.load_verify_locations(settings.ca_certificate)
         # Query text in plain HTTP must not reach a proxy named by the environment.
-        options: dict[str, Any] = {"headers": headers, "verify": context, "trust_env": url.scheme == "https"}
-        self._client = httpx.Client(timeout=settings.timeout_seconds, **options)
-        self._async_client = httpx.AsyncClient(timeout=settings.timeout_seconds, **options)
+        uses_proxy = url.scheme == "https" and not urllib.request.proxy_bypass(url.host)
+        self._proxy = urllib.request.getproxies().get("https") if uses_proxy else None
+        self._client = httpx.Client(
+            timeout=settings.timeout_seconds, headers=headers, verify=context, proxy=self._proxy, trust_env=False
+        )
+        self._headers, self._tls_context, self._timeout_seconds = headers, context, settings.timeout_seconds
+        self._async_url = URL(str(self._url), encoded=True)
+        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
 
     def close(self) -> None:
         self._client.close()
 
     async def close_async(self) -> None:
         self.close()
-        await self._async_client.aclose()
+        if session := self._sessions.pop(asyncio.get_running_loop(), None):
+            await session.close()
 
     def _compute_vectors(self, texts: list[str]) -> list[NDArray[np.float32]]:
         executor = ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT, "embedder")
@@ -85,41 +95,59 @@ class EndpointEmbedder(Embedder):
         for delay_seconds in (0, *RETRY_DELAYS_SECONDS):
             time.sleep(delay_seconds)
             try:
-                return self._decode_reply(self._client.post(self._url, content=self._encode_request(texts)), len(texts))
+                response = self._client.post(self._url, content=self._encode_request(texts))
+                return self._decode_reply(response.status_code, response.content, len(texts))
             except (httpx.RequestError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
         raise failure
 
     async def _send_request_async(self, texts: list[str]) -> list[NDArray[np.float32]]:
         for delay_seconds in (0, *ASYNC_RETRY_DELAYS_SECONDS):
-            await asyncio.sleep(delay_seconds)
+            if delay_seconds:
+                await asyncio.sleep(delay_seconds)
             try:
-                response = await self._async_client.post(self._url, content=self._encode_request(texts))
-                return self._decode_reply(response, len(texts))
-            except (httpx.RequestError, RetryLaterError) as error:
+                async with self._get_session().post(
+                    self._async_url, data=self._encode_request(texts), proxy=self._proxy, allow_redirects=False
+                ) as response:
+                    return self._decode_reply(response.status, await response.read(), len(texts))
+            except (aiohttp.ClientError, TimeoutError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
         raise failure
 
+    def _get_session(self) -> aiohttp.ClientSession:
+        """Return the running loop's session. aiohttp needs less CPU per call than HTTPX; see journal/gateway.md."""
+        loop = asyncio.get_running_loop()
+        if loop not in self._sessions:
+            self._sessions = {other: session for other, session in self._sessions.items() if not other.is_closed()}
+            self._sessions[loop] = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._tls_context, keepalive_timeout=KEEPALIVE_SECONDS),
+                headers=self._headers,
+                timeout=aiohttp.ClientTimeout(self._timeout_seconds),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+        return self._sessions[loop]
+
     def _describe_failure(self, error: Exception) -> RetryLaterError:
         """Return an exception without the request, which an HTTPX exception references."""
-        cause = str(error) if isinstance(error, RetryLaterError | httpx.ConnectError) else type(error).__name__
+        has_safe_message = isinstance(error, RetryLaterError | httpx.ConnectError | aiohttp.ClientConnectorError)
+        cause = str(error) if has_safe_message else type(error).__name__
         return RetryLaterError(f"{self._name} is unavailable: {cause}", "embedder_unavailable")
 
     def _encode_request(self, texts: list[str]) -> bytes:
         # `dimensions` is not sent: many servers refuse it, and it is defined as the truncation that `Embedder` does.
         return msgspec.json.encode({"model": self._model, "input": texts, "encoding_format": "base64"})
 
-    def _decode_reply(self, response: httpx.Response, text_count: int) -> list[NDArray[np.float32]]:
+    def _decode_reply(self, status: int, body: bytes, text_count: int) -> list[NDArray[np.float32]]:
         # The body of an error reply can quote the input, so only the status is reported.
-        if response.status_code in (408, 409, 429) or response.is_server_error:
-            raise RetryLaterError(f"http_status={response.status_code}")
-        if not response.is_success:
+        if status in (408, 409, 429) or status >= 500:
+            raise RetryLaterError(f"http_status={status}")
+        if not 200 <= status < 300:
             raise EmbedderError(
-                f"{self._name} replied with http_status={response.status_code}; "
+                f"{self._name} replied with http_status={status}; "
                 "check base_url, model, the API key, and that max_bytes fits the model's input limit"
             )
         try:
-            entries = sorted(msgspec.json.decode(response.content, type=_Reply).data, key=lambda entry: entry.index)
+            entries = sorted(msgspec.json.decode(body, type=_Reply).data, key=lambda entry: entry.index)
             if [entry.index for entry in entries] == list(range(text_count)):
                 return [_decode_vector(entry.embedding) for entry in entries]
         except (msgspec.DecodeError, ValueError):

@@ -18,6 +18,16 @@ def create_endpoint_embedder(server, **changes):
     return create_embedder(EmbedderSettings(**{"model": "mock", "dimension": 8, "base_url": server.url} | changes))
 
 
+def embed_texts_async(embedder, texts):
+    async def embed_and_close():
+        try:
+            return await embedder.embed_texts_async(texts)
+        finally:
+            await embedder.close_async()
+
+    return asyncio.run(embed_and_close())
+
+
 def compute_expected_vectors(texts):
     vectors = np.stack([compute_mock_vector(text)[:8] for text in texts])
     return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
@@ -45,7 +55,7 @@ def test_endpoint_vectors_are_matched_by_index(use_base64, monkeypatch):
     with serve_embeddings(use_base64=use_base64) as server:
         embedder = create_endpoint_embedder(server, api_key_variable="TEST_EMBEDDER_KEY")
         np.testing.assert_allclose(embedder.embed_texts(texts), compute_expected_vectors(texts), atol=1e-6)
-        np.testing.assert_array_equal(asyncio.run(embedder.embed_texts_async(texts)), embedder.embed_texts(texts))
+        np.testing.assert_array_equal(embedder.embed_texts(texts), embed_texts_async(embedder, texts))
     assert server.authorization == "Bearer key"
 
 

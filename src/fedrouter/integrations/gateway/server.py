@@ -16,6 +16,7 @@ from aiohttp import web
 from yarl import URL
 
 from fedrouter.embedders import create_embedder
+from fedrouter.embedders.endpoint import KEEPALIVE_SECONDS
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory
 from fedrouter.integrations.gateway.api import GatewayApi
@@ -32,8 +33,6 @@ from fedrouter.router.warm_up import warm_up_kernels
 
 # After SIGTERM, answers in progress have this long to finish.
 STOP_TIMEOUT_SECONDS = 60.0
-# Below the 5 s after which uvicorn, and so vLLM, closes an idle connection; a POST cannot be retried safely.
-_UPSTREAM_KEEPALIVE_SECONDS = 4.0
 _BACKLOG = 4096
 
 
@@ -74,7 +73,7 @@ class GatewayServer:
     async def _serve_requests(self, router: Router, listener: socket.socket) -> None:
         stop_event = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
-        connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=_UPSTREAM_KEEPALIVE_SECONDS)
+        connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_SECONDS)
         async with aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar()) as session:
             text_router = TextRouter(router, self.embedder, self._config.cost_weight)
             completions = CompletionService(text_router, self._upstreams, session, self._config.max_attempts)
