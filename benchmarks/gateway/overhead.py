@@ -63,10 +63,12 @@ def start_servers(stack, directory, litellm_program, cpus):
     plugin_settings |= {"models": world.models, "cost_weight": 10.0}
     with pin_cpus(cpus[-1:]):
         proxies = {"gateway": stack.enter_context(run_gateway(directory / "gateway", federation, config_text))}
-        for name, settings in {"litellm": {}, "litellm+plugin": plugin_settings}.items() if litellm_program else ():
+        for name in ("litellm", "litellm-rust", "litellm+plugin") if litellm_program else ():
+            settings = plugin_settings if name == "litellm+plugin" else {}
             (directory / name).mkdir()
             write_litellm_config(directory / name, create_model_list(world.models, base_url), **settings)
-            proxies[name] = stack.enter_context(run_litellm_proxy(litellm_program, directory / name))
+            proxy = run_litellm_proxy(litellm_program, directory / name, use_rust=name == "litellm-rust")
+            proxies[name] = stack.enter_context(proxy)
     return port, proxies
 
 

@@ -128,11 +128,12 @@ def write_litellm_config(directory, model_list, **plugin_settings):
 
 
 @contextlib.contextmanager
-def run_litellm_proxy(program, directory):
+def run_litellm_proxy(program, directory, use_rust=False):
     """Run `program`, the `litellm` command of an environment with `litellm[proxy]`, on the config in `directory`."""
     port = allocate_port(directory)
     command = [Path(program).absolute(), "--config=config.yaml", "--host=127.0.0.1", f"--port={port}"]
     environment = os.environ | {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_MODE": "PRODUCTION"}
+    environment |= {"LITELLM_RUST_FIRST": "1"} if use_rust else {}
     log_path, url = directory / "litellm.log", f"http://127.0.0.1:{port}"
 
     def is_listening():
