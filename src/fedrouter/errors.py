@@ -1,5 +1,9 @@
 """The exception hierarchy. No message contains a query or an embedding."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import UnionType
+
 
 class FedRouterError(Exception):
     """Base class of every error that fedrouter raises on purpose.
@@ -122,6 +126,22 @@ _ERROR_CLASSES_BY_STATUS: dict[int, type[FedRouterError]] = {
     422: NoEligibleModelError,
     429: RetryLaterError,
 }
+
+
+def check_type(name: str, value: object, expected_type: type | UnionType) -> None:
+    """Raise InvalidInputError unless `value`, the argument `name`, is an instance of `expected_type`."""
+    if not isinstance(value, expected_type):
+        expected_name = getattr(expected_type, "__name__", expected_type)
+        raise InvalidInputError(f"{name} has type={type(value).__name__}, expected {expected_name}")
+
+
+@contextmanager
+def convert_os_errors() -> Iterator[None]:
+    """Raise an OSError as a FedRouterError with the code `os_error`. It also works as a decorator."""
+    try:
+        yield
+    except OSError as error:
+        raise FedRouterError(str(error), "os_error") from error
 
 
 def create_remote_error(http_status: int, code: str, message: str) -> FedRouterError:

@@ -7,7 +7,7 @@ import sys
 import typer
 
 from fedrouter.cli.output import print_progress, print_result
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, convert_os_errors
 
 # Command group -> help. The module `fedrouter.cli.<group>` defines the Typer application `app`.
 _COMMAND_GROUPS = {
@@ -43,9 +43,15 @@ def main() -> None:
     application.pretty_exceptions_enable = False
     application._add_completion = False
     try:
-        application(arguments, prog_name=program_name)
-    except (FedRouterError, OSError) as cause:
-        error = cause if isinstance(cause, FedRouterError) else FedRouterError(str(cause), "os_error")
+        with convert_os_errors():
+            application(arguments, prog_name=program_name)
+    except SystemExit as exit_request:
+        # Typer prints a usage error on standard error, and exits while it handles that exception.
+        cause = exit_request.__context__
+        if "--json" in arguments and cause is not None and hasattr(cause, "format_message"):
+            print_result({"error": {"code": "usage", "message": cause.format_message()}}, as_json=True)
+        raise
+    except FedRouterError as error:
         if "--json" in arguments:
             print_result({"error": {"code": error.code, "message": str(error)}}, as_json=True)
         print_progress(f"error: {error}")

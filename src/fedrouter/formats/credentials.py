@@ -1,12 +1,11 @@
 """Credential files: what one party needs to reach the coordinators and to verify what they sign."""
 
-from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.files import PathLike, write_file_atomically
+from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
 
 # `admin` operates the federation, `firm` uploads and reads tables, and `node` only reads tables.
 Role = Literal["admin", "firm", "node"]
@@ -31,7 +30,8 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def load_credentials(path: PathLike) -> Credentials:
+    path = parse_path("credentials_path", path)
     try:
-        return msgspec.json.decode(Path(path).read_text(encoding="utf-8-sig"), type=Credentials)
+        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=Credentials)
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read credentials file {str(path)!r}: {error}") from error

@@ -4,7 +4,17 @@ import os
 import tempfile
 from pathlib import Path
 
+from fedrouter.errors import InvalidInputError, check_type
+
 PathLike = str | os.PathLike[str]
+
+
+def parse_path(name: str, value: PathLike) -> Path:
+    """Return `value`, the argument `name`, as a Path that the operating system accepts."""
+    check_type(name, value, str | os.PathLike)
+    if "\0" in os.fspath(value):
+        raise InvalidInputError(f"{name} contains a NUL character")
+    return Path(value)
 
 
 def sync_directory(directory: PathLike) -> None:
@@ -28,7 +38,7 @@ def create_private_directory(directory: PathLike) -> Path:
 
 def write_file_atomically(path: PathLike, content: bytes | memoryview, mode: int = 0o600) -> None:
     """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable."""
-    target = Path(path)
+    target = parse_path("path", path)
     descriptor, temporary_path = tempfile.mkstemp(dir=target.parent, prefix=f".{target.name}.", suffix=".tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:

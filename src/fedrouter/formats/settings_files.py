@@ -7,14 +7,14 @@ from typing import Any, TypeVar
 import msgspec
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.files import PathLike
+from fedrouter.formats.files import PathLike, parse_path
 
 SettingsT = TypeVar("SettingsT")
 
 
 def load_settings_file(path: PathLike, settings_type: type[SettingsT], subject: str, empty_hint: str) -> SettingsT:
     """Relative paths in the file are relative to its directory. `empty_hint` ends the error for an empty file."""
-    directory = Path(path).absolute().parent
+    directory = parse_path(subject, path).absolute().parent
 
     def resolve_path(_: type, value: Any) -> Path:
         return directory / Path(value).expanduser()

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import InputTooLargeError, InvalidSummaryError
+from fedrouter.errors import InputTooLargeError, InvalidSummaryError, check_type
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import (
     MAX_CENTROID_COUNT,
@@ -74,6 +74,7 @@ class Summary:
     @classmethod
     def from_bytes(cls, content: bytes) -> "Summary":
         """Decode and validate against the default floors."""
+        check_type("content", content, bytes | bytearray)
         if len(content) > MAX_SUMMARY_SIZE:
             raise InputTooLargeError(f"summary has size={len(content)} bytes, expected <= {MAX_SUMMARY_SIZE}")
         header, arrays = _FORMAT.decode(content)

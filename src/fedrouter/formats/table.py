@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import InputTooLargeError, InvalidTableError
+from fedrouter.errors import InputTooLargeError, InvalidTableError, check_type
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, NonNegativeInteger, parse_model_pool
 from fedrouter.formats.proofs import TableProof
@@ -86,6 +86,7 @@ class TableData:
 
 def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableData, TableProof]:
     """Decode and validate a table. With `public_key`, also verify its signature."""
+    check_type("content", content, bytes | bytearray)
     if len(content) > MAX_TABLE_SIZE:
         raise InputTooLargeError(f"table has size={len(content)} bytes, expected <= {MAX_TABLE_SIZE}")
     body, signature = content[:-SIGNATURE_SIZE], content[-SIGNATURE_SIZE:]
