@@ -34,7 +34,8 @@ from fedrouter.simulation.world import World
 
 ResultT = TypeVar("ResultT")
 
-MIN_FIRM_COUNT = 5
+# With fewer, one stalled firm can hold more than 40% of the weight.
+MIN_FIRM_COUNT = 3
 # A worker needs up to 1 GiB for a log of 2 million rows.
 MAX_WORKER_COUNT = 16
 _ROUND_DEADLINE_SECONDS = 86_400
@@ -88,8 +89,8 @@ class _Scenario:
             comparison, spend_saved = compare_scores(shared, local), compute_spend_saved(shared, local)
             self._observe(
                 f"The shared table beats {comparison.won_count} of {world.firm_count} firms' own routers: regret "
-                f"{shared.mean_regret:.4f} against {local.mean_regret:.4f}, and {spend_saved:.0%} less spend at equal "
-                "quality."
+                f"{shared.mean_regret:.4f} against {local.mean_regret:.4f}, and {abs(spend_saved):.0%} "
+                f"{'less' if spend_saved >= 0 else 'more'} spend at equal quality."
             )
             self._run_stalled_round(traffic, shared)
             self._run_refused_round()
@@ -125,7 +126,7 @@ class _Scenario:
         )
 
     def _run_stalled_round(self, traffic: LiveTraffic, first_score: Score) -> None:
-        stalled_firms = self._firms[4::5]
+        stalled_firms = self._firms[4::5] or self._firms[-1:]
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
         uploads = self._map_firms(partial(prepare_firm_upload, round_index=len(self._rounds)), stalled_firms)
         with contextlib.ExitStack() as connections:
@@ -139,7 +140,7 @@ class _Scenario:
 
     def _run_refused_round(self) -> None:
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
-        self._upload_logs(self._firms[-(len(self._firms) // 4) :])
+        self._upload_logs(self._firms[-max(len(self._firms) // 4, 1) :])
         self._close_round("only the smallest quarter uploads", "refused")
 
     def _add_model(self, traffic: LiveTraffic) -> None:
