@@ -18,6 +18,7 @@ from fedrouter.transport import CoordinatorConnection
 
 if TYPE_CHECKING:
     from fedrouter.client.evaluation.comparison import EvaluationReport
+    from fedrouter.client.logs.source import FileLog
 
 LogArgument = Annotated[list[Path], typer.Argument(metavar="LOG...", help="Log files or directories.")]
 LogConfigOption = Annotated[Path | None, typer.Option("--log-config", help="TOML file of import settings.")]
@@ -25,7 +26,14 @@ OptionalCredentials = Annotated[
     Path | None, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
 ]
 TableOption = Annotated[Path | None, typer.Option("--table", help="Table file. Default: the latest published table.")]
-CacheOption = Annotated[Path | None, typer.Option("--state-directory", help="Reuse the text embeddings cached here.")]
+CacheOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--state-directory",
+        envvar="FEDROUTER_STATE_DIRECTORY",
+        help="Leave out the rows erased here, and reuse the text embeddings cached here.",
+    ),
+]
 
 _RETRY_SECONDS = 5.0
 
@@ -77,7 +85,6 @@ def run_evaluation(
     """Compare the shared table with the firm's own router and its best single model on held-out rows."""
     from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
     from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
-    from fedrouter.client.logs import open_log
     from fedrouter.policy.table import DEFAULT_COST_WEIGHT
 
     has_target, names, recommendation = (
@@ -92,7 +99,7 @@ def run_evaluation(
     table = _load_table(table_path, credentials)
     if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
         raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
-    data = hold_out_rows(open_log(log, log_config, cache_directory=state_directory), table)
+    data = hold_out_rows(_open_log(log, log_config, state_directory), table)
     if has_target:
         recommendation = recommend_cost_weight(table, data.rows, budget, min_quality, names)
         cost_weight = recommendation.cost_weight
@@ -121,13 +128,20 @@ def write_blend(
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
     from fedrouter.client.evaluation.sampling import create_blend
-    from fedrouter.client.logs import open_log
 
     header = _load_table(table_path, credentials).header
-    source = open_log(log, log_config, cache_directory=state_directory)
+    source = _open_log(log, log_config, state_directory)
     blend = create_blend(source, header.models, header.embedding_space)
     blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
+
+
+def _open_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":
+    from fedrouter.client.ledger_store import LedgerStore
+    from fedrouter.client.logs import open_log
+
+    erased_hashes = LedgerStore(state_directory).load_header().erased_hashes if state_directory else []
+    return open_log(paths, log_config, cache_directory=state_directory, erased_hashes=erased_hashes)
 
 
 def _split_names(names: str | None) -> list[str] | None:

@@ -2,9 +2,11 @@
 
 import os
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from hashlib import blake2b
 from pathlib import Path
+from types import TracebackType
 from typing import Self
 
 import numpy as np
@@ -18,40 +20,77 @@ FORMAT_VERSION = 1
 # An interrupted run loses at most this many embeddings.
 _COMMIT_TEXT_COUNT = 2048
 _LOOKUP_KEY_COUNT = 500
+# `secure_delete` overwrites deleted content, which SQLite would otherwise leave in free pages.
+_SETUP_SCRIPT = """
+    PRAGMA secure_delete = ON;
+    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS identifiers (hash BLOB, key BLOB, PRIMARY KEY (hash, key)) WITHOUT ROWID;
+"""
 
 
 def get_default_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedrouter"
 
 
+def erase_cached_embeddings(directory: Path, hashes: Iterable[int]) -> None:
+    """Delete from the cache in `directory`, if there is one, the vectors recorded with an identifier in `hashes`."""
+    if (directory / FILE_NAME).exists():
+        with _open_database(directory / FILE_NAME) as connection, connection:
+            connection.executemany(
+                "DELETE FROM embeddings WHERE key IN (SELECT key FROM identifiers WHERE hash = ?)",
+                ((value.to_bytes(8),) for value in hashes),
+            )
+
+
+@contextmanager
+def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
+    """Yield a connection, and raise any SQLite error during its use as EmbedderError."""
+    try:
+        with closing(sqlite3.connect(path, timeout=60)) as connection:
+            (format_version,) = connection.execute("PRAGMA user_version").fetchone()
+            if format_version == 0:
+                connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+            elif format_version != FORMAT_VERSION:
+                raise EmbedderError(f"{path} has format_version={format_version}; this release reads {FORMAT_VERSION}")
+            connection.executescript(_SETUP_SCRIPT)
+            yield connection
+    except sqlite3.Error as error:
+        raise EmbedderError(f"cannot use the embedding cache {path}: {error}") from error
+
+
 class EmbeddingCache:
-    """Maps a hash of (embedding space, text) to a vector. It stores no text."""
+    """A context manager that maps a hash of (embedding space, text) to a vector. It stores no text."""
 
     def __init__(self, embedder: Embedder, directory: Path | None = None) -> None:
         self._embedder = embedder
-        self._path = create_private_directory(directory or get_default_cache_directory()) / FILE_NAME
-        self._path.touch(0o600)
-        self._connection = sqlite3.connect(self._path, timeout=60)
+        path = create_private_directory(directory or get_default_cache_directory()) / FILE_NAME
+        path.touch(0o600)
+        self._stack = ExitStack()
+        self._connection = self._stack.enter_context(_open_database(path))
 
     def embed_texts(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return [len(texts), dimension], embedding only the texts that are not stored yet."""
         keys = list(map(self._compute_key, texts))
-        try:
-            vectors = self._read_vectors(list(set(keys)))
-            missing_entries = list(
-                {key: text for key, text in zip(keys, texts, strict=True) if key not in vectors}.items()
-            )
-            for start in range(0, len(missing_entries), _COMMIT_TEXT_COUNT):
-                new_keys, new_texts = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
-                rows = zip(new_keys, map(bytes, self._embedder.embed_texts(new_texts).astype("<f4")), strict=True)
-                with self._connection:
-                    self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?)", rows)
-                # A concurrent process may have stored a slightly different vector first.
-                vectors |= self._read_vectors(new_keys)
-        except sqlite3.Error as error:
-            raise EmbedderError(f"cannot use the embedding cache {self._path}: {error}") from error
+        vectors = self._read_vectors(list(set(keys)))
+        missing_entries = list({key: text for key, text in zip(keys, texts, strict=True) if key not in vectors}.items())
+        for start in range(0, len(missing_entries), _COMMIT_TEXT_COUNT):
+            new_keys, new_texts = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
+            rows = zip(new_keys, map(bytes, self._embedder.embed_texts(new_texts).astype("<f4")), strict=True)
+            with self._connection:
+                self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?)", rows)
+            # A concurrent process may have stored a slightly different vector first.
+            vectors |= self._read_vectors(new_keys)
         content = b"".join(map(vectors.__getitem__, keys))
         return np.frombuffer(content, "<f4").reshape(len(keys), self._embedder.embedding_space.dimension)
+
+    def has_text(self, text: str) -> bool:
+        return bool(self._read_vectors([self._compute_key(text)]))
+
+    def record_identifiers(self, entries: Iterable[tuple[int, str]]) -> None:
+        """Record (identifier hash, text) pairs, by which `erase_cached_embeddings` finds vectors."""
+        rows = sorted((value.to_bytes(8), self._compute_key(text)) for value, text in entries)
+        with self._connection:
+            self._connection.executemany("INSERT OR IGNORE INTO identifiers VALUES (?, ?)", rows)
 
     def _compute_key(self, text: str) -> bytes:
         return blake2b(
@@ -59,16 +98,6 @@ class EmbeddingCache:
         ).digest()
 
     def _read_vectors(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
-        (format_version,) = self._connection.execute("PRAGMA user_version").fetchone()
-        if format_version == 0:
-            self._connection.executescript(
-                "CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);"
-                f"PRAGMA user_version = {FORMAT_VERSION};"
-            )
-        elif format_version != FORMAT_VERSION:
-            raise EmbedderError(
-                f"{self._path} has format_version={format_version}; this release reads {FORMAT_VERSION}"
-            )
         vectors: dict[bytes, bytes] = {}
         for start in range(0, len(keys), _LOOKUP_KEY_COUNT):
             chunk = keys[start : start + _LOOKUP_KEY_COUNT]
@@ -79,5 +108,7 @@ class EmbeddingCache:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self._connection.close()
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        self._stack.__exit__(error_type, error, traceback)

@@ -3,14 +3,14 @@
 import fnmatch
 import re
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import LogBatch
+from fedrouter.client.log_source import IdentifierKind, LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -39,6 +39,38 @@ class ConvertedBatch:
     texts: dict[int, str]
     unknown_model_counts: Counter[str]
     found_dimension: int | None
+    labels: dict[IdentifierKind, scalars.LabelHashes]
+
+    def list_identifiers(self) -> tuple[NDArray[np.intp], NDArray[np.uint64]]:
+        """Return the row index and the hash of every query ID, client and matter."""
+        row_indices = np.arange(len(self.problems))
+        parts = [(row_indices, hashes) for hashes in [self.rows.query_id_hashes] if hashes is not None]
+        for labels in self.labels.values():
+            parts += [(row_indices, labels.first_hashes), (labels.extra_rows, labels.extra_hashes)]
+        rows, hashes = map(np.concatenate, zip((row_indices[:0], np.empty(0, np.uint64)), *parts, strict=True))
+        return rows[hashes != 0], hashes[hashes != 0]
+
+    def find_rows(self, hashes: Sequence[int]) -> NDArray[np.intp]:
+        """Return the indices of the rows that have one of the identifiers in `hashes`."""
+        rows, row_hashes = self.list_identifiers()
+        return np.unique(rows[np.isin(row_hashes, np.array(hashes, np.uint64))])
+
+    def select_usable_rows(self) -> LogBatch:
+        is_usable = self.problems == Problem.NONE
+        return self.rows if is_usable.all() else self._select_rows(is_usable)
+
+    def repeat_rows_per_label(self) -> Iterator[LogBatch]:
+        """Yield a copy of a usable row for each further label of its list-valued cells.
+
+        The ledger averages repeats into one vote and records the label of each, so an erasure finds the query by any.
+        """
+        for kind, labels in self.labels.items():
+            if (is_usable := self.problems[labels.extra_rows] == Problem.NONE).any():
+                rows, hashes = self._select_rows(labels.extra_rows[is_usable]), labels.extra_hashes[is_usable]
+                yield replace(rows, client_hashes=hashes) if kind == "client" else replace(rows, matter_hashes=hashes)
+
+    def _select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> LogBatch:
+        return LogBatch(**{name: array[selection] for name, array in vars(self.rows).items() if array is not None})
 
 
 def create_field_request(config: LogConfig) -> FieldRequest:
@@ -119,10 +151,9 @@ class RowConverter:
         problems = np.where(problems == Problem.NONE, vector_problems, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
         query_ids = scalars.hash_identifiers(batch.cells["query_id"]) if "query_id" in batch.cells else None
-        clients, matters = (
-            scalars.hash_labels(kind, batch.cells[kind]) if kind in batch.cells else None
-            for kind in self.config.exclude.get_labels()
-        )
+        kinds = self.config.exclude.get_labels()
+        labels = {kind: scalars.hash_labels(kind, batch.cells[kind]) for kind in kinds if kind in batch.cells}
+        clients, matters = (labels[kind].first_hashes if kind in labels else None for kind in kinds)
         return ConvertedBatch(
             batch.segment,
             batch.row_numbers,
@@ -133,6 +164,7 @@ class RowConverter:
             texts,
             unknown_model_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
+            labels,
         )
 
     def _filter_rows(self, batch: RawBatch) -> NDArray[np.uint8]:

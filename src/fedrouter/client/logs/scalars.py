@@ -4,7 +4,7 @@ import re
 import warnings
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import dateutil.parser
 import numpy as np
@@ -149,9 +149,36 @@ def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
     return hashes
 
 
-def hash_labels(kind: IdentifierKind, cells: pa.Array) -> NDArray[np.uint64]:
+class LabelHashes(NamedTuple):
+    """The first label of each row, or 0, and the further labels of list-valued cells with their rows."""
+
+    first_hashes: NDArray[np.uint64]
+    extra_rows: NDArray[np.intp]
+    extra_hashes: NDArray[np.uint64]
+
+
+def hash_labels(kind: IdentifierKind, cells: pa.Array) -> LabelHashes:
     """Do the same for a column with few distinct values: clients or matters."""
-    return map_cells(_convert_identifiers(cells), lambda text: hash_identifier(kind, text) if text else 0, np.uint64)
+    texts, indices = encode_categories(_convert_identifiers(cells))
+    hashes = [[hash_identifier(kind, label) if label else 0 for label in _split_labels(text)] for text in texts]
+    hashes = [list(dict.fromkeys(entry)) for entry in hashes]
+    extra_lists = pa.array([entry[1:] for entry in hashes], pa.list_(pa.uint64())).take(indices)
+    return LabelHashes(
+        np.array([entry[0] if entry else 0 for entry in hashes], np.uint64)[indices],
+        extra_lists.value_parent_indices().to_numpy(),
+        extra_lists.flatten().to_numpy(),
+    )
+
+
+def _split_labels(text: str) -> list[str]:
+    """Return the entries of a list as JSON, PostgreSQL (`{a,b}`) or Python (`['a', 'b']`) writes it, or else `text`."""
+    if text[:1] not in ("[", "{", "("):
+        return [text]
+    if isinstance(value := decode_json_cell(text), list):
+        return [str(entry) for entry in value if entry is not None]
+    labels = ["".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text)]
+    # Unquoted text such as `[Old] Acme` or `[Acme Ltd, Beta]` can also be one label, or labels with spaces.
+    return labels if re.fullmatch(r"""(?s).['"].*['"],?[]})]""", text) else [text, *labels, *text[1:-1].split(",")]
 
 
 def _convert_identifiers(cells: pa.Array) -> pa.Array:
@@ -172,13 +199,6 @@ def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]
     expected_labels = set(map(normalize_label, labels))
 
     def is_match(text: str) -> bool:
-        value = decode_json_cell(text)
-        if not isinstance(value, list):
-            # Lists as PostgreSQL and Python write them: {a,b} and ['a', 'b'].
-            is_list = text[:1] in ("[", "{", "(")
-            value = [
-                "".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text * is_list)
-            ]
-        return not expected_labels.isdisjoint(map(normalize_label, [text, *value]))
+        return not expected_labels.isdisjoint(map(normalize_label, [text, *_split_labels(text)]))
 
     return map_cells(_convert_identifiers(cells), is_match, np.bool_)

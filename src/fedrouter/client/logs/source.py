@@ -49,7 +49,13 @@ class _Part:
 class FileLog:
     """A log of one or more files. `report` describes the latest pass; directories are listed anew for each."""
 
-    def __init__(self, paths: Sequence[Path], config: LogConfig, cache_directory: Path | None = None) -> None:
+    def __init__(
+        self,
+        paths: Sequence[Path],
+        config: LogConfig,
+        cache_directory: Path | None = None,
+        erased_hashes: Sequence[int] = (),
+    ) -> None:
         if config.preset == "langfuse":
             scores = config.scores or JoinSettings()
             if "quality" not in config.columns:
@@ -57,7 +63,7 @@ class FileLog:
             paths = [find_langfuse_observations(path) for path in paths]
         self.config = config
         self.report = LogReport()
-        self._paths = paths
+        self._paths, self._erased_hashes = paths, erased_hashes
         self._cache_directory = config.cache_directory or cache_directory
         self._listed_parts = self._list_parts()
 
@@ -117,30 +123,52 @@ class FileLog:
         return fingerprints
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
-        """Yield the usable rows. Raise InvalidLogError once more than `max_invalid_rows` rows are invalid."""
+        """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
         self._listed_parts = self._list_parts()
-        return (batch for _, batch in self.read_segments(models, embedding_space, None))
+        for _, batch in self._read_embedded_batches(models, embedding_space, None):
+            if self._erased_hashes:
+                batch.problems[batch.find_rows(self._erased_hashes)] = Problem.EXCLUDED
+            if len((rows := batch.select_usable_rows()).quality):
+                yield rows
 
     def read_segments(
         self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
     ) -> Iterator[tuple[int, LogBatch]]:
-        for index, batch in self._convert_batches(models, embedding_space, segment_indices):
-            if self.report.invalid_row_count > self.config.max_invalid_rows:
-                raise self._create_invalid_row_error(batch, embedding_space)
-            is_usable, rows = batch.problems == Problem.NONE, batch.rows
-            if self._embedder and batch.texts:
-                with EmbeddingCache(self._embedder, self._cache_directory) as cache:
-                    rows.embeddings[list(batch.texts)] = cache.embed_texts(list(batch.texts.values()))
-            if not is_usable.all():
-                rows = LogBatch(**{name: array[is_usable] for name, array in vars(rows).items() if array is not None})
-            if len(rows.quality):
-                yield index, rows
+        """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
+        for index, batch in self._read_embedded_batches(models, embedding_space, segment_indices):
+            for rows in (batch.select_usable_rows(), *batch.repeat_rows_per_label()):
+                if len(rows.quality):
+                    yield index, rows
 
     def check_rows(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> LogReport:
         """Read the whole log, past invalid rows, without embedding any text."""
         for _ in self._convert_batches(models, embedding_space, None):
             pass
         return self.report
+
+    def _read_embedded_batches(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
+    ) -> Iterator[tuple[int, ConvertedBatch]]:
+        for index, batch in self._convert_batches(models, embedding_space, segment_indices):
+            if self.report.invalid_row_count > self.config.max_invalid_rows:
+                raise self._create_invalid_row_error(batch, embedding_space)
+            if self._embedder and batch.texts:
+                with EmbeddingCache(self._embedder, self._cache_directory) as cache:
+                    self._embed_rows(batch, cache)
+            yield index, batch
+
+    def _embed_rows(self, batch: ConvertedBatch, cache: EmbeddingCache) -> None:
+        """Fill in the embeddings of `batch.texts`. The text of an erased row never reaches the embedder."""
+        texts = batch.texts
+        for row in batch.find_rows(self._erased_hashes).tolist():
+            if row in texts and not cache.has_text(texts[row]):
+                batch.problems[row] = Problem.EXCLUDED
+                del texts[row]
+        rows, hashes = batch.list_identifiers()
+        cache.record_identifiers(
+            (value, texts[row]) for row, value in zip(rows.tolist(), hashes.tolist(), strict=True) if row in texts
+        )
+        batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))
 
     def _convert_batches(
         self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
@@ -234,11 +262,12 @@ def open_log(
     *,
     cache_directory: PathLike | None = None,
     embedding_space_name: str | None = None,
+    erased_hashes: Sequence[int] = (),
 ) -> FileLog:
     """Open files or directories as one log.
 
     `cache_directory` holds the embeddings of query texts, and `embedding_space_name` declares the space of the
-    log's vectors. The log config's own settings take precedence over both.
+    log's vectors. The log config's own settings take precedence over both. `erased_hashes` are the ledger's.
     """
     config = log_config or LogConfig()
     if not isinstance(config, LogConfig):
@@ -249,4 +278,4 @@ def open_log(
         paths = [Path(entry) for entry in ([path] if isinstance(path, str | os.PathLike) else path)]
     except TypeError:
         raise InvalidLogError(f"log has type={type(path).__name__}, expected a path or a list of paths") from None
-    return FileLog(paths, config, Path(cache_directory) if cache_directory else None)
+    return FileLog(paths, config, Path(cache_directory) if cache_directory else None, erased_hashes)
