@@ -102,6 +102,7 @@ def test_lagging_standby_is_not_promoted_with_the_vote_of_an_old_disk(store):
     store.start_processes(f"postgres-{restored}")
     store.wait_for_promotion_attempt(lagging)
     assert not store.try_write()
+    assert store.fetch_status().primary_indexes == []
     store.start_processes(f"postgres-{primary}")
     assert store.find_lost_ids() == set()
 

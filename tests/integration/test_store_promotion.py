@@ -131,7 +131,7 @@ def test_patroni_creates_no_database_when_its_disk_is_erased_after_an_election(s
         # An election leaves both keys absent until its winner has the lock.
         etcd.compare_and_set({}, {LEADER_KEY: None, "/service/fedrouter/initialize": None})
         send_signal(patroni_processes, signal.SIGCONT)
-        wait_until((lambda: (data_path / "PG_VERSION").exists() or not any(map(is_alive, patroni_processes))))
+        wait_until(lambda: (data_path / "PG_VERSION").exists() or not any(map(is_alive, patroni_processes)))
         assert not (data_path / "PG_VERSION").exists()
     store.start_processes(*ALL_NAMES)
     assert store.find_lost_ids() == set()
