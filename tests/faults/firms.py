@@ -105,6 +105,8 @@ class ClientFirm:
         # True while a fault makes a refusal the right outcome.
         self.may_be_refused = False
         self.success_count, self.error_code, self.upload_seconds = 0, None, 10.0
+        # Consecutive attempts that ended with "retry later".
+        self.postponed_count = 0
         # Held during each attempt.
         self.lock = threading.Lock()
         self._directory, self._dimension, self._marker, self._writer = directory, dimension, marker, writer
@@ -124,6 +126,7 @@ class ClientFirm:
             start_time, is_excused = time.monotonic(), self.may_be_refused
             exit_status, error_code, output = self._run_command("upload")
             self.error_code = error_code
+            self.postponed_count = self.postponed_count + 1 if exit_status == 75 else 0
             if exit_status == 0:
                 self.success_count += 1
                 self.upload_seconds = min(self.upload_seconds, time.monotonic() - start_time)

@@ -38,6 +38,7 @@ def limit_file_size(processes, limit):
 
 
 def is_ready(url, path="/readyz"):
+    """`url` is plain HTTP on loopback; `verify=False` only skips loading the CA bundle for each call."""
     try:
         return httpx.get(f"{url}{path}", trust_env=False, verify=False).is_success
     except httpx.RequestError:

@@ -20,6 +20,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
@@ -182,6 +183,8 @@ class Workload:
         self._stop_event.wait(duration_seconds - (RACE_SECONDS if has_short_deadline else 0))
         if not has_short_deadline:
             wait(early_uploads, timeout=5)
+            # On a slow machine an attempt outlasts every round, so a round stays open for a client that keeps missing.
+            poll_until(lambda: all(firm.postponed_count < 2 for firm in self.client_firms), timeout_seconds=20)
         self._submit_uploads(firms[:LATE_FIRM_COUNT], report, RACE_SECONDS)
         self._stop_event.wait(rng.random() * RACE_SECONDS)
         self._open_round_id = None
