@@ -24,8 +24,8 @@ The same experiment measured microseconds per decision at 2,048 regions, on Zen 
 | Numba with a hand-written LLVM intrinsic | 8 | 1.9 | Fastest, but it is IR and not Python, and aborts without VNNI. |
 | Two-level search, 4 probes | 3.8 | 1.2 | Changes 13% of regions. An exact version scans 99.6% of the blocks. |
 
-Numba does everything around the product: quantization, the argmax, the linear term and the ranking. In the
-experiment those steps ran in NumPy and cost about as much as the product. At 1,024 regions and 32 features, a batch
+Numba does everything around the product: quantization, the argmax, the linear term and the ranking.
+At 1,024 regions and 32 features, a batch
 of 64 took 0.05 us per row to quantize, 0.76 us in ONNX Runtime (87% of the roofline of 0.66) and 0.44 us to choose.
 
 ## Link functions without `exp`

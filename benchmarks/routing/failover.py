@@ -18,7 +18,7 @@ import fedrouter
 from benchmarks.routing.traffic import Traffic, sample_embeddings
 from fedrouter.simulation.world import create_world
 
-WARM_UP_SECONDS = 3
+WARM_UP_SECONDS = 5
 FAILED, WRONG = -1.0, -2.0
 
 

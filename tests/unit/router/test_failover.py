@@ -66,6 +66,21 @@ def test_hedging_is_delayed_when_every_node_is_suspended():
     assert simulation.now == pytest.approx(100.24)
 
 
+def test_call_hedges_to_few_of_many_silent_nodes():
+    simulation = Simulation(*[SILENT] * 16)
+    with pytest.raises(RetryLaterError):
+        simulation.send_request()
+    assert sum(simulation.attempt_counts) == 6
+
+
+def test_stall_of_the_client_itself_causes_no_hedge():
+    pool = Simulation(5, 5).pool
+    call = Call(pool, wire.create_route_request([1.0], 10.0, {}), 100.0)
+    node = call.advance(100.0)
+    assert (call.advance(100.1), node.probe_time) == (None, 0)
+    assert call.advance(call.wake_time) not in (None, node)
+
+
 def test_lagging_node_is_used_only_when_no_other_answers():
     simulation = Simulation(5, 6)
     simulation.get_versions(2)

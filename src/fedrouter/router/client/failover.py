@@ -16,6 +16,7 @@ _RETRY_SECONDS = 1.5
 _RETRY_INTERVAL_SECONDS = 0.05
 # After this many hedge intervals of silence, a lagging node's reply is used, or a suspended node is asked too.
 _LATE_HEDGE_COUNT = 12
+_HEDGE_BACKOFF_FACTOR = 4
 # A large batch takes longer, and is hedged later.
 _HEDGE_BODY_SIZE = 256 << 10
 
@@ -42,6 +43,11 @@ class Call(Generic[ReplyT]):
         if now < self.wake_time:
             return None
         deadline = self._start_time + self._pool.timeout_seconds
+        is_late = now - self.wake_time > self._hedge_seconds / 4
+        if is_late and self._running_nodes and self._lagging_reply is None and now < deadline:
+            # This process is behind, so the silence says nothing about the node, and a hedge would add to the backlog.
+            self.wake_time = min(2 * now - self._start_time, deadline)
+            return None
         for node in self._running_nodes:
             node.probe_time = now + SUSPENSION_SECONDS
             self._slow_nodes += (node,)
@@ -68,7 +74,9 @@ class Call(Generic[ReplyT]):
             node = self._pool.select_node(self._untried_nodes, now)
             self._untried_nodes.remove(node)
             self._running_nodes.append(node)
-            self.wake_time = min(now + self._hedge_seconds, deadline)
+            # Each further hedge waits longer, so a call never loads all nodes at once.
+            interval_seconds = self._hedge_seconds * _HEDGE_BACKOFF_FACTOR ** (len(self._running_nodes) - 1)
+            self.wake_time = min(now + interval_seconds, deadline)
             return node
         is_retrying = bool(self._running_nodes) or now < self._start_time + _RETRY_SECONDS
         if self._retriable_nodes and is_retrying and self._lagging_reply is None:
