@@ -44,3 +44,17 @@ every node is slow.
 
 The clients use sockets and httptools directly. On one machine, a round trip took 185 us with a bare socket, 245 us
 with `RouterClient` and 715 us with HTTPX.
+
+## Two more collapses, on separate machines
+
+16 nodes with TLS served 80 client processes on 40 machines, each process at 3,750 requests/s.
+
+1. Almost every request failed. A client that started behind found each hedge timer expired, and so each call tried
+   all 16 nodes. Hedges now back off by a factor of 4, and a timer that fires late postpones the hedge.
+2. Then about a quarter of the load machines kept up, and 5.4 of 10.5 million requests timed out. We inferred that
+   each of the thousands of waiting calls still cost timers and wake-ups. Now at most 256 calls are active, and the
+   rest wait on a semaphore. On one machine, with a generator that starts several seconds behind at 6,000 requests/s,
+   that lowered the timeouts from 26,802 to 5,199 of 60,000, and the backlog drains.
+
+No reply was wrong in the second run. The unit tests on a simulated clock could find none of this, because there an
+attempt costs the client nothing.

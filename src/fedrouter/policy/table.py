@@ -3,14 +3,19 @@
 import math
 from collections.abc import Collection
 from functools import cached_property
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NoEligibleModelError
-from fedrouter.formats.files import PathLike, write_file_atomically
+from fedrouter.errors import (
+    FedRouterError,
+    InvalidInputError,
+    InvalidTableError,
+    NoEligibleModelError,
+    convert_os_errors,
+)
+from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy import kernels
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
@@ -64,6 +69,7 @@ class RoutingTable:
     def to_bytes(self) -> bytes:
         return self._content or self.data.to_bytes()
 
+    @convert_os_errors()
     def save(self, path: PathLike) -> None:
         write_file_atomically(path, self.to_bytes(), mode=0o644)
 
@@ -210,7 +216,7 @@ class RoutingTable:
 def load_table(path: PathLike, public_key: str | None = None) -> RoutingTable:
     """Read a table file. With `public_key`, also verify its signature."""
     try:
-        content = Path(path).read_bytes()
+        content = parse_path("path", path).read_bytes()
     except OSError as error:
         raise InvalidTableError(f"cannot read table file: {error}") from error
     return RoutingTable.from_bytes(content, public_key)

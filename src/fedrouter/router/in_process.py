@@ -1,19 +1,28 @@
 """`Router`: a routing node inside the application's process."""
 
+import math
 import os
 import threading
 import time
 import weakref
 from collections.abc import Collection
-from pathlib import Path
+from numbers import Real
 from typing import Self, Unpack
 
 import msgspec
 from numpy.typing import ArrayLike
 
-from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, RetryLaterError
+from fedrouter.errors import (
+    AuthenticationError,
+    AuthorizationError,
+    FedRouterError,
+    InvalidInputError,
+    RetryLaterError,
+    check_type,
+    convert_os_errors,
+)
 from fedrouter.formats.credentials import Credentials, load_credentials
-from fedrouter.formats.files import PathLike, create_private_directory
+from fedrouter.formats.files import PathLike, create_private_directory, parse_path
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router.counters import create_counters
@@ -79,16 +88,21 @@ class Router:
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
         on_audit_failure: AuditFailurePolicy = "drop",
     ) -> None:
+        check_type("timeout_seconds", timeout_seconds, Real)
+        if math.isnan(timeout_seconds):
+            raise InvalidInputError(f"timeout_seconds={timeout_seconds!r}, expected a number")
+        with convert_os_errors():
+            data_directory = create_private_directory(parse_path("data_directory", data_directory))
         source = credentials_path
         self._settings = NodeSettings(
             credentials=source if isinstance(source, Credentials) else load_credentials(source),
-            data_directory=create_private_directory(data_directory),
+            data_directory=data_directory,
             name=name or get_default_name(),
-            floor_directory=None if floor_directory is None else Path(floor_directory),
+            floor_directory=None if floor_directory is None else parse_path("floor_directory", floor_directory),
             allowed_models=allowed_models,
             exploration_rate=exploration_rate,
             max_exploration_rate=max_exploration_rate,
-            blend_path=None if blend_path is None else Path(blend_path),
+            blend_path=None if blend_path is None else parse_path("blend_path", blend_path),
             audit_size_mib=audit_size_mib,
             on_audit_failure=on_audit_failure,
         )
@@ -97,7 +111,8 @@ class Router:
         self._mutex = threading.Lock()
         self._is_closed = False
         self._member: _NodeMember | None = None
-        member = self._join_node()
+        with convert_os_errors():
+            member = self._join_node()
         _routers.add(self)
         try:
             warm_up_kernels()

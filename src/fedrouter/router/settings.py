@@ -3,12 +3,13 @@
 import socket
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from numbers import Real
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import Name
 
@@ -45,6 +46,11 @@ class NodeSettings:
             msgspec.convert(self.name, Name)
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"name={self.name!r}, expected 1 to 128 printable characters") from error
+        for name in ("exploration_rate", "max_exploration_rate", "audit_size_mib"):
+            check_type(name, getattr(self, name), Real)
+        check_type("allowed_models", self.allowed_models, Collection | None)
+        for model in self.allowed_models or ():
+            check_type("an entry of allowed_models", model, str)
         if isinstance(self.allowed_models, str) or (self.allowed_models is not None and not self.allowed_models):
             raise InvalidInputError(f"allowed_models={self.allowed_models!r}, expected a non-empty list of names")
         if not 0 <= self.exploration_rate <= min(self.max_exploration_rate, 1):

@@ -16,6 +16,9 @@ from fedrouter.router.options import RouteKeywords
 
 ReplyT = TypeVar("ReplyT")
 
+# Further calls wait without timers or hedges. Otherwise a backlog makes each call dearer, and never drains.
+_MAX_ACTIVE_CALL_COUNT = 256
+
 
 class _Inbox:
     """The outcomes of one call's attempts."""
@@ -37,6 +40,9 @@ class _Inbox:
 
 class AsyncRouterClient(NodePool[AsyncConnections]):
     """`RouterClient` with coroutines, for one event loop at a time. Calls may run concurrently."""
+
+    _loop: asyncio.AbstractEventLoop | None = None
+    _semaphore: asyncio.Semaphore
 
     async def route(
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
@@ -74,8 +80,16 @@ class AsyncRouterClient(NodePool[AsyncConnections]):
         await self.aclose()
 
     async def _send_request(self, request: wire.Request[ReplyT]) -> ReplyT:
-        loop, inbox = asyncio.get_running_loop(), _Inbox()
-        call = Call(self, request, time.monotonic())
+        loop, start_time = asyncio.get_running_loop(), time.monotonic()
+        if loop is not self._loop:
+            self._loop, self._semaphore = loop, asyncio.Semaphore(_MAX_ACTIVE_CALL_COUNT)
+        async with self._semaphore:
+            return await self._run_call(Call(self, request, time.monotonic(), start_time), request, loop)
+
+    async def _run_call(
+        self, call: Call[ReplyT], request: wire.Request[ReplyT], loop: asyncio.AbstractEventLoop
+    ) -> ReplyT:
+        inbox = _Inbox()
         attempts = []
         try:
             while call.reply is None:

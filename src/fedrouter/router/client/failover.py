@@ -25,7 +25,10 @@ class Call(Generic[ReplyT]):
     """Usage: until `reply` is set, start an attempt if `advance` returns a node, then wait until `wake_time` for
     an outcome and record it. Attempts that are still running at the end are abandoned."""
 
-    def __init__(self, pool: NodePool[Any], request: Request[ReplyT], now: float) -> None:
+    def __init__(
+        self, pool: NodePool[Any], request: Request[ReplyT], now: float, queued_time: float | None = None
+    ) -> None:
+        self._deadline = (now if queued_time is None else queued_time) + pool.timeout_seconds
         self.reply: ReplyT | None = None
         self.wake_time = now
         self._pool, self._request, self._start_time = pool, request, now
@@ -42,7 +45,7 @@ class Call(Generic[ReplyT]):
         """Return the node to send the request to now, if any. Raises the call's error when no hope is left."""
         if now < self.wake_time:
             return None
-        deadline = self._start_time + self._pool.timeout_seconds
+        deadline = self._deadline
         is_late = now - self.wake_time > self._hedge_seconds / 4
         if is_late and self._running_nodes and self._lagging_reply is None and now < deadline:
             # This process is behind, so the silence says nothing about the node, and a hedge would add to the backlog.
@@ -63,7 +66,7 @@ class Call(Generic[ReplyT]):
         if now >= deadline:
             urls = ", ".join(node.url for node in self._running_nodes)
             raise RetryLaterError(
-                f"no reply within timeout_seconds={self._pool.timeout_seconds}: {urls or self._error}"
+                f"no reply within timeout_seconds={self._pool.timeout_seconds}: {urls or self._error or 'too many calls'}"
             )
         late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
         if is_reply_expected and now < late_hedge_time and all(node.probe_time > now for node in self._untried_nodes):

@@ -2,11 +2,12 @@
 
 import random
 import ssl
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from numbers import Real
 from typing import Any, Generic, TypeVar
 from urllib.parse import urlsplit
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.files import PathLike
 from fedrouter.router.client.wire import Request
 from fedrouter.transport import is_loopback_host
@@ -59,8 +60,11 @@ class NodePool(Generic[ConnectionsT]):
         ca_certificate_path: PathLike | None = None,
     ) -> None:
         """`timeout_seconds` bounds a whole call. After `hedge_seconds` without a reply, another node is asked too."""
-        if not isinstance(token, str) or not (token.strip().isascii() and token.strip().isprintable()):
-            raise InvalidInputError("token must be a string of printable ASCII")
+        if not isinstance(token, str) or not (token.strip() and token.isascii() and token.strip().isprintable()):
+            raise InvalidInputError("token must be a non-empty string of printable ASCII")
+        check_type("urls", urls, Iterable)
+        check_type("timeout_seconds", timeout_seconds, Real)
+        check_type("hedge_seconds", hedge_seconds, Real)
         url_list = [urls] if isinstance(urls, str) else list(urls)
         if not url_list or not (timeout_seconds > 0 and hedge_seconds > 0):
             raise InvalidInputError(
@@ -76,7 +80,7 @@ class NodePool(Generic[ConnectionsT]):
         if any(node.is_tls for node in self.nodes):
             try:
                 self._tls_context = ssl.create_default_context(cafile=ca_certificate_path)
-            except OSError as error:
+            except (OSError, TypeError, ValueError) as error:
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
 
     def select_node(self, candidates: list[Node], now: float) -> Node:
