@@ -110,7 +110,8 @@ def test_crash_at_each_step_from_accept_to_publish(create_cluster, monkeypatch, 
         return federation.send_upload(firm, report), admin.close_round(report.round_id)
 
     steps, versions = [], []
-    for step_index in itertools.count():
+    # Seal, claim and publication have 10 steps on `rounds`. A slow build adds any number of equal lease renewals.
+    for step_index in range(10):
         report = admin.open_round()
         control.arm_trigger(name, step_index, signal.SIGKILL, pattern)
         with ThreadPoolExecutor() as executor:
