@@ -189,6 +189,7 @@ def erase_queries(
     matter: Annotated[list[str] | None, typer.Option(help="Matter whose rows to erase. Repeatable.")] = None,
     query_id_file: Annotated[Path | None, typer.Option(help="File with one query ID per line.")] = None,
     credentials: OptionalCredentials = None,
+    cache_directory: Annotated[Path | None, typer.Option(help="The log config's cache_directory, if set.")] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only report which uploads held the rows.")] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -204,7 +205,7 @@ def erase_queries(
     if not any(identifiers.values()):
         raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")
     member = load_credentials(credentials) if credentials else None
-    report = erase_rows(state_directory, identifiers, member, dry_run=dry_run)
+    report = erase_rows(state_directory, identifiers, member, dry_run=dry_run, cache_directory=cache_directory)
     if report.query_count == 0:
         raise NotFoundError(
             "no row that the ledger has read has one of these identifiers; check their spelling and the log's "
@@ -220,6 +221,8 @@ def list_releases(state_directory: StateOption, as_json: JsonOption = False) -> 
     from fedrouter.client.erasure import describe_release
     from fedrouter.client.ledger_store import LedgerStore
 
+    if not state_directory.is_dir():
+        raise NotFoundError(f"state_directory={str(state_directory)!r} does not exist")
     store = LedgerStore(state_directory)
     records = [describe_release(store, release) for release in store.load_header().releases]
     print_result(records, as_json, format_value([_format_release(record) for record in records]))

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from fedrouter.client.retirement import erase_frozen_sums, find_tagged_queries
 from fedrouter.client.session import LedgerSession, is_ledger_current, open_session
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarizer import DEFAULT_SETTINGS, open_source
+from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache_directory
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
@@ -67,10 +69,12 @@ def erase_rows(
     credentials: Credentials | None = None,
     *,
     dry_run: bool = False,
+    cache_directory: Path | None = None,
 ) -> ErasureReport:
     """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
 
-    With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure.
+    With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
+    of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
     """
     hashes = {hash_identifier(kind, value) for kind, values in identifiers.items() for value in values}
     if not hashes:
@@ -89,6 +93,8 @@ def erase_rows(
         ledger.header.append_release("erasure")
         # Saved before any request, so that the erasure holds even if the coordinator is down.
         store.save_ledger(ledger)
+        for directory in filter(None, (store.directory, get_default_cache_directory(), cache_directory)):
+            erase_cached_embeddings(directory, hashes)
         if credentials:
             with CoordinatorConnection(credentials) as connection:
                 session = LedgerSession(connection, store)

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 
 import msgspec
@@ -17,9 +18,9 @@ from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.retirement import LiveEvidence, erase_frozen_sums, find_live_evidence, find_tagged_queries
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.errors import InvalidInputError, InvalidLogError
+from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError, check_type, convert_os_errors
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
-from fedrouter.formats.files import PathLike
+from fedrouter.formats.files import PathLike, parse_path
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 
@@ -44,6 +45,7 @@ class ReleaseStatistics(msgspec.Struct, frozen=True):
     skipped_rows: str
 
 
+@convert_os_errors()
 def summarize_log(
     log: PathLike | LogSource,
     *,
@@ -58,7 +60,9 @@ def summarize_log(
 
     Without `embedding_space`, the space is the one that the log declares, or the default name at its dimension.
     """
-    store = LedgerStore(state_directory)
+    check_type("embedding_space", embedding_space, EmbeddingSpace | None)
+    check_type("settings", settings, ReleaseSettings)
+    store = LedgerStore(parse_path("state_directory", state_directory))
     with store.hold_lock():
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
         ledger = store.load_ledger()
@@ -93,7 +97,17 @@ def open_source(
         # Imported on use: PyArrow adds to the start-up time of callers that bring their own source.
         from fedrouter.client.logs import open_log
 
-        return open_log(log, log_config, cache_directory=store.directory, embedding_space_name=embedding_space_name)
+        erased_hashes = []
+        # Only a reset continues with an unreadable ledger. Every other caller reports it when it loads the ledger.
+        with suppress(LedgerError):
+            erased_hashes = store.load_header().erased_hashes
+        return open_log(
+            log,
+            log_config,
+            cache_directory=store.directory,
+            embedding_space_name=embedding_space_name,
+            erased_hashes=erased_hashes,
+        )
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
     return log

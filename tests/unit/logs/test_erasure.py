@@ -1,0 +1,82 @@
+"""Erasure and exclusion reach list-valued labels, feedback rows, the embedding cache and new blends."""
+
+import json
+
+import numpy as np
+import pytest
+
+import fedrouter
+from fedrouter.client.erasure import erase_rows
+from fedrouter.client.logs import open_log
+from fedrouter.embedders.cache import FILE_NAME
+from tests.support.cluster import run_command
+from tests.support.logs import MODELS, create_frame, read_log, serve_embeddings, write_config, write_json_lines
+
+ROW_COUNT = 600
+
+
+def summarize_log(path, config_text=None):
+    config = config_text and write_config(path.parent, config_text)
+    state_directory = path.parent / "state"
+    return fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=state_directory, log_config=config)
+
+
+@pytest.mark.parametrize(
+    "cell", [["Beta", "Acme Ltd"], '["Beta", "Acme Ltd"]', '{Beta,"Acme Ltd"}', "[Beta, Acme Ltd]"]
+)
+@pytest.mark.parametrize("operation", ["exclude", "erase"])
+def test_any_label_of_a_list_retires_released_sums(tmp_path, cell, operation):
+    frame, path = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet"
+    frame.to_parquet(tmp_path / "unlabeled.parquet")
+    frame["client"] = [cell, *[None] * (ROW_COUNT - 1)]
+    frame.to_parquet(path)
+    first_summary = summarize_log(path)
+    expected_summary = fedrouter.summarize_log(
+        tmp_path / "unlabeled.parquet", firm_id="f", models=MODELS, state_directory=tmp_path / "unlabeled"
+    )
+    assert first_summary.sizes.sum() == expected_summary.sizes.sum() == ROW_COUNT
+    assert first_summary.counts.sum() <= ROW_COUNT
+    if operation == "erase":
+        assert erase_rows(tmp_path / "state", {"client": ["acme ltd"]}).query_count == 1
+    summary = summarize_log(path, 'exclude = {clients = ["acme ltd"]}' if operation == "exclude" else None)
+    assert summary.sizes.sum() <= ROW_COUNT - 20
+
+
+def test_exclusion_applies_to_feedback_rows(tmp_path):
+    row = {"embedding": [1] * 8, "model": "a", "quality": 1, "cost": 0.01}
+    path = write_json_lines(tmp_path / "log.jsonl", [{**row, "client": "Beta"}])
+    config_text = 'feedback_paths = ["feedback"]\nexclude = {clients = ["Acme"]}'
+    for clients, expected_problems in (([None], {}), (["Acme", None], {"excluded": 1})):
+        write_json_lines(tmp_path / "feedback" / "day.jsonl", [{**row, "client": client} for client in clients])
+        rows, problems = read_log(path, config_text)
+        assert (len(rows.cost), problems) == (2, expected_problems)
+
+
+def test_erased_text_leaves_the_cache_and_is_not_embedded_again(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "default-cache"))
+    rows = [
+        {"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01, "client": "Beta" if index else "Acme"}
+        for index in range(200)
+    ]
+    path, cache_path = write_json_lines(tmp_path / "log.jsonl", rows), tmp_path / "state" / FILE_NAME
+    with serve_embeddings() as server:
+        config_text = f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}'
+        summarize_log(path, config_text)
+        space = open_log(path, tmp_path / "log.toml").detect_embedding_space()
+        erased_vector, kept_vector = map(bytes, read_log(path, config_text, space=space)[0].embeddings[:2])
+        assert erased_vector in cache_path.read_bytes()
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+        assert erased_vector not in cache_path.read_bytes() and kept_vector in cache_path.read_bytes()
+        server.inputs.clear()
+        write_json_lines(path, [*rows, {**rows[0], "query": "erased client"}, {**rows[1], "query": "other client"}])
+        summarize_log(path, config_text)
+        assert server.inputs == ["other client"]
+
+
+def test_new_blend_omits_erased_rows(tmp_path):
+    frame, path = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet"
+    frame.assign(matter=np.arange(ROW_COUNT) // 10).to_parquet(path)
+    fedrouter.build_table([summarize_log(path)], MODELS).save(tmp_path / "table")
+    erase_rows(tmp_path / "state", {"matter": ["7"]})
+    options = "--table", tmp_path / "table", "--state-directory", tmp_path / "state", "--output", tmp_path / "blend"
+    assert json.loads(run_command("client", "blend", path, *options, "--json").stdout)["row_count"] == ROW_COUNT - 10
