@@ -65,8 +65,9 @@ def serve_coordinator(
     from fedrouter.coordinator import server
 
     configure_logging()
-    server.serve_coordinator(directory, host, port, tls_certificate, tls_key)
-    print_result({"state": "stopped"}, as_json)
+    server.serve_coordinator(
+        directory, host, port, tls_certificate, tls_key, report_url=lambda url: print_result({"url": url}, as_json)
+    )
 
 
 @app.command("backup")

@@ -6,6 +6,7 @@ import logging
 import resource
 import socket
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 
 import uvicorn
@@ -39,9 +40,14 @@ class _Server(uvicorn.Server):
 
 
 def serve_coordinator(
-    directory: Path, host: str, port: int, tls_certificate: Path | None = None, tls_key: Path | None = None
+    directory: Path,
+    host: str,
+    port: int,
+    tls_certificate: Path | None,
+    tls_key: Path | None,
+    report_url: Callable[[str], None],
 ) -> None:
-    """Serve until SIGTERM or SIGINT. A coordinator holds no state of its own, so killing it is safe too."""
+    """Call `report_url` once listening, and serve until SIGTERM or SIGINT. Killing the process is safe too."""
     if (tls_certificate is None) != (tls_key is None):
         raise InvalidInputError("--tls-certificate and --tls-key must be given together")
     if tls_certificate is None and not is_loopback_host(host):
@@ -50,10 +56,17 @@ def serve_coordinator(
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     target_limit = MAX_OPEN_FILE_COUNT if hard_limit == resource.RLIM_INFINITY else hard_limit
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, target_limit), hard_limit))
-    uvloop.run(_serve(directory.absolute(), host, port, tls_certificate, tls_key))
+    uvloop.run(_serve(directory.absolute(), host, port, tls_certificate, tls_key, report_url))
 
 
-async def _serve(directory: Path, host: str, port: int, tls_certificate: Path | None, tls_key: Path | None) -> None:
+async def _serve(
+    directory: Path,
+    host: str,
+    port: int,
+    tls_certificate: Path | None,
+    tls_key: Path | None,
+    report_url: Callable[[str], None],
+) -> None:
     settings = load_settings(directory)
     follower = StoreFollower(open_store(directory, settings))
     distributor, committer = TableDistributor(follower), UploadCommitter(follower)
@@ -82,7 +95,9 @@ async def _serve(directory: Path, host: str, port: int, tls_certificate: Path | 
     except (ssl.SSLError, FileNotFoundError) as error:
         raise InvalidInputError(f"cannot load tls_certificate={tls_certificate}, tls_key={tls_key}: {error}") from error
     listener = socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
-    logger.info("coordinator_listening", extra={"host": host, "port": listener.getsockname()[1]})
+    port = listener.getsockname()[1]
+    logger.info("coordinator_listening", extra={"host": host, "port": port})
+    report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
     gc.freeze()
     services = [_Server(config, follower).serve([listener])]
     services += [follower.run(), distributor.run(), committer.run(), scheduler.run(), enforce_retention(follower)]
