@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import shutil
 import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
@@ -16,7 +17,7 @@ from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.cluster.processes import kill_group
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.cores import count_usable_cores
-from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.simulation.baselines import score_best_single_model, score_local_routers, score_oracle
 from fedrouter.simulation.demo.firm_tasks import (
@@ -40,12 +41,19 @@ MIN_FIRM_COUNT = 3
 MAX_WORKER_COUNT = 16
 _ROUND_DEADLINE_SECONDS = 86_400
 _SAMPLE_DECISION_COUNT = 500
+_STATE_SIZE_PER_ROW = 150
 
 
 def run_demo(world: World, output_directory: Path, print_line: Callable[[str], None]) -> DemoResult:
     """Run the scenario on a temporary cluster under `output_directory`, which is stopped and removed afterwards."""
     if world.firm_count < MIN_FIRM_COUNT:
         raise InvalidInputError(f"firm_count={world.firm_count}, expected >= {MIN_FIRM_COUNT}")
+    required_size, free_size = _STATE_SIZE_PER_ROW * sum(world.row_counts), shutil.disk_usage(output_directory).free
+    if required_size > free_size:
+        raise InputTooLargeError(
+            f"the firms' ledgers need about {required_size / 1e9:.0f} GB, and {output_directory} has "
+            f"{free_size / 1e9:.0f} GB free; lower --scale or choose another --output-directory"
+        )
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="state-", dir=output_directory)))
         print_line("Starting a coordinator and a routing node (the first run also compiles the kernels)...")
