@@ -1,7 +1,8 @@
 # The replicated store
 
 Code: `cluster/store/`. Tests: `tests/integration/test_replicated_store.py`, `tests/unit/cluster/test_election.py`.
-The client's side is in [postgres-transactions.md](postgres-transactions.md).
+The client's side is in [postgres-transactions.md](postgres-transactions.md). A review then found three ways in which
+this design lost commits: see [binding-votes.md](binding-votes.md), which also has the later measurements.
 
 ## Problem
 
@@ -111,7 +112,7 @@ at that moment. The guard and the votes are for when none is.
 `python -m benchmarks.replication.failover`, 3 trials, all processes on 2 cores of a machine with a load average of
 90 to 120, PostgreSQL 15. The prototype had no TLS.
 
-| | Prototype | Now |
+| | Prototype | This design |
 |---|---|---|
 | Primary's machine killed | 19.9 to 24.8 s | 9.7 to 13.3 s |
 | Primary's machine paused | 22.4 to 27.6 s | 16.3 to 18.4 s |
