@@ -231,6 +231,8 @@ def table_version(cluster_directory):
         upload_commands.append(
             ("client", "upload", log_path, "--credentials", credentials, "--state-directory", directory / str(index))
         )
+    # A firm that has tried `summarize_log` keeps its state directory.
+    fedrouter.summarize_log(directory / "0.csv", firm_id="firm-0", models=MODELS, state_directory=directory / "0")
     assert run_json_command(*upload_commands[0], expected_status=75)["error"]["code"] == "no_open_round"
     round_id = run_admin_command(cluster_directory, "round", "open", "--deadline-seconds", 600)["round_id"]
     run_json_command(*upload_commands[0])

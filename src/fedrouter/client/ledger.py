@@ -80,6 +80,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     segments: list[Segment] = []
     releases: list[Release] = []
     erased_hashes: list[int] = []
+    has_exclusions: bool = False
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
 

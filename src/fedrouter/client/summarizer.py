@@ -13,7 +13,7 @@ from fedrouter.client.clusters import ClusterSet
 from fedrouter.client.encoding import add_rows
 from fedrouter.client.groups import freeze_waiting_queries
 from fedrouter.client.ingestion import ingest_log
-from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger
+from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger, LedgerHeader
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.retirement import LiveEvidence, erase_frozen_sums, find_live_evidence, find_tagged_queries
@@ -97,16 +97,22 @@ def open_source(
         # Imported on use: PyArrow adds to the start-up time of callers that bring their own source.
         from fedrouter.client.logs import open_log
 
-        erased_hashes = []
+        header = LedgerHeader()
         # Only a reset continues with an unreadable ledger. Every other caller reports it when it loads the ledger.
         with suppress(LedgerError):
-            erased_hashes = store.load_header().erased_hashes
+            header = store.load_header()
+        if header.has_exclusions and log_config is None:
+            raise InvalidInputError(
+                "the latest release had [exclude] entries, but no log config is given; pass --log-config, "
+                "with a config that has no [exclude] if the exclusions have ended",
+                "missing_log_config",
+            )
         return open_log(
             log,
             log_config,
             cache_directory=store.directory,
             embedding_space_name=embedding_space_name,
-            erased_hashes=erased_hashes,
+            erased_hashes=header.erased_hashes,
         )
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
@@ -138,7 +144,11 @@ def create_summary(
     now_ms = get_time_ms()
     if excluded_hashes := get_excluded_hashes(source):
         erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
+    ledger.header.has_exclusions = bool(excluded_hashes)
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms)
+    if excluded_hashes and hasattr(source, "report"):
+        # The ledger knows a row that was released before it had its client or matter only by its query ID.
+        erase_frozen_sums(ledger, find_tagged_queries(ledger, source.report.excluded_query_id_hashes))
     evidence = _freeze_evidence(ledger, settings, settings.get_min_time_ms(now_ms))
     summary = _sum_live_evidence(ledger, evidence, [model.name for model in pool], settings)
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""

@@ -10,7 +10,7 @@ from fedrouter.client.erasure import bar_existing_queries, erase_rows
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.preview import preview_offline
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.errors import InvalidLogError, LedgerError
+from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms, parse_model_pool
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, get_topic_centers, summarize_rows
 
@@ -226,7 +226,18 @@ def test_exclusion_after_release_retires_the_sums_that_hold_its_rows(summarize, 
     config.write_text('[exclude]\nclients = ["withdrawn"]\n')
     second = summarize(path, log_config=config)
     assert first.sizes.sum() - second.sizes.sum() >= 20 and first.counts.sum() - second.counts.sum() >= 5
-    assert summarize(path).sizes.sum() == second.sizes.sum()
+    with pytest.raises(InvalidInputError, match="no log config is given"):
+        summarize(path)
+    config.write_text("[exclude]\nclients = []\n")
+    assert summarize(path, log_config=config).sizes.sum() == summarize(path).sizes.sum() == second.sizes.sum()
+
+
+def test_exclusion_finds_a_row_that_was_labeled_after_its_release(summarize, tmp_path):
+    rows, path, config = create_rows(400), tmp_path / "log.parquet", tmp_path / "log.toml"
+    first = summarize(rows.replace_columns(client="").write_parquet(path))
+    config.write_text('[exclude]\nclients = ["withdrawn"]\n')
+    second = summarize(rows.replace_columns(client=["withdrawn"] + [""] * 399).write_parquet(path), log_config=config)
+    assert first.sizes.sum() - second.sizes.sum() >= 20 and first.counts.sum() - second.counts.sum() >= 5
 
 
 def test_empty_log_changes_nothing(summarize):

@@ -42,6 +42,15 @@ def test_any_label_of_a_list_retires_released_sums(tmp_path, cell, operation):
     assert summary.sizes.sum() <= ROW_COUNT - 20
 
 
+def test_erasure_finds_a_row_without_id_that_was_labeled_after_its_release(tmp_path):
+    frame, path = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet"
+    frame.to_parquet(path)
+    summarize_log(path)
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    frame.assign(client=["Acme", *[None] * (ROW_COUNT - 1)]).to_parquet(path)
+    assert summarize_log(path).sizes.sum() <= ROW_COUNT - 20
+
+
 def test_exclusion_applies_to_feedback_rows(tmp_path):
     row = {"embedding": [1] * 8, "model": "a", "quality": 1, "cost": 0.01}
     path = write_json_lines(tmp_path / "log.jsonl", [{**row, "client": "Beta"}])

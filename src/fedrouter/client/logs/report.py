@@ -95,6 +95,7 @@ class LogReport:
         self.usable_row_counts: Counter[str] = Counter()
         self.unknown_model_counts: Counter[str] = Counter()
         self.problems: dict[Problem, ProblemSummary] = {}
+        self.excluded_query_id_hashes: list[int] = []
 
     @property
     def usable_row_count(self) -> int:

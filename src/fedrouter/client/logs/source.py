@@ -202,6 +202,8 @@ class FileLog:
         if unreadable_rows := batch.unreadable_rows:
             report.add_rows(path, np.array(list(unreadable_rows)), np.array(list(unreadable_rows.values()), np.uint8))
         report.add_rows(path, batch.row_numbers, batch.problems)
+        if (hashes := batch.rows.query_id_hashes) is not None:
+            report.excluded_query_id_hashes += hashes[batch.problems == Problem.EXCLUDED].tolist()
         row_counts = np.bincount(batch.rows.model_indices[batch.problems == Problem.NONE]).tolist()
         report.usable_row_counts.update(dict(zip(models, row_counts, strict=False)))
         if len(report.unknown_model_counts) < _MAX_MODEL_NAME_COUNT:
