@@ -56,5 +56,10 @@ with `RouterClient` and 715 us with HTTPX.
    rest wait on a semaphore. On one machine, with a generator that starts several seconds behind at 6,000 requests/s,
    that lowered the timeouts from 26,802 to 5,199 of 60,000, and the backlog drains.
 
-No reply was wrong in the second run. The unit tests on a simulated clock could find none of this, because there an
+A third run, with 125 processes at 2,400 requests/s each, lost none of 9.0 million requests through a pause and a
+power loss. It changed both the code and the load per process, so it does not measure the semaphore by itself. Its p50
+was 33 ms or more, which is above the hedge interval of 20 ms, so hedges probably still added load. A hedge interval
+that follows the observed latency is the next thing to try.
+
+No reply was wrong in the last two runs. The unit tests on a simulated clock could find none of this, because there an
 attempt costs the client nothing.

@@ -64,10 +64,8 @@ class Call(Generic[ReplyT]):
                 self.reply = self._lagging_reply
                 return None
         if now >= deadline:
-            urls = ", ".join(node.url for node in self._running_nodes)
-            raise RetryLaterError(
-                f"no reply within timeout_seconds={self._pool.timeout_seconds}: {urls or self._error or 'too many calls'}"
-            )
+            cause = ", ".join(node.url for node in self._running_nodes) or self._error or "too many calls"
+            raise RetryLaterError(f"no reply within timeout_seconds={self._pool.timeout_seconds}: {cause}")
         late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
         if is_reply_expected and now < late_hedge_time and all(node.probe_time > now for node in self._untried_nodes):
             # If every node is slow, the cause is overload, and a second attempt would add to it.
