@@ -9,21 +9,21 @@ import time
 from pathlib import Path
 
 from fedrouter.cluster.processes import send_signal
-from tests.support.replicated_store import ALL_NAMES, NODE_INDEXES, get_machine_names, run_replicated_store
+from tests.support.replicated_store import ALL_NAMES, MACHINE_INDICES, get_machine_names, run_replicated_store
 
 ACTIONS = ("kill", "restart", "pause", "pause_supervisor", "start_all", "resume_all")
 
 
 def run_episode(store, rng):
     """Inject several faults without waiting for recovery. One machine may also lose its disks, once."""
-    damaged_names = get_machine_names(rng.choice(NODE_INDEXES))
+    damaged_names = get_machine_names(rng.choice(MACHINE_INDICES))
     store.save_disks(*damaged_names)
     steps, paused_processes = [], []
     actions = [*rng.choices(ACTIONS, k=5), rng.choice(("old_disk", "old_disk", "empty_disk"))]
     rng.shuffle(actions)
     for action in actions:
         time.sleep(rng.choice((0.2, 1, 3, 6, 13)))
-        index = rng.choice(NODE_INDEXES)
+        index = rng.choice(MACHINE_INDICES)
         names = rng.choice([get_machine_names(index)] * 3 + [[f"postgres-{index}"], [f"etcd-{index}"], ALL_NAMES])
         if action.endswith("disk"):
             names = damaged_names

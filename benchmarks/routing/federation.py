@@ -15,9 +15,9 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import httpx
-from fedrouter.client.uploader import upload_log
 
 from benchmarks.routing.load import BUILD_DIRECTORY, pin_command, split_cpus
+from fedrouter.client.uploader import upload_log
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials

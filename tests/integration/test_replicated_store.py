@@ -15,7 +15,7 @@ from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.service import create_unprivileged_command
 from fedrouter.errors import RetryLaterError
 from tests.support.cluster import wait_until
-from tests.support.replicated_store import ALL_NAMES, NODE_INDEXES, get_machine_names, run_replicated_store
+from tests.support.replicated_store import ALL_NAMES, MACHINE_INDICES, get_machine_names, run_replicated_store
 
 pytestmark = pytest.mark.replicated
 
@@ -158,8 +158,10 @@ def test_etcd_leader_returns_on_an_old_disk_while_a_follower_lags(store):
     with create_http_client(store.configuration) as http_client:
         clients = [EtcdClient(http_client, [node]) for node in store.configuration.nodes]
         statuses = [client.send_request("/v3/maintenance/status", {}) for client in clients]
-        [leader] = [index for index in NODE_INDEXES if statuses[index]["header"]["member_id"] == statuses[0]["leader"]]
-        lagging, current = (index for index in NODE_INDEXES if index != leader)
+        [leader] = [
+            index for index in MACHINE_INDICES if statuses[index]["header"]["member_id"] == statuses[0]["leader"]
+        ]
+        lagging, current = (index for index in MACHINE_INDICES if index != leader)
 
         def write_key(key):
             with contextlib.suppress(RetryLaterError):

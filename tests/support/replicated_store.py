@@ -27,8 +27,8 @@ from fedrouter.coordinator.store.postgres import PostgresDatabase
 from tests.support.cluster import wait_until
 from tests.support.postgres import create_test_tables
 
-NODE_INDEXES = (0, 1, 2)
-ALL_NAMES = tuple(f"{role}-{index}" for role in ("postgres", "etcd") for index in NODE_INDEXES)
+MACHINE_INDICES = (0, 1, 2)
+ALL_NAMES = tuple(f"{role}-{index}" for role in ("postgres", "etcd") for index in MACHINE_INDICES)
 RECOVERY_TIMEOUT_SECONDS = 150
 
 
@@ -134,7 +134,7 @@ class ReplicatedStore:
             return status.is_healthy and status.primary_indexes
 
         [primary_index] = wait_until(find_primary_indexes, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.5)
-        return primary_index, *(index for index in NODE_INDEXES if index != primary_index)
+        return primary_index, *(index for index in MACHINE_INDICES if index != primary_index)
 
     def try_write(self, byte_count=1000):
         """Return whether a new record was acknowledged."""
@@ -181,7 +181,7 @@ class ReplicatedStore:
                 stored_ids = {row[0] for row in self.execute_statement(index, "SELECT record_id FROM records")}
                 return latest_id in stored_ids and stored_ids
 
-        id_sets = [wait_until(functools.partial(read_current_ids, index)) for index in NODE_INDEXES]
+        id_sets = [wait_until(functools.partial(read_current_ids, index)) for index in MACHINE_INDICES]
         return self.acknowledged_ids - set.intersection(*id_sets)
 
 
