@@ -101,7 +101,7 @@ class CoordinatorProcess:
         self.http = httpx.Client(base_url=self.url, trust_env=False, timeout=60)
         command = [*FEDROUTER_COMMAND, "coordinator", "serve", f"--directory={directory}", f"--port={self.port}"]
         with self.log_path.open("ab") as log_file:
-            self.process = subprocess.Popen([*command, *arguments], stdout=log_file, stderr=log_file)
+            self.process = subprocess.Popen([*command, *arguments], stdout=subprocess.DEVNULL, stderr=log_file)
 
     def upload(self, credentials, round_id, **settings):
         content = create_summary(credentials.name, round_id=round_id, **settings).to_bytes()
