@@ -5,7 +5,6 @@ import functools
 import os
 import socket
 import ssl
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +19,7 @@ from fedrouter.router.feedback import FeedbackLog
 from fedrouter.router.http.connection import HttpLimits, ServerState
 from fedrouter.router.http.listeners import bind_listeners, load_token
 from fedrouter.router.http.server import serve_http
-from fedrouter.router.http.supervisor import supervise_workers
+from fedrouter.router.http.supervisor import Heartbeat, Worker, supervise_workers
 from fedrouter.router.locks import open_private_file, try_lock_file
 from fedrouter.router.metrics import render_metrics
 from fedrouter.router.settings import NodeSettings
@@ -61,18 +60,19 @@ class RouterServer:
 
     def run(self) -> None:
         """Serve until SIGTERM or SIGINT."""
-        workers: dict[str, Callable[[], None]] = {"sync": self._run_follower}
+        workers: dict[str, Worker] = {"sync": self._run_follower}
         for index in range(len(self._listeners)):
             workers[f"http-{index}"] = functools.partial(self._run_worker, index)
         supervise_workers(workers, on_stop=self._close_inherited_files)
 
-    def _run_follower(self) -> None:
+    def _run_follower(self, heartbeat: Heartbeat) -> None:
         self._close_inherited_files()
         # Verifying a table must not delay the replies of a worker on the same core.
         os.nice(10)
+        heartbeat.start_in_thread()
         self._follower.run()
 
-    def _run_worker(self, index: int) -> None:
+    def _run_worker(self, index: int, heartbeat: Heartbeat) -> None:
         listener = self._listeners.pop(index)
         self._close_inherited_files()
         np.seterr(over="ignore")  # A request with a huge value gets an error reply, and needs no warning.
@@ -80,6 +80,7 @@ class RouterServer:
         engine = DecisionEngine(self._settings, self._state, self._loader, self._counters[index])
 
         async def serve() -> None:
+            heartbeat.start_in_event_loop()
             api = RouterApi(
                 engine, FeedbackLog(self._settings), self._token, RequestCounters(self._counters[index]),
                 functools.partial(render_metrics, self._counters, self._state),

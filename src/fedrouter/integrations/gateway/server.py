@@ -25,7 +25,7 @@ from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.http.listeners import bind_listeners, load_token
-from fedrouter.router.http.supervisor import supervise_workers
+from fedrouter.router.http.supervisor import Heartbeat, supervise_workers
 from fedrouter.router.in_process import Router
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.table_loader import TableLoader
@@ -34,6 +34,8 @@ from fedrouter.router.warm_up import warm_up_kernels
 # After SIGTERM, answers in progress have this long to finish.
 STOP_TIMEOUT_SECONDS = 60.0
 _BACKLOG = 4096
+# A worker may compile a kernel on its first request, which blocks its event loop.
+_HEARTBEAT_TIMEOUT_SECONDS = 60
 
 
 class GatewayServer:
@@ -62,15 +64,16 @@ class GatewayServer:
         # aiohttp logs the bytes of a malformed request. GatewayApi logs unexpected errors itself.
         logging.getLogger("aiohttp").setLevel(logging.CRITICAL)
         workers = {f"http-{index}": functools.partial(self._run_worker, index) for index in range(len(self._listeners))}
-        supervise_workers(workers, self._close_listeners, STOP_TIMEOUT_SECONDS + 1)
+        supervise_workers(workers, self._close_listeners, STOP_TIMEOUT_SECONDS + 1, _HEARTBEAT_TIMEOUT_SECONDS)
 
-    def _run_worker(self, index: int) -> None:
+    def _run_worker(self, index: int, heartbeat: Heartbeat) -> None:
         listener = self._listeners.pop(index)
         self._close_listeners()
         with Router(self._credentials, self._data_directory, timeout_seconds=0, **self._node_keywords) as router:
-            uvloop.run(self._serve_requests(router, listener))
+            uvloop.run(self._serve_requests(router, listener, heartbeat))
 
-    async def _serve_requests(self, router: Router, listener: socket.socket) -> None:
+    async def _serve_requests(self, router: Router, listener: socket.socket, heartbeat: Heartbeat) -> None:
+        heartbeat.start_in_event_loop()
         stop_event = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_SECONDS)

@@ -1,11 +1,14 @@
-"""Runs functions in forked processes, replaces those that die, and stops them together.
+"""Runs functions in forked processes, replaces those that die or hang, and stops them together.
 
 The supervisor starts no thread, so forking is safe, and a replacement starts with everything already imported.
 """
 
+import asyncio
 import contextlib
+import functools
 import gc
 import logging
+import mmap
 import os
 import signal
 import threading
@@ -15,20 +18,59 @@ from typing import NoReturn
 
 _MIN_RESTART_INTERVAL_SECONDS = 0.25
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+_HEARTBEAT_INTERVAL_SECONDS = 0.5
 
 _logger = logging.getLogger(__name__)
 
 
+class Heartbeat:
+    """A byte in shared memory that the supervisor increments once a second, and that a live worker clears.
+
+    Counting ticks, not reading a clock, keeps a pause of the whole node or machine from killing its workers.
+    """
+
+    def __init__(self) -> None:
+        self._mapping = mmap.mmap(-1, 1)
+
+    def start_in_event_loop(self) -> None:
+        """Report progress for as long as the running event loop calls its timers."""
+        self.reset_ticks()
+        asyncio.get_running_loop().call_later(_HEARTBEAT_INTERVAL_SECONDS, self.start_in_event_loop)
+
+    def start_in_thread(self) -> None:
+        """Report progress for as long as the process is scheduled and its interpreter lock is released."""
+
+        def send_heartbeats() -> None:
+            while True:
+                self.reset_ticks()
+                time.sleep(_HEARTBEAT_INTERVAL_SECONDS)
+
+        threading.Thread(target=send_heartbeats, daemon=True).start()
+
+    def reset_ticks(self) -> None:
+        self._mapping[0] = 0
+
+    def count_tick(self) -> int:
+        """Return the number of ticks since the last heartbeat."""
+        self._mapping[0] = tick_count = min(self._mapping[0] + 1, 255)
+        return tick_count
+
+
+Worker = Callable[[Heartbeat], None]
+
+
 def supervise_workers(
-    workers: Mapping[str, Callable[[], None]],
+    workers: Mapping[str, Worker],
     on_stop: Callable[[], None] = lambda: None,
     stop_timeout_seconds: float = 8.0,
+    heartbeat_timeout_seconds: int = 15,
 ) -> None:
     """Keep one process per named function running until SIGTERM or SIGINT; then call `on_stop` and end them.
 
-    A worker receives SIGTERM when the supervisor stops or dies, and SIGKILL `stop_timeout_seconds` later.
+    A worker receives SIGTERM when the supervisor stops or dies, and SIGKILL `stop_timeout_seconds` later. It must
+    start its heartbeat, and is killed and replaced after `heartbeat_timeout_seconds` (below 255) without one.
     """
-    signals = {*_STOP_SIGNALS, signal.SIGCHLD}
+    signals = {*_STOP_SIGNALS, signal.SIGCHLD, signal.SIGALRM}
     # An ignored signal, as a parent may pass on, would never become pending.
     for number in signals:
         signal.signal(number, lambda *_: None)
@@ -36,19 +78,28 @@ def supervise_workers(
     lifeline = os.pipe()
     names_by_pid: dict[int, str] = {}
     start_times: dict[str, float] = {}
+    heartbeats = {name: Heartbeat() for name in workers}
+    signal.setitimer(signal.ITIMER_REAL, 1, 1)
     gc.freeze()
     while True:
         for name in workers.keys() - names_by_pid.values():
             time.sleep(max(0.0, start_times.get(name, -1e9) + _MIN_RESTART_INTERVAL_SECONDS - time.monotonic()))
             start_times[name] = time.monotonic()
+            heartbeats[name].reset_ticks()
             pid = os.fork()
             if pid == 0:
-                _run_worker(workers[name], lifeline, stop_timeout_seconds)
+                _run_worker(functools.partial(workers[name], heartbeats[name]), lifeline, stop_timeout_seconds)
             names_by_pid[pid] = name
-        if signal.sigwait(signals) in _STOP_SIGNALS:
+        if (number := signal.sigwait(signals)) in _STOP_SIGNALS:
             break
+        if number == signal.SIGALRM:
+            for pid, name in names_by_pid.items():
+                if heartbeats[name].count_tick() > heartbeat_timeout_seconds:
+                    _logger.error("worker sent no heartbeat and is killed", extra={"worker": name})
+                    os.kill(pid, signal.SIGKILL)
         for name, exit_code in _reap_workers(names_by_pid):
             _logger.error("worker exited and is replaced", extra={"worker": name, "exit_code": exit_code})
+    signal.setitimer(signal.ITIMER_REAL, 0)
     on_stop()
     _signal_workers(names_by_pid, signal.SIGTERM)
     deadline = time.monotonic() + stop_timeout_seconds
