@@ -71,13 +71,22 @@ class QueryQueue:
         except Exception as error:
             results = [convert_exception(error)] * len(bodies)
         encode = self._encode
-        for connection, result in zip(connections, results, strict=True):
+        # Consecutive replies to one connection share a system call, so a pipelined backlog drains several times faster.
+        replies: list[bytes] = []
+        for connection, next_connection, result in zip(connections, [*connections[1:], None], results, strict=True):
             if isinstance(result, Decision):
                 body = encode(result)
-                connection.write(_REPLY_TEMPLATE % (len(body), body))
+                reply = _REPLY_TEMPLATE % (len(body), body)
             else:
                 self._counters.count_error(result.http_status)
-                connection.write(encode_error_reply(result))
+                reply = encode_error_reply(result)
+            if connection is next_connection:
+                replies.append(reply)
+            elif replies:
+                connection.write(b"".join([*replies, reply]))
+                replies.clear()
+            else:
+                connection.write(reply)
         self.count_served_requests(len(bodies), len(bodies), self._start_time)
 
     def _schedule_iteration_end(self) -> None:
