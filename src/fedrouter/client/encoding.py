@@ -1,7 +1,8 @@
 """Embeddings in the three forms that the client computes with: fixed point, int8 and signature."""
 
 import hashlib
-from collections.abc import Callable, Iterable
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor
 from functools import cache
 from typing import NamedTuple, TypeVar
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT, Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
-from fedrouter.policy.matrix_product import MatrixProduct, create_numpy_product, create_onnx_product
+from fedrouter.policy.matrix_product import MatrixProduct, create_numpy_product, create_product_session
 
 TaskT = TypeVar("TaskT")
 
@@ -21,8 +22,8 @@ SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 _MAX_ORIGIN_NORM = 0.6
 # Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to this, that cannot saturate.
 _MAX_WEIGHT = 63
-# Tiles of 4,096 rows save thread switches, but add over 200 MiB of allocator arenas.
-_TILE_ROW_COUNT = 1024
+# Smaller tiles fit the L2 cache, but lose more to thread switches. See journal/client-pipeline.md.
+_TILE_ROW_COUNT = 4096
 # Below this, building an ONNX Runtime session takes longer than the product itself.
 _MIN_SESSION_ROW_COUNT = 2048
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
@@ -32,6 +33,8 @@ _SCORE_SCALE = 2.0**19
 _MIN_SQUARED_NORM = 1e-24
 # The int32 sums of this many int16 rows cannot overflow.
 _SUM_ROW_COUNT = 8192
+
+_thread_state = threading.local()
 
 
 class EncodedRows(NamedTuple):
@@ -73,13 +76,16 @@ class RowEncoder:
             np.empty((max_row_count, SIGNATURE_WORD_COUNT), np.uint64),
         )
 
-    def encode_rows(self, parts: list[NDArray[np.float32]]) -> EncodedRows:
-        project = _get_projection(len(self._origin))
-        tiles, row_count = [], 0
-        for part in parts:
-            starts = range(0, len(part), _TILE_ROW_COUNT)
-            tiles += [(row_count + start, part[start : start + _TILE_ROW_COUNT]) for start in starts]
-            row_count += len(part)
+    def encode_rows(self, parts: Iterable[NDArray[np.float32]]) -> EncodedRows:
+        """Encode each of `parts` as soon as it arrives, and keep no reference to it afterwards."""
+        project, row_count = _get_projection(len(self._origin)), 0
+
+        def split_parts() -> Iterator[tuple[int, NDArray[np.float32]]]:
+            nonlocal row_count
+            for part in parts:
+                for start in range(0, len(part), _TILE_ROW_COUNT):
+                    yield row_count + start, part[start : start + _TILE_ROW_COUNT]
+                row_count += len(part)
 
         def encode_tile(tile: tuple[int, NDArray[np.float32]]) -> None:
             # One array type for writable and read-only input, so that Numba compiles the kernel once.
@@ -87,14 +93,28 @@ class RowEncoder:
             source.flags.writeable = False
             *outputs, signatures = (buffer[start : start + len(source)] for buffer in self._buffers)
             _quantize_rows(source, self._origin, *outputs)
-            signatures.view(np.uint8).reshape(-1)[:] = np.packbits(project(outputs[1]) < 0)
+            _pack_signs(project(outputs[1]).reshape(-1), signatures.reshape(-1))
 
-        run_tasks(self._executor, encode_tile, tiles)
+        run_tasks(self._executor, encode_tile, split_parts())
         return EncodedRows(*(buffer[:row_count] for buffer in self._buffers))
 
 
 def _create_product(matrix: NDArray[np.int8]) -> MatrixProduct:
-    return create_onnx_product(matrix, is_signed=True)
+    """Return a product of one tile. Its result is valid until the thread's next product."""
+    session = create_product_session(matrix, is_signed=True)
+
+    def multiply_tile(quantized: NDArray[np.uint8]) -> NDArray[np.int32]:
+        # A buffer per thread stays in the cache. Each session's own arena would be allocated and faulted in anew.
+        if not hasattr(_thread_state, "products"):
+            _thread_state.products = np.empty(_TILE_ROW_COUNT * MAX_CENTER_COUNT, np.int32)
+        products: Array = _thread_state.products[: len(quantized) * len(matrix)].reshape(len(quantized), len(matrix))
+        binding = session.io_binding()
+        binding.bind_cpu_input("queries", quantized)
+        binding.bind_output("products", "cpu", 0, np.int32, products.shape, products.ctypes.data)
+        session.run_with_iobinding(binding)
+        return products
+
+    return multiply_tile
 
 
 @cache
@@ -165,6 +185,17 @@ def _quantize_rows(
             quantized[row, column] = np.int32(np.rint(offsets[column] * step)) + QUERY_ZERO_POINT
         scales[row] = largest / (127 * FIXED_POINT_SCALE)
         squared_norms[row] = squared_norm / FIXED_POINT_SCALE**2
+
+
+@njit(cache=True, nogil=True)
+def _pack_signs(products: Array, words: Array) -> None:
+    """Store the sign bits in the order of `np.packbits`, which puts the first of 8 values in a byte's high bit."""
+    halves = words.view(np.uint32)
+    for index in range(len(halves)):
+        bits = np.uint32(0)
+        for bit in range(32):
+            bits |= np.uint32(np.uint32(products[np.uint64(32 * index + bit)] < 0) << np.uint32(bit ^ 7))
+        halves[index] = bits
 
 
 @njit(cache=True, nogil=True, error_model="numpy")

@@ -1,10 +1,10 @@
 """One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -23,6 +23,8 @@ from fedrouter.client.windows import Window, read_windows
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+# Encoding, registering, clustering and grouping.
+_STAGE_COUNT = 4
 
 
 def ingest_log(
@@ -48,13 +50,13 @@ def ingest_log(
     with ExitStack() as stack:
         stack.enter_context(_get_thread_pool_controller().limit(limits=1, user_api="blas"))
         executor = stack.enter_context(ThreadPoolExecutor(thread_count)) if thread_count > 1 else None
-        ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, executor)
-        reader = stack.enter_context(ThreadPoolExecutor(1)) if executor else None
-        # With a shared pool, the current window's tasks would queue behind those of the next.
+        stages = stack.enter_context(ThreadPoolExecutor(_STAGE_COUNT)) if executor else None
+        # With a shared pool, the tasks of the clustering stage, which is the slowest, would queue behind these.
         encoders = stack.enter_context(ThreadPoolExecutor(thread_count // 2)) if thread_count >= 4 else None
+        ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, executor, bar_queries)
         kept_row_count = ledger.rows.count
-        for window in read_windows(ledger, batches, reader, encoders):
-            ingestion.add_window(window, bar_queries)
+        windows = read_windows(ledger, batches, _STAGE_COUNT if stages else 1, encoders)
+        for _ in ingestion.add_windows(windows, stages):
             if settings.report_progress:
                 settings.report_progress(ledger.rows.count, row_count_estimate)
         ingestion.finish_pass()
@@ -109,7 +111,22 @@ def _keep_segments(ledger: Ledger, fingerprints: set[bytes]) -> None:
     ledger.header.segments, ledger.rows.count = kept_segments, kept_count
 
 
+class _Candidates(NamedTuple):
+    """The first row of each query in a window that was not barred when the window was registered."""
+
+    rows: EncodedRows
+    row_indices: Array
+    query_indices: Array
+
+
 class _Ingestion:
+    """A pipeline whose stages work on consecutive windows at the same time.
+
+    Each part of the ledger has one writing stage. Clustering owns the cluster arrays and `queries["cluster"]`;
+    grouping owns the groups, the waiting queries and `queries["group"]`; registering owns the rest. What a later
+    stage needs and an earlier one may change is passed as a snapshot, so the result does not depend on timing.
+    """
+
     def __init__(
         self,
         ledger: Ledger,
@@ -118,9 +135,10 @@ class _Ingestion:
         now_ms: int,
         total_row_count: int,
         executor: Executor | None,
+        bar_queries: bool,
     ) -> None:
         self._ledger, self._pool, self._settings, self._now_ms = ledger, pool, settings, now_ms
-        self._executor = executor
+        self._bar_queries = bar_queries
         self._min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._index = QueryIndex(ledger, total_row_count, is_missing)
@@ -136,21 +154,63 @@ class _Ingestion:
         is_expired = ledger.queries.values["time_seconds"][waiting] < self._min_time_seconds
         ledger.drop_waiting_queries(is_missing[waiting] | is_expired)
 
-    def add_window(self, window: Window, bar_queries: bool) -> None:
+    def add_windows(self, windows: Iterator[Window], executor: Executor | None) -> Iterator[None]:
+        """Run the pipeline, and yield after each step. Without `executor`, a window passes all stages at once."""
+        if executor is None:
+            for window in windows:
+                self._group_queries(self._cluster_queries(self._register_window(window)))
+                yield
+            return
+        stages: list[Callable[[Any], Any]] = [self._register_window, self._cluster_queries, self._group_queries]
+        results: list[Any] = [next(windows, None), None, None]
+        while any(results):
+            if results[0]:
+                # No stage may reallocate an array that another one writes to.
+                self._ledger.queries.reserve(len(results[0].rows.signatures))
+            futures = [executor.submit(next, windows, None)]
+            futures += [value and executor.submit(stage, value) for stage, value in zip(stages, results, strict=True)]
+            results = [future and future.result() for future in futures][:-1]
+            yield
+
+    def _register_window(self, window: Window) -> _Candidates:
         ledger, rows, columns = self._ledger, window.rows, window.columns
         query_indices = self._index.identify_rows(rows.signatures, columns["query_id_hashes"])
         is_new = self._append_rows(columns, query_indices)
         self._append_identifiers(columns, query_indices, is_new)
-        if bar_queries:
+        if self._bar_queries:
             ledger.queries.values["is_barred"][query_indices] = True
-        self._group_queries(rows, query_indices, is_new)
+        is_candidate = ledger.queries.values["is_barred"][query_indices] == 0
+        repeats = np.flatnonzero(is_candidate & ~is_new)
+        if len(repeats):
+            is_candidate[repeats] = False
+            queries, first_rows = np.unique(query_indices[repeats], return_index=True)
+            is_candidate[repeats[first_rows[~np.isin(queries, query_indices[is_new])]]] = True
+        return _Candidates(rows, np.flatnonzero(is_candidate), query_indices[is_candidate].astype(np.intp))
+
+    def _cluster_queries(self, candidates: _Candidates) -> tuple[_Candidates, Array]:
+        """Return `candidates` and the ledger's `cluster_indices` after their window."""
+        rows, row_indices, members = candidates
+        clusters = self._ledger.queries.values["cluster"]
+        if (is_unclustered := clusters[members] == NO_INDEX).any():
+            clusters[members[is_unclustered]] = self._clusters.assign_queries(rows, row_indices[is_unclustered])
+        return candidates, self._ledger.cluster_indices.values.copy()
+
+    def _group_queries(self, clustered: tuple[_Candidates, Array]) -> None:
+        (rows, row_indices, members), cluster_indices = clustered
+        queries, min_size = self._ledger.queries.values, self._settings.min_centroid_size
+        is_eligible = (queries["group"][members] == NO_INDEX) & (
+            queries["time_seconds"][members] >= self._min_time_seconds
+        )
+        if is_eligible.any():
+            selection = (rows.embeddings, row_indices[is_eligible], members[is_eligible])
+            freeze_groups(self._ledger, cluster_indices, *selection, min_size, is_final=False)
 
     def finish_pass(self) -> None:
         ledger = self._ledger
         if self._erased_queries:
             erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
         self._clusters.save_clusters()
-        freeze_waiting_queries(ledger, self._settings.min_centroid_size, self._executor)
+        freeze_waiting_queries(ledger, self._settings.min_centroid_size)
         if self._repeated_queries:
             is_repeated = np.zeros(ledger.queries.count, np.bool_)
             is_repeated[np.concatenate(self._repeated_queries)] = True
@@ -194,23 +254,6 @@ class _Ingestion:
                 erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
                 ledger.queries.values["is_barred"][erased_queries] = True
                 self._erased_queries.append(erased_queries)
-
-    def _group_queries(self, rows: EncodedRows, query_indices: Array, is_new: Array) -> None:
-        queries = self._ledger.queries.values
-        is_eligible = (queries["is_barred"][query_indices] == 0) & (queries["group"][query_indices] == NO_INDEX)
-        row_indices = np.flatnonzero(is_eligible)
-        if not is_new[row_indices].all():
-            row_indices = np.sort(row_indices[np.unique(query_indices[row_indices], return_index=True)[1]])
-        members = query_indices[row_indices]
-        is_unclustered = queries["cluster"][members] == NO_INDEX
-        if is_unclustered.any():
-            clusters = self._clusters.assign_queries(rows, row_indices[is_unclustered])
-            queries["cluster"][members[is_unclustered]] = clusters
-        is_recent = queries["time_seconds"][members] >= self._min_time_seconds
-        if is_recent.any():
-            selection = (rows.embeddings, row_indices[is_recent], members[is_recent])
-            min_size = self._settings.min_centroid_size
-            freeze_groups(self._ledger, *selection, min_size, is_final=False, executor=self._executor)
 
 
 def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:

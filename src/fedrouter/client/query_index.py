@@ -26,7 +26,10 @@ _INDEX_MASK = np.uint64(MAX_QUERY_COUNT)
 _KEY_MASK = ~_INDEX_MASK
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _MAX_LOAD_FACTOR = 0.7
-_FILTER_BIT_COUNT = 22
+# Linear probing starts at a multiple of this many slots, which is one cache line.
+_BUCKET_SIZE = 8
+# A blocked Bloom filter of 512 KiB: a key's leading bits select a word, and its next 18 bits three bits in it.
+_FILTER_INDEX_BIT_COUNT = 16
 _MAX_FILTERED_WINDOW_COUNT = 8
 _PREFETCH_ROW_COUNT = 64
 
@@ -57,13 +60,13 @@ class QueryIndex:
         )
         if is_filtered:
             self._filtered_window_count += 1
-            table = self._build_table(_create_filter(signatures, id_hashes), key_count, key_count + known.count // 8)
+            table = self._build_table(_create_filter(signatures, id_hashes), key_count, key_count + known.count // 64)
         else:
             if self._entry_count + key_count > _MAX_LOAD_FACTOR * len(self._table):
                 stored_count = SIGNATURE_WORD_COUNT * known.count + self._ledger.query_ids.count
                 expected_count = max(keys_per_row * self._expected_row_count, stored_count + stored_count // 2)
                 self._table = np.zeros(0, np.uint64)
-                key_filter = np.ones(2**_FILTER_BIT_COUNT if known.count else 0, np.bool_)
+                key_filter = ~np.zeros(2**_FILTER_INDEX_BIT_COUNT if known.count else 0, np.uint64)
                 self._table = self._build_table(key_filter, key_count, expected_count)
             table = self._table
         known.reserve(len(signatures))
@@ -84,15 +87,21 @@ class QueryIndex:
             self._missing_queries = self._missing_queries or MissingQueries(known, np.flatnonzero(self._is_missing))
             query_indices[unmatched] = self._missing_queries.find_nearest(known, signatures[unmatched])
 
-    def _build_table(self, key_filter: NDArray[np.bool_], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
+    def _build_table(self, key_filter: NDArray[np.uint64], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
         while True:
-            table = np.zeros(int((entry_capacity + spare_count) / _MAX_LOAD_FACTOR) + 2, np.uint64)
+            table = _allocate_table(int((entry_capacity + spare_count) / _MAX_LOAD_FACTOR) // _BUCKET_SIZE + 2)
             self._entry_count = _insert_known_queries(
                 table, self._ledger.signatures.values, self._ledger.query_ids.values, key_filter, entry_capacity
             )
             if self._entry_count <= entry_capacity:
                 return table
             entry_capacity *= 2
+
+
+def _allocate_table(bucket_count: int) -> NDArray[np.uint64]:
+    """Return empty buckets that are aligned to cache lines."""
+    slots = np.zeros((bucket_count + 1) * _BUCKET_SIZE, np.uint64)
+    return slots[-slots.ctypes.data // slots.itemsize % _BUCKET_SIZE :][: bucket_count * _BUCKET_SIZE]
 
 
 @njit(cache=True)
@@ -102,28 +111,58 @@ def _compute_key(word: np.uint64, word_index: int) -> np.uint64:
 
 @njit(cache=True)
 def _compute_slot(table_size: int, key: np.uint64) -> np.int64:
-    return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32))
+    return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32)) & -_BUCKET_SIZE
+
+
+@njit(cache=True, inline="always")
+def _find_free_slot(table: Array, key: np.uint64) -> int:
+    """Return the slot for a new `key`, or NO_INDEX if the table has it. A bucket is scanned without a branch."""
+    start = _compute_slot(len(table), key)
+    while True:
+        used_count = match_count = 0
+        for offset in range(_BUCKET_SIZE):
+            entry = table[np.uint64(start + offset)]
+            used_count += entry != 0
+            match_count += (entry & _KEY_MASK) == key
+        if match_count or used_count < _BUCKET_SIZE:
+            return NO_INDEX if match_count else int(start + used_count)
+        start = start + _BUCKET_SIZE if start + _BUCKET_SIZE < len(table) else np.int64(0)
 
 
 @njit(cache=True, inline="always")
 def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     """Return the number of entries added: 0 if the entry exists or its chain is full."""
-    entry, slot, chain_length = key | np.uint64(query + 1), _compute_slot(len(table), key), 0
+    entry, slot, chain_length = key | np.uint64(query + 1), _find_free_slot(table, key), 0
+    if slot == NO_INDEX:
+        slot = int(_compute_slot(len(table), key))
     while table[slot] != 0:
         chain_length += (table[slot] & _KEY_MASK) == key
         if table[slot] == entry or chain_length == _MAX_CHAIN_LENGTH:
             return 0
-        slot = slot + 1 if slot + 1 < len(table) else np.int64(0)
+        slot = slot + 1 if slot + 1 < len(table) else 0
     table[slot] = entry
     return 1
 
 
-def _create_filter(signatures: Array, id_hashes: Array) -> NDArray[np.bool_]:
-    """Return which values the leading bits of the rows' keys take."""
-    words = np.column_stack([signatures, id_hashes]) ^ np.arange(SIGNATURE_WORD_COUNT + 1, dtype=np.uint64)
-    is_set = np.zeros(2**_FILTER_BIT_COUNT, np.bool_)
-    is_set[(words * _HASH_MULTIPLIER) >> np.uint64(64 - _FILTER_BIT_COUNT)] = True
-    return is_set
+@njit(cache=True)
+def _locate_filter_bits(key: np.uint64) -> tuple[np.uint64, np.uint64]:
+    """Return the index of the filter's word for `key`, and the mask of its bits."""
+    mask = np.uint64(0)
+    for shift in range(_INDEX_BIT_COUNT + 2, 64 - _FILTER_INDEX_BIT_COUNT, 6):
+        mask |= np.uint64(1) << ((key >> np.uint64(shift)) & np.uint64(63))
+    return key >> np.uint64(64 - _FILTER_INDEX_BIT_COUNT), mask
+
+
+@njit(cache=True, nogil=True)
+def _create_filter(signatures: Array, id_hashes: Array) -> NDArray[np.uint64]:
+    """Return a filter that passes every key of the rows."""
+    key_filter = np.zeros(2**_FILTER_INDEX_BIT_COUNT, np.uint64)
+    for row in range(len(signatures)):
+        for index in range(SIGNATURE_WORD_COUNT + 1):
+            word = signatures[row, index] if index < SIGNATURE_WORD_COUNT else id_hashes[row]
+            word_index, mask = _locate_filter_bits(_compute_key(word, index))
+            key_filter[word_index] |= mask
+    return key_filter
 
 
 @njit(cache=True, nogil=True)
@@ -133,13 +172,15 @@ def _insert_known_queries(table: Array, signatures: Array, query_ids: Array, key
     for query in range(len(signatures)):
         for index in range(SIGNATURE_WORD_COUNT):
             key = _compute_key(signatures[query, index], index)
-            if key_filter[key >> np.uint64(64 - _FILTER_BIT_COUNT)]:
+            word_index, mask = _locate_filter_bits(key)
+            if key_filter[word_index] & mask == mask:
                 count += _insert_entry(table, key, query)
                 if count > capacity:
                     return count
     for position in range(len(query_ids)):
         key = _compute_key(query_ids[position]["hash"], SIGNATURE_WORD_COUNT)
-        if key_filter[key >> np.uint64(64 - _FILTER_BIT_COUNT)]:
+        word_index, mask = _locate_filter_bits(key)
+        if key_filter[word_index] & mask == mask:
             count += _insert_entry(table, key, query_ids[position]["query"])
             if count > capacity:
                 return count
@@ -156,6 +197,8 @@ def _find_query(table: Array, known: Array, signatures: Array, id_hash: np.uint6
         if is_id and (id_hash == 0 or match < MAX_QUERY_COUNT):
             break
         key = _compute_key(id_hash if is_id else signatures[row, index], index)
+        if _find_free_slot(table, key) != NO_INDEX:
+            continue
         slot, chain_length = _compute_slot(len(table), key), 0
         while table[slot] != 0:
             if (table[slot] & _KEY_MASK) == key:

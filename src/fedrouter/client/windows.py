@@ -16,8 +16,6 @@ from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogBatch
 _WINDOW_VALUE_COUNT = 1 << 23
 _MIN_WINDOW_ROW_COUNT, _MAX_WINDOW_ROW_COUNT = 8192, 32768
 
-_Parts = list[tuple[LogBatch, slice]]
-
 
 class Window(NamedTuple):
     """Consecutive rows. `columns` holds the other fields of LogBatch, with a default for each missing value."""
@@ -27,60 +25,50 @@ class Window(NamedTuple):
 
 
 def read_windows(
-    ledger: Ledger, batches: Iterable[LogBatch], reader: Executor | None, executor: Executor | None
-) -> Iterator[Window]:
-    """Yield windows, each valid until the next is requested. `reader` prepares the next one meanwhile."""
-    windows = _encode_windows(ledger, batches, 2 if reader else 1, executor)
-    if reader is None:
-        yield from windows
-        return
-    future = reader.submit(next, windows, None)
-    while (window := future.result()) is not None:
-        future = reader.submit(next, windows, None)
-        yield window
-
-
-def _encode_windows(
     ledger: Ledger, batches: Iterable[LogBatch], buffer_count: int, executor: Executor | None
 ) -> Iterator[Window]:
+    """Yield windows. The `buffer_count` latest ones are valid, including the one being read."""
     dimension = ledger.group_means.buffer.shape[1]
     row_count = min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
     encoders = itertools.cycle(RowEncoder(ledger.origin.values, row_count, executor) for _ in range(buffer_count))
-    for parts in _split_batches(batches, row_count):
-        embeddings = [batch.embeddings[rows] for batch, rows in parts]
+    parts = _split_batches(batches, row_count)
+    for first_part in parts:
+        columns: dict[str, list[Array]] = {}
+        embeddings: Iterable[Array] = _read_window(itertools.chain([first_part], parts), columns)
         if not ledger.origin.count:
+            embeddings = list(embeddings)
             ledger.origin.replace(compute_origin(embeddings))
-        window = Window(next(encoders).encode_rows(embeddings), _concatenate_columns(parts))
-        # The reader's arrays are freed before the next ones are read.
-        parts.clear()
-        embeddings.clear()
-        yield window
+        rows = next(encoders).encode_rows(embeddings)
+        del embeddings, first_part
+        yield Window(rows, {name: np.concatenate(values) for name, values in columns.items()})
 
 
-def _split_batches(batches: Iterable[LogBatch], window_row_count: int) -> Iterator[_Parts]:
-    parts: _Parts = []
+class _Part(NamedTuple):
+    batch: LogBatch
+    rows: slice
+    is_last: bool
+
+
+def _split_batches(batches: Iterable[LogBatch], window_row_count: int) -> Iterator[_Part]:
     free_count = window_row_count
     for batch in batches:
         start = 0
         while start < len(batch.quality):
             end = min(start + free_count, len(batch.quality))
-            parts.append((batch, slice(start, end)))
-            free_count, start = free_count - (end - start), end
-            if free_count == 0:
-                yield parts
-                parts, free_count = [], window_row_count
-    if parts:
-        yield parts
+            free_count -= end - start
+            yield _Part(batch, slice(start, end), is_last=free_count == 0)
+            free_count, start = free_count or window_row_count, end
 
 
-def _concatenate_columns(parts: _Parts) -> dict[str, Array]:
-    columns = {}
-    for name in (field.name for field in fields(LogBatch) if field.name != "embeddings"):
-        default = np.int64(UNKNOWN_TIMESTAMP) if name == "timestamps_ms" else np.uint64(0)
-        columns[name] = np.concatenate(
-            [
-                np.full(rows.stop - rows.start, default) if (values := getattr(batch, name)) is None else values[rows]
-                for batch, rows in parts
-            ]
-        )
-    return columns
+def _read_window(parts: Iterator[_Part], columns: dict[str, list[Array]]) -> Iterator[Array]:
+    """Yield the embeddings of one window's parts, and append their other fields to `columns`."""
+    for batch, rows, is_last in parts:
+        for name in (field.name for field in fields(LogBatch) if field.name != "embeddings"):
+            default = np.int64(UNKNOWN_TIMESTAMP) if name == "timestamps_ms" else np.uint64(0)
+            values = getattr(batch, name)
+            columns.setdefault(name, []).append(
+                np.full(rows.stop - rows.start, default) if values is None else values[rows]
+            )
+        yield batch.embeddings[rows]
+        if is_last:
+            return

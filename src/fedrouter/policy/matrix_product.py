@@ -42,13 +42,17 @@ def create_numpy_product(matrix: NDArray[np.int8]) -> MatrixProduct:
 
 
 def create_onnx_product(matrix: NDArray[np.int8], is_signed: bool) -> MatrixProduct:
+    session, output_names = create_product_session(matrix, is_signed), ["products"]
+    return lambda queries: session.run(output_names, {"queries": queries})[0]
+
+
+def create_product_session(matrix: NDArray[np.int8], is_signed: bool) -> onnxruntime.InferenceSession:
+    """Return a single-threaded session with the input `queries` and the output `products`."""
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     onnxruntime.disable_telemetry_events()
     model = _encode_model(matrix, is_signed)
-    session = onnxruntime.InferenceSession(model, options, providers=["CPUExecutionProvider"])
-    output_names = ["products"]
-    return lambda queries: session.run(output_names, {"queries": queries})[0]
+    return onnxruntime.InferenceSession(model, options, providers=["CPUExecutionProvider"])
 
 
 def _encode_model(matrix: NDArray[np.int8], is_signed: bool) -> bytes:

@@ -4,6 +4,7 @@ import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -43,6 +44,7 @@ class RawBatch:
         return self.cells[name] if name in self.cells else pa.nulls(len(self.row_numbers), pa.string())
 
 
+@lru_cache(maxsize=1024)
 def normalize_name(name: str) -> str:
     """Make `traceId`, `trace_id` and `Trace ID` equal."""
     return re.sub(r"[^\w.]|_", "", unicodedata.normalize("NFKC", name).casefold())

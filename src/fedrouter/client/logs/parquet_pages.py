@@ -2,12 +2,16 @@
 
 PyArrow reconstructs such a column level by level on one thread per row group. When every list has the same length,
 a page's position in the matrix follows from the page headers, so pages decode independently at the speed of a
-copy. See journal/parquet-pages.md. Any other column is left to PyArrow.
+copy. Every call that releases the GIL costs thread switches, so a run of pages is read in one system call and each
+distinct encoding of the levels is verified once. See journal/parquet-pages.md.
+Any other column is left to PyArrow.
 """
 
+import itertools
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -18,9 +22,10 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidLogError
 
-TARGET_VALUE_COUNT = 1 << 21
+TARGET_VALUE_COUNT = 1 << 22
 _MAX_VALUE_COUNT = 1 << 25
 _MAX_HEADER_SIZE = 512
+_MAX_IOVEC_COUNT = 1024
 _VALUE_TYPES: dict[str, np.dtype[Any]] = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
 _CODECS = ("UNCOMPRESSED", "SNAPPY", "ZSTD", "GZIP", "BROTLI")
 # Enumerations and field numbers of parquet.thrift.
@@ -57,44 +62,94 @@ class PageRun:
 
     def read_lists(self) -> pa.Array:
         buffer = pa.allocate_buffer(4 * self.row_count * self.dimension)
-        values, start, dictionary = np.frombuffer(buffer, np.float32), 0, np.empty(0, np.float32)
+        values = np.frombuffer(buffer, np.float32)
+        starts = list(itertools.accumulate((page.value_count for page in self.pages), initial=0))
+        outputs = [values[start:end] for start, end in itertools.pairwise(starts)]
+        dictionary = np.empty(0, np.float32)
         with self.path.open("rb", buffering=0) as file, np.errstate(over="ignore"):
             if self.dictionary_page and not all(page.is_plain for page in self.pages):
-                dictionary = self._read_page(file.fileno(), self.dictionary_page).view(self.value_type).astype("f4")
-            for page in self.pages:
-                if not self._decode_page(file.fileno(), page, dictionary, values, start):
+                content = self._decompress_page(self.dictionary_page, _read_page(file.fileno(), self.dictionary_page))
+                dictionary = np.frombuffer(content, self.value_type).astype(np.float32)
+            contents = self._read_pages(file.fileno(), outputs)
+            for page, content, output, start in zip(self.pages, contents, outputs, starts, strict=False):
+                is_uniform, body = self._split_page(page, content, start)
+                if not is_uniform:
                     raise InvalidLogError(f"{self.path} has embeddings of different dimensions or with a null value")
-                start += page.value_count
+                if not page.is_plain:
+                    _decode_dictionary_values(np.frombuffer(body, np.uint8), dictionary, output)
+                elif not self._is_raw(page):
+                    output[:] = np.frombuffer(body, self.value_type, len(output))
         return pa.FixedSizeListArray.from_arrays(
-            pa.Array.from_buffers(pa.float32(), start, [None, buffer]), self.dimension
+            pa.Array.from_buffers(pa.float32(), len(values), [None, buffer]), self.dimension
         )
 
     def has_uniform_first_page(self) -> bool:
         with self.path.open("rb", buffering=0) as file:
-            return self._decode_page(file.fileno(), self.pages[0], np.empty(0, "f4"), np.empty(0, "f4"), 0)
+            return self._split_page(self.pages[0], _read_page(file.fileno(), self.pages[0]), 0)[0]
 
-    def _read_page(self, descriptor: int, page: Page) -> NDArray[np.uint8]:
-        content = os.pread(descriptor, page.compressed_size, page.offset)
-        if self.codec != "UNCOMPRESSED" and page.is_compressed:
-            level_size = sum(page.level_sizes or ())
-            body = pa.decompress(memoryview(content)[level_size:], page.uncompressed_size - level_size, self.codec)
-            content = b"".join([content[:level_size], body]) if level_size else body
-        array = np.frombuffer(content, np.uint8)
-        array.flags.writeable = False
-        return array
+    def _is_compressed(self, page: Page) -> bool:
+        return self.codec != "UNCOMPRESSED" and page.is_compressed
 
-    def _decode_page(
-        self, descriptor: int, page: Page, dictionary: NDArray[np.float32], values: NDArray[np.float32], start: int
-    ) -> bool:
-        # One kernel call per page: every call that releases the GIL costs a thread switch.
-        return _decode_values(
-            self._read_page(descriptor, page),
-            page.level_sizes or (-1, -1),
-            (page.value_count, -start % self.dimension, self.dimension, self.max_definition_level),
-            self.value_type.itemsize if page.is_plain else 0,
-            dictionary,
-            values[start : start + page.value_count],
-        )
+    def _is_raw(self, page: Page) -> bool:
+        """Return whether the page is its levels followed by exactly the bytes of its float32 values."""
+        is_float32 = page.is_plain and self.value_type.itemsize == 4 and not self._is_compressed(page)
+        return is_float32 and sum(page.level_sizes or (-1,)) + 4 * page.value_count == page.compressed_size
+
+    def _read_pages(self, descriptor: int, outputs: list[NDArray[np.float32]]) -> list[memoryview]:
+        """Return each page's bytes. The values of a raw page go straight to its output, in one system call for all."""
+        contents, targets, end = [], [], self.pages[0].offset
+        for page, output in zip(self.pages, outputs, strict=True):
+            header_size, raw_values = page.offset - end, [output.data] * self._is_raw(page)
+            size = header_size + page.compressed_size - output.nbytes * len(raw_values)
+            target = np.empty(size, np.uint8).data
+            contents.append(target[header_size:].toreadonly())
+            targets += [target, *raw_values]
+            end = page.offset + page.compressed_size
+        position = self.pages[0].offset
+        for start in range(0, len(targets), _MAX_IOVEC_COUNT):
+            position += os.preadv(descriptor, targets[start : start + _MAX_IOVEC_COUNT], position)
+        if position != end:
+            raise EOFError(f"the pages end at offset={position}, expected {end}")
+        return contents
+
+    def _decompress_page(self, page: Page, content: memoryview) -> memoryview:
+        """`content` excludes the levels of a version 2 page."""
+        if not self._is_compressed(page):
+            return content
+        size = page.uncompressed_size - sum(page.level_sizes or ())
+        return memoryview(pa.decompress(content, size, self.codec)).cast("B").toreadonly()
+
+    def _split_page(self, page: Page, content: memoryview, start: int) -> tuple[bool, memoryview]:
+        """Return whether the levels fit a page that starts at value `start` of the run, and the encoded values."""
+        if not page.level_sizes:
+            content = self._decompress_page(page, content)
+        levels = []
+        for size in page.level_sizes or (None, None):
+            if size is None:
+                size, content = int.from_bytes(content[:4], "little"), content[4:]
+            levels.append(bytes(content[:size]))
+            content = content[size:]
+        layout = (page.value_count, -start % self.dimension, self.dimension, self.max_definition_level)
+        body = self._decompress_page(page, content) if page.level_sizes else content
+        return _has_uniform_levels(*levels, *layout), body
+
+
+def _read_page(descriptor: int, page: Page) -> memoryview:
+    return memoryview(os.pread(descriptor, page.compressed_size, page.offset))
+
+
+@lru_cache(maxsize=64)
+def _has_uniform_levels(
+    repetitions: bytes, definitions: bytes, value_count: int, first_row_start: int, dimension: int, max_level: int
+) -> bool:
+    """Return whether the levels describe rows of `dimension` values without a null. Most pages share their levels."""
+    levels = np.empty(value_count, np.uint32)
+    _decode_runs(np.frombuffer(repetitions, np.uint8), 1, levels)
+    levels[first_row_start::dimension] ^= 1  # The repetition level is 0 exactly at the start of a row.
+    if (levels != 1).any():
+        return False
+    _decode_runs(np.frombuffer(definitions, np.uint8), max_level.bit_length(), levels)
+    return bool((levels == max_level).all())
 
 
 def get_chunk_offset(chunk: Any) -> int:
@@ -111,9 +166,14 @@ def plan_page_runs(path: Path, metadata: Any, row_group_index: int, column_index
     if not (is_supported and schema.max_repetition_level == 1) or null_count or remainder or dimension < 2:
         return None
     offset = get_chunk_offset(chunk)
+    end = offset + chunk.total_compressed_size
     runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.num_values
-    for page_type, page in _read_page_headers(path, offset, offset + chunk.total_compressed_size):
-        if page is None or run_value_count + page.value_count > _MAX_VALUE_COUNT:
+    for page_type, page in _read_page_headers(path, offset, end):
+        if (
+            page is None
+            or page.offset + page.compressed_size > end
+            or run_value_count + page.value_count > _MAX_VALUE_COUNT
+        ):
             return None
         if page_type == _DICTIONARY_PAGE:
             dictionary_page = page
@@ -218,47 +278,13 @@ def _decode_runs(content: NDArray[np.uint8], bit_width: int, output: NDArray[Any
 
 
 @numba.njit(cache=True, nogil=True)
-def _decode_values(
-    content: NDArray[np.uint8],
-    level_sizes: tuple[int, int],
-    layout: tuple[int, int, int, int],
-    value_size: int,
-    dictionary: NDArray[np.float32],
-    output: NDArray[np.float32],
-) -> bool:
-    """Fill `output`, or return False unless the levels describe rows of `dimension` values without a null.
-
-    A level size of -1 is stored before the levels, and a `value_size` of 0 means dictionary indices.
-    """
-    value_count, first_row_start, dimension, max_definition_level = layout
-    levels, mismatch = np.empty(value_count, np.uint8), np.uint8(0)
-    for index in range(2):
-        size, expected_level = level_sizes[index], np.uint8(max_definition_level if index else 1)
-        if size < 0:
-            size, content = content[:4].copy().view(np.uint32)[0], content[4:]
-        _decode_runs(content[:size], 1 + int(expected_level > 1) + int(expected_level > 3), levels)
-        content = content[size:]
-        if index == 0:
-            for position in range(first_row_start, value_count, dimension):
-                levels[position] ^= 1  # The repetition level is 0 exactly at the start of a row.
-        for position in range(value_count):
-            mismatch = np.uint8(mismatch | levels[position] ^ expected_level)
-    if mismatch or not len(output):
-        return not mismatch
-    if len(content) < max(value_size * value_count, 1):
+def _decode_dictionary_values(
+    content: NDArray[np.uint8], dictionary: NDArray[np.float32], output: NDArray[np.float32]
+) -> None:
+    if len(content) == 0:
         raise IndexError("truncated page")
-    if value_size == 4:
-        output_bytes = output.view(np.uint8)
-        for position in range(len(output_bytes)):
-            output_bytes[position] = content[position]
-    elif value_size == 8:
-        doubles = content[: 8 * value_count].copy().view(np.float64)
-        for position in range(value_count):
-            output[position] = doubles[position]
-    else:
-        indices = _decode_runs(content[1:], content[0] + 0, np.empty(value_count, np.uint32))
-        if indices.max() >= len(dictionary):
-            raise IndexError("dictionary index out of range")
-        for position in range(value_count):
-            output[position] = dictionary[indices[position]]
-    return True
+    indices = _decode_runs(content[1:], content[0] + 0, np.empty(len(output), np.uint32))
+    if indices.max() >= len(dictionary):
+        raise IndexError("dictionary index out of range")
+    for position in range(len(output)):
+        output[position] = dictionary[indices[position]]

@@ -25,8 +25,9 @@ ResultT = TypeVar("ResultT")
 
 MAX_THREAD_COUNT = 8
 _MAX_PARQUET_THREAD_COUNT = 2
-# Hashing is spread over threads in pieces, each read through a buffer that stays in the L2 cache.
-_PIECE_SIZE, _READ_SIZE = 16 << 20, 256 << 10
+# Hashing is spread over threads in pieces, each read through a buffer that stays in the cache. Each read
+# releases the GIL twice, which costs more than cache misses below 1 MiB.
+_PIECE_SIZE, _READ_SIZE = 16 << 20, 1 << 20
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
@@ -122,7 +123,7 @@ def map_batches(
         thread_count = min(thread_count, _MAX_PARQUET_THREAD_COUNT)
     executor = ThreadPoolExecutor(thread_count, "log-reader")
     try:
-        pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count + 1)))
+        pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count)))
         while pending:
             pending.extend(map(executor.submit, itertools.islice(tasks, 1)))
             yield pending.popleft().result()

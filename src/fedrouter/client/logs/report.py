@@ -135,4 +135,5 @@ def select_printable_names(row_counts: Mapping[str, int]) -> dict[str, int]:
 
 def mark_rows(problems: NDArray[np.uint8], is_affected: NDArray[np.bool_], problem: Problem) -> None:
     """Set `problem` on the affected rows that have none yet."""
-    problems[is_affected & (problems == Problem.NONE)] = problem
+    if is_affected.any():
+        problems[is_affected & (problems == Problem.NONE)] = problem
