@@ -160,11 +160,15 @@ class LabelHashes(NamedTuple):
 def hash_labels(kind: IdentifierKind, cells: pa.Array) -> LabelHashes:
     """Do the same for a column with few distinct values: clients or matters."""
     texts, indices = encode_categories(_convert_identifiers(cells))
-    hashes = [[hash_identifier(kind, label) if label else 0 for label in _split_labels(text)] for text in texts]
-    hashes = [list(dict.fromkeys(entry)) for entry in hashes]
-    extra_lists = pa.array([entry[1:] for entry in hashes], pa.list_(pa.uint64())).take(indices)
+    first_hashes: list[int] = []
+    extra_hashes: list[list[int] | None] = []
+    for text in texts:
+        first_label, *extra_labels = _split_labels(text) or [""]
+        first_hashes.append(hash_identifier(kind, first_label) if first_label else 0)
+        extra_hashes.append([hash_identifier(kind, label) for label in extra_labels if label] if extra_labels else None)
+    extra_lists = pa.array(extra_hashes, pa.list_(pa.uint64())).take(indices)
     return LabelHashes(
-        np.array([entry[0] if entry else 0 for entry in hashes], np.uint64)[indices],
+        np.array(first_hashes, np.uint64)[indices],
         extra_lists.value_parent_indices().to_numpy(),
         extra_lists.flatten().to_numpy(),
     )
@@ -178,7 +182,9 @@ def _split_labels(text: str) -> list[str]:
         return [str(entry) for entry in value if entry is not None]
     labels = ["".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text)]
     # Unquoted text such as `[Old] Acme` or `[Acme Ltd, Beta]` can also be one label, or labels with spaces.
-    return labels if re.fullmatch(r"""(?s).['"].*['"],?[]})]""", text) else [text, *labels, *text[1:-1].split(",")]
+    if re.fullmatch(r"""(?s).['"].*['"],?[]})]""", text):
+        return labels
+    return list(dict.fromkeys([text, *labels, *map(str.strip, text[1:-1].split(","))]))
 
 
 def _convert_identifiers(cells: pa.Array) -> pa.Array:
