@@ -125,65 +125,19 @@ def _apply_cost_link(score: Any) -> Any:
     return np.float32(1) / magnitude if score < 0 else magnitude
 
 
-@njit(cache=True, error_model="numpy", inline="always")
-def _rank_models(estimates: Array, parameters: Any, utilities: Array, decision: Any) -> None:
-    """Fill `decision` from `estimates` [3 M]: quality, cost and margin of each model."""
-    model_count = len(utilities)
-    has_evidence = False
-    explored_model, best_upper_bound = NO_MODEL, -np.inf
-    for model in range(model_count):
-        quality, cost = np.float64(estimates[model]), np.float64(estimates[model_count + model])
-        margin = np.float64(estimates[2 * model_count + model])
-        is_known = margin < NO_EVIDENCE_MARGIN
-        is_eligible = (
-            (parameters.allowed_mask >> np.uint64(model)) & np.uint64(1) != 0
-            and (parameters.min_quality <= 0 or (is_known and quality >= parameters.min_quality))
-            and cost <= parameters.max_cost
-        )
-        utility = quality - parameters.cost_weight * cost
-        utilities[model] = utility - margin if is_eligible else -np.inf
-        has_evidence |= bool(is_eligible and is_known)
-        if parameters.explore and is_eligible and utility + margin > best_upper_bound:
-            explored_model, best_upper_bound = model, utility + margin
-    if has_evidence:
-        for model in range(model_count):
-            if estimates[2 * model_count + model] >= NO_EVIDENCE_MARGIN:
-                utilities[model] = -np.inf
-    ranking = 0
-    for rank in range(RANKING_LENGTH):
-        best_model, best_utility = NO_MODEL, -np.inf
-        for model in range(model_count):
-            if utilities[model] > best_utility:
-                best_model, best_utility = model, utilities[model]
-        if rank == 0 and explored_model != NO_MODEL and explored_model != best_model:
-            best_model = explored_model
-            decision.flags |= FLAG_EXPLORED
-        if best_model != NO_MODEL:
-            utilities[best_model] = -np.inf
-        ranking |= best_model << (8 * rank)
-    decision.ranking = ranking
-    chosen_model = ranking & 255
-    if chosen_model == NO_MODEL:
-        decision.status = STATUS_NO_ELIGIBLE_MODEL
-    else:
-        decision.quality, decision.cost = estimates[chosen_model], estimates[model_count + chosen_model]
-
-
 @njit(cache=True, error_model="numpy")
-def choose_models(
-    queries: Array, products: Array, parameters: Array, rows: Array, slopes: Array, decisions: Array
+def _compute_scores(
+    queries: Array, products: Array, rows: Array, slopes: Array, decisions: Array, estimates: Array
 ) -> None:
-    """Complete each decision whose status is STATUS_OK. A single row of `parameters` applies to all queries."""
-    region_count, feature_count = len(rows) - 1, slopes.shape[1]
+    """Set each decision's region and flags. Fill `estimates` [4, M, n]: quality score, cost score, cost and margin."""
+    region_count, feature_count, model_count = len(rows) - 1, slopes.shape[1], estimates.shape[1]
     score_start = 2 + feature_count
-    model_count = (rows.shape[1] - score_start) // 3
-    estimates, utilities = np.empty(3 * model_count, np.float32), np.empty(model_count, np.float64)
-    one, scores = np.float32(1), np.zeros(slopes.shape[2], np.float32)
+    scores, offsets = np.zeros(slopes.shape[2], np.float32), np.empty(feature_count, np.float32)
     for row in range(len(queries)):
         decision = decisions[row]
-        decision.flags = decision.region = decision.ranking = 0
-        decision.quality = decision.cost = 0
+        decision.flags = decision.region = 0
         if decision.status != STATUS_OK:
+            estimates[:, :, row] = 0
             continue
         squared_norm = np.int32(0)
         for column in range(queries.shape[1]):
@@ -196,24 +150,116 @@ def choose_models(
             decision.flags = FLAG_UNFAMILIAR
             region = region_count
         values = rows[region]
-        group = int(values[1])
+        group_slopes = slopes[int(values[1])]
+        for index in range(len(scores)):
+            scores[index] = 0
         for model in range(model_count):
             scores[model] = values[score_start + model]
-        scores[model_count:] = 0
         for feature in range(feature_count):
-            offset = np.float32(products[row, region_count + feature] * inverse_norm) - values[2 + feature]
+            offsets[feature] = np.float32(products[row, region_count + feature] * inverse_norm) - values[2 + feature]
+        # Four features per pass, in the reference's order, keep the running sums in registers.
+        for step in range(feature_count // 4):
+            first = 4 * step
+            offset_0, offset_1, offset_2, offset_3 = (
+                offsets[first],
+                offsets[first + 1],
+                offsets[first + 2],
+                offsets[first + 3],
+            )
             for index in range(len(scores)):
-                scores[index] += offset * slopes[group, feature, index]
-        # The quality link is 1 / (1 + cost link of -score), so one vectorized loop serves both.
+                total = (
+                    scores[index] + offset_0 * group_slopes[first, index] + offset_1 * group_slopes[first + 1, index]
+                )
+                scores[index] = (
+                    total + offset_2 * group_slopes[first + 2, index] + offset_3 * group_slopes[first + 3, index]
+                )
+        for feature in range(feature_count // 4 * 4, feature_count):
+            offset = offsets[feature]
+            for index in range(len(scores)):
+                scores[index] += offset * group_slopes[feature, index]
         for model in range(model_count):
-            scores[model] = -scores[model]
-        for index in range(len(scores)):
-            scores[index] = _apply_cost_link(scores[index])
+            estimates[0, model, row] = scores[model]
+            estimates[1, model, row] = scores[model_count + model]
+            estimates[2, model, row] = values[score_start + model_count + model]
+            estimates[3, model, row] = values[score_start + 2 * model_count + model]
+
+
+@njit(cache=True, error_model="numpy")
+def _rank_models(qualities: Array, costs: Array, margins: Array, parameters: Array, decisions: Array) -> None:
+    """Complete `decisions` from [M, n] estimates. The inner loops run across queries, so they vectorize."""
+    model_count, row_count = qualities.shape
+    limits, words = np.empty((4, row_count), np.float64), np.zeros((5, row_count), np.int64)
+    cost_weights, min_qualities, max_costs, best_values = limits[0], limits[1], limits[2], limits[3]
+    masks, has_evidence, best_models, explored_models, rankings = words[0], words[1], words[2], words[3], words[4]
+    utilities = np.empty((model_count, row_count), np.float64)
+    for row in range(row_count):
+        entry = parameters[min(row, len(parameters) - 1)]
+        cost_weights[row], min_qualities[row], max_costs[row] = entry.cost_weight, entry.min_quality, entry.max_cost
+        masks[row], explored_models[row] = entry.allowed_mask, NO_MODEL
+    for model in range(model_count):
+        for row in range(row_count):
+            quality, cost = np.float64(qualities[model, row]), np.float64(costs[model, row])
+            is_known = margins[model, row] < NO_EVIDENCE_MARGIN
+            is_eligible = (
+                ((masks[row] >> model) & 1 != 0)
+                & ((min_qualities[row] <= 0) | (is_known & (quality >= min_qualities[row])))
+                & (cost <= max_costs[row])
+            )
+            utility = quality - cost_weights[row] * cost
+            utilities[model, row] = utility if is_eligible else -np.inf
+            has_evidence[row] |= is_eligible & is_known
+    for row in range(row_count):
+        if parameters[min(row, len(parameters) - 1)].explore:
+            best_upper_bound = -np.inf
+            for model in range(model_count):
+                upper_bound = utilities[model, row] + margins[model, row]
+                if upper_bound > best_upper_bound:
+                    explored_models[row], best_upper_bound = model, upper_bound
+    for model in range(model_count):
+        for row in range(row_count):
+            lower_bound = utilities[model, row] - margins[model, row]
+            is_excluded = (has_evidence[row] != 0) & (margins[model, row] >= NO_EVIDENCE_MARGIN)
+            utilities[model, row] = -np.inf if is_excluded else lower_bound
+    for rank in range(RANKING_LENGTH):
+        for row in range(row_count):
+            best_models[row], best_values[row] = NO_MODEL, -np.inf
         for model in range(model_count):
-            estimates[model] = one / (one + scores[model])
-            estimates[model_count + model] = values[score_start + model_count + model] * scores[model_count + model]
-            estimates[2 * model_count + model] = values[score_start + 2 * model_count + model]
-        _rank_models(estimates, parameters[min(row, len(parameters) - 1)], utilities, decision)
+            for row in range(row_count):
+                utility, best_value, best_model = utilities[model, row], best_values[row], best_models[row]
+                best_models[row] = model if utility > best_value else best_model
+                best_values[row] = utility if utility > best_value else best_value
+        for row in range(row_count):
+            best_model = best_models[row]
+            if rank == 0 and explored_models[row] != NO_MODEL and explored_models[row] != best_model:
+                best_model = explored_models[row]
+                decisions[row].flags |= FLAG_EXPLORED if decisions[row].status == STATUS_OK else 0
+            if best_model != NO_MODEL:
+                utilities[best_model, row] = -np.inf
+            rankings[row] |= best_model << (8 * rank)
+    for row in range(row_count):
+        decision, chosen_model = decisions[row], rankings[row] & 255
+        decision.ranking = rankings[row] if decision.status == STATUS_OK else 0
+        decision.quality = decision.cost = 0
+        if decision.status == STATUS_OK and chosen_model == NO_MODEL:
+            decision.status = STATUS_NO_ELIGIBLE_MODEL
+        elif decision.status == STATUS_OK:
+            decision.quality, decision.cost = qualities[chosen_model, row], costs[chosen_model, row]
+
+
+@njit(cache=True, error_model="numpy")
+def choose_models(
+    queries: Array, products: Array, parameters: Array, rows: Array, slopes: Array, decisions: Array
+) -> None:
+    """Complete each decision whose status is STATUS_OK. A single row of `parameters` applies to all queries."""
+    model_count = (rows.shape[1] - 2 - slopes.shape[1]) // 3
+    estimates = np.empty((4, model_count, len(queries)), np.float32)
+    _compute_scores(queries, products, rows, slopes, decisions, estimates)
+    values, one = estimates.reshape(4, model_count * len(queries)), np.float32(1)
+    for index in range(values.shape[1]):
+        values[0, index] = one / (one + _apply_cost_link(-values[0, index]))
+    for index in range(values.shape[1]):
+        values[2, index] *= _apply_cost_link(values[1, index])
+    _rank_models(estimates[0], estimates[2], estimates[3], parameters, decisions)
 
 
 @njit(cache=True, error_model="numpy")

@@ -30,7 +30,7 @@ ALL_MODELS_MASK = 2**64 - 1
 # Below this count of multiplications, the call into ONNX Runtime costs more than it saves.
 _MIN_ONNX_PRODUCT_SIZE = 400_000
 # The products of one chunk stay in the L2 cache between the two kernels.
-_CHUNK_ROW_COUNT = 128
+_CHUNK_ROW_COUNT = 256
 
 
 def create_status_error(status: int, subject: str = "embedding") -> FedRouterError:
@@ -54,6 +54,7 @@ class RoutingTable:
         self.blend_digest = data.header.blend_digest or None
         self._content = content
         self._packed = kernels.pack_table(data)
+        self._model_array = np.array(self.models, object)
         self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
 
     def __repr__(self) -> str:
@@ -158,11 +159,11 @@ class RoutingTable:
 
     def create_batch_decision(self, decisions: NDArray[Any]) -> BatchDecision:
         """Convert DECISION_DTYPE records, or raise the error of the first failed one."""
-        if decisions["status"].any():
+        if np.count_nonzero(decisions["status"]):
             row_index = int(np.flatnonzero(decisions["status"])[0])
             raise create_status_error(decisions["status"][row_index], f"embeddings[{row_index}]")
         return BatchDecision(
-            np.array(self.models, object)[decisions["ranking"] & 255].tolist(),
+            self._model_array.take(decisions["ranking"].astype(np.uint8)).tolist(),
             self.version,
             self.blend_digest,
             unfamiliar_indices=(decisions["flags"] & kernels.FLAG_UNFAMILIAR).nonzero()[0].tolist(),
