@@ -2,6 +2,7 @@
 
 import gc
 import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -64,6 +65,9 @@ def serve_router(
     # Collections would take a third of the time of these imports, and a node has no use for BLAS threads.
     gc.disable()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # HTTPX imports its command line and HTTP/2 support if their packages are installed. A node uses neither.
+    for module_name in ("httpx._main", "h2"):
+        sys.modules.setdefault(module_name, None)  # type: ignore[arg-type]
     from fedrouter.router.http.listeners import create_tls_context
     from fedrouter.router.server import RouterServer
 

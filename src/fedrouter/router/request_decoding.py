@@ -13,6 +13,7 @@ import simdjson
 from numpy.typing import NDArray
 
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError
+from fedrouter.router.float_parsing import NOT_PARSED, PADDING, parse_floats
 from fedrouter.router.options import RouteOptions
 
 MAX_BATCH_ROW_COUNT = 65536
@@ -58,6 +59,7 @@ class QueryDecoder:
     def __init__(self, dimension: int, pack_parameters: Callable[[RouteOptions], bytes]) -> None:
         self._dimension, self._pack_parameters = dimension, pack_parameters
         self._parameters_by_envelope: dict[bytes, bytes] = {}
+        self._values = np.empty(dimension, "<f4")
 
     def decode_bodies(self, bodies: list[bytes]) -> tuple[NDArray[np.float32], bytearray, dict[int, FedRouterError]]:
         """Return the embeddings and parameters of the valid bodies, and the errors of the others by index."""
@@ -71,6 +73,8 @@ class QueryDecoder:
                     if body[start - 1] == _QUOTE:
                         end = body.index(_QUOTE, start)
                         content = pybase64.b64decode(body[start:end], None, True)
+                    elif (end := parse_floats(body + PADDING, start, self._values)) != NOT_PARSED:
+                        content = self._values.tobytes()
                     else:
                         end = body.index(_CLOSING_BRACKET, start)
                         content = _parse_numbers(body[start - 1 : end + 1])
