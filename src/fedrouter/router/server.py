@@ -28,6 +28,10 @@ from fedrouter.router.table_loader import TableLoader
 from fedrouter.router.table_sync import TableFollower
 from fedrouter.router.warm_up import warm_up_kernels
 
+# After freeing a block of this size, glibc keeps smaller blocks on its heap, and up to twice as much free memory.
+# Otherwise it returns the buffers of a large batch to the kernel, and each request pays for their page faults.
+_HEAP_BLOCK_SIZE = 16 << 20
+
 
 class RouterServer:
     """The constructor checks the settings and listens. Connections wait in the backlog until `run` is called."""
@@ -75,6 +79,7 @@ class RouterServer:
     def _run_worker(self, index: int, heartbeat: Heartbeat) -> None:
         listener = self._listeners.pop(index)
         self._close_inherited_files()
+        bytes(_HEAP_BLOCK_SIZE)
         np.seterr(over="ignore")  # A request with a huge value gets an error reply, and needs no warning.
         self._counters[index, START_COUNT] += 1
         engine = DecisionEngine(self._settings, self._state, self._loader, self._counters[index])
