@@ -50,13 +50,13 @@ def start_servers(stack, directory, litellm_program, cpus):
     with pin_cpus(cpus[1:-1]):
         command = [sys.executable, "-m", "benchmarks.gateway.upstream"]
         upstream = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
-        stack.callback(upstream.terminate)
-        port = int(upstream.stdout.readline())
-        base_url, world = f"http://127.0.0.1:{port}/v1", create_world(firm_count=FIRM_COUNT)
-        embedder = {"model": "mock", "dimension": 256, "base_url": base_url}
-        space = create_embedder(EmbedderSettings(**embedder)).embedding_space
-        federation = stack.enter_context(run_federation(directory, world.models, space, FIRM_COUNT))
-        federation.run_round([world.get_log(index, 10_000) for index in range(FIRM_COUNT)])
+    stack.callback(upstream.terminate)
+    port = int(upstream.stdout.readline())
+    base_url, world = f"http://127.0.0.1:{port}/v1", create_world(firm_count=FIRM_COUNT)
+    embedder = {"model": "mock", "dimension": 256, "base_url": base_url}
+    space = create_embedder(EmbedderSettings(**embedder)).embedding_space
+    federation = stack.enter_context(run_federation(directory, world.models, space, FIRM_COUNT))
+    federation.run_round([world.get_log(index, 10_000) for index in range(FIRM_COUNT)])
     upstreams = {model: {"base_url": base_url} for model in world.models}
     config_text = format_toml({"embedder": embedder, "upstreams": upstreams})
     plugin_settings = {"credentials_path": str(federation.credentials_path), "embedder": embedder}
@@ -111,15 +111,18 @@ def main():
     parser.add_argument("--litellm", help="The `litellm` command of an environment with litellm[proxy] and fedrouter.")
     parser.add_argument("--seconds", type=float, default=2.0)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--rate", type=float, help="Requests per second for the latency; by default 10 to 30.")
+    parser.add_argument("--single-cpu", action="store_true", help="Run everything on one CPU, which then never idles.")
     arguments = parser.parse_args()
     cpus = sorted(os.sched_getaffinity(0))[-5:]
+    cpus = cpus[-1:] * 5 if arguments.single_cpu else cpus
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         upstream_port, proxies = start_servers(stack, Path(directory), arguments.litellm, cpus)
         stack.enter_context(pin_cpus(cpus[:1]))
         print("median (range); latency in ms")
         for workload, (prompt_size, is_stream, rate) in WORKLOADS.items():
             targets = create_targets(upstream_port, proxies, prompt_size, is_stream)
-            samples = measure_workload(targets, rate, arguments.seconds, arguments.repeats)
+            samples = measure_workload(targets, arguments.rate or rate, arguments.seconds, arguments.repeats)
             for name, figures in samples.items():
                 print(workload, name, *(f"{key}={format_samples(values)}" for key, values in figures.items()))
             p50_rows = zip(*(samples[name]["p50"] for name in ("gateway", "direct", "embedding")), strict=True)

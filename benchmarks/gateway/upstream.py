@@ -42,7 +42,8 @@ async def handle_request(embedding_replies, request):
     return response
 
 
-def serve_requests(listener, embedding_replies):
+def serve_requests(listener, embedding_replies, heartbeat):
+    heartbeat.start_in_thread()
     application = web.Application()
     application.router.add_post("/{path:.*}", functools.partial(handle_request, itertools.cycle(embedding_replies)))
     web.run_app(application, sock=listener, print=None, access_log=None, loop=uvloop.new_event_loop())

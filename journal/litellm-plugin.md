@@ -1,0 +1,24 @@
+# The LiteLLM plug-in
+
+**Problem.** Many firms already run LiteLLM, and need the table's choice there with a version and a decision ID.
+
+**Options**, from reading its source. A custom strategy has no proxy setting. A pre-call hook that rewrites `model` runs
+in the proxy only, and once per request. A classifier falls back to LiteLLM's heuristic, which gives decisions without
+a table version. A routing plug-in runs in both the SDK and the proxy, before every attempt, so it was chosen, with a
+callback on the same object for headers. Only this option was built.
+
+**What running version 1.116.0 showed.**
+
+- A plug-in can only remove candidates, so narrowing to one model leaves a retry nothing else. On a retry the metadata
+  holds `request_retry_count` and the earlier signals, so the plug-in decides again without the failed models. The
+  query is embedded again, because an embedding in the metadata could reach LiteLLM's logs.
+- Wrong guess: that `metadata["model_group"]` names the group being routed. It stays the requested name in a fallback
+  and behind an alias. The first version therefore left an alias of the routed group unrouted. A group with exactly the
+  mapped models now counts as routed too.
+- The first version let unrestricted requests fall back to other groups. That cannot work: LiteLLM keeps the narrowed
+  list in the metadata and filters the next group by it ("No deployments left after routing-plugin filtering"). The
+  plug-in gets a copy of the metadata and cannot remove the key. It is a documented limit.
+- A fallback runs on a shallow copy of the metadata, so the caller's dictionary kept the earlier signals. The plug-in
+  now updates the earlier signals dictionary in place.
+- For the Responses API, plug-ins see `litellm_metadata` and not the caller's `metadata`, where `allowed_models` would be
+  ignored. The pre-call hook moves the parameters.
