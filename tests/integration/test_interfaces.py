@@ -348,3 +348,16 @@ def test_history_of_a_missing_state_directory_is_an_error(tmp_path):
 )
 def test_usage_error_exits_2_and_prints_json(arguments):
     assert run_json_command(*arguments, expected_status=2)["error"]["code"] == "usage"
+
+
+@pytest.mark.parametrize(("dimension", "deviation"), [(16, 0.05), (256, 0.01)])
+def test_compact_topics_of_a_small_log_are_released_separately(tmp_path, dimension, deviation):
+    """Some of these queries are within cosine 0.99 of their topic's mean, and most are not."""
+    generator = np.random.default_rng(0)
+    embeddings = np.eye(4, dimension)[generator.integers(4, size=600)] + generator.normal(
+        0, deviation, (600, dimension)
+    )
+    frame = pd.DataFrame({"embedding": embeddings.tolist(), "model": "cheap", "quality": 0.5, "cost": 0.01})
+    frame.to_parquet(tmp_path / "log.parquet")
+    summary = fedrouter.summarize_log(tmp_path / "log.parquet", firm_id="f", models=MODELS, state_directory=tmp_path)
+    assert summary.sizes.sum() >= 300 and set(summary.centroids.argmax(axis=1)) == {0, 1, 2, 3}

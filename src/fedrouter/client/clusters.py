@@ -15,8 +15,8 @@ from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.policy.clustering import compute_squared_norms, find_nearest_centers, fit_clusters
 
-# The norm of a mean of unit vectors is their mean cosine to it. Above this, every group would fail the 0.99 rule.
-_MAX_CENTER_NORM = 0.9875
+# The norm of a mean of unit vectors is their mean cosine to it. Above this, too many members fail the 0.99 rule.
+_MAX_CENTER_NORM = 0.9885
 _SPARE_CENTER_FRACTION = 0.25
 _SAMPLE_ROWS_PER_CENTER = 24
 _MIN_ROWS_PER_SEED = 4

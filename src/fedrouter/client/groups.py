@@ -4,10 +4,11 @@ import numpy as np
 from numba import njit
 
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, WAITING, Array, Ledger
+from fedrouter.client.near_copies import compute_max_copy_distance, find_group_copies
 
 # Just below 0.99, so that rounding the stored mean cannot cross it.
 MAX_MEMBER_COSINE = 0.9899
-# A run that fails the cosine rule grows up to this multiple of the floor, and then sheds its closest members.
+# A run that fails the cosine rule or holds copies grows up to this multiple of the floor, and then sheds members.
 _MAX_GROWTH_FACTOR = 4
 
 
@@ -35,6 +36,7 @@ def freeze_groups(
     groups.count, waiting = _cut_groups(
         (queries, cluster_indices, groups.buffer, means.buffer, groups.count),
         (members, sources, embeddings, waiting_embeddings),
+        (ledger.signatures.values, ledger.origin.values),
         min_size,
         is_final,
     )
@@ -107,15 +109,17 @@ def _find_close_members(rows: Array, mean: Array, is_close: Array) -> int:
 def _cut_groups(
     state: tuple[Array, Array, Array, Array, int],
     candidates: tuple[Array, Array, Array, Array],
+    identity: tuple[Array, Array],
     min_size: int,
     is_final: bool,
 ) -> tuple[int, Array]:
-    """Append groups and set each member's `group`, to NO_INDEX for one that a run shed.
+    """Append groups and set each member's `group`, to NO_INDEX for one that a full run shed.
 
     Returns the new group count and the positions of the members that wait.
     """
     queries, cluster_indices, groups, means, group_count = state
     members, sources, embeddings, waiting_embeddings = candidates
+    signatures, origin = identity
     order, offsets = _sort_by_cluster(queries, cluster_indices, members)
     for query in members:
         queries[query].group = WAITING
@@ -136,6 +140,9 @@ def _cut_groups(
                 _gather_rows(embeddings, waiting_embeddings, run_sources[:size], rows)
                 close_count = _find_close_members(rows[:size], mean, is_close)
                 if close_count == 0:
+                    max_distance = compute_max_copy_distance(mean, FIXED_POINT_SCALE, origin)
+                    close_count = find_group_copies(rows, run[:size], signatures, max_distance, min_size, is_close)
+                if close_count == 0:
                     for member in range(size):
                         queries[run[member]].group = group_count
                     for column in range(len(mean)):
@@ -144,11 +151,13 @@ def _cut_groups(
                     group.cluster, group.size = queries[run[size - 1]].cluster, size
                     group.first_sequence = group.end_sequence = group.is_erased = 0
                     group_count, size = group_count + 1, 0
-                elif size >= max_size:
+                elif size >= max_size or is_last:
+                    # The last run cannot grow, so its closest members wait and the others may still form a group.
+                    shed_state = NO_INDEX if size >= max_size else WAITING
                     shed_count, kept_count = (close_count + 1) // 2, 0
                     for member in range(size):
                         if is_close[member] and shed_count > 0:
-                            queries[run[member]].group, shed_count = NO_INDEX, shed_count - 1
+                            queries[run[member]].group, shed_count = shed_state, shed_count - 1
                         else:
                             run[kept_count], run_sources[kept_count] = run[member], run_sources[member]
                             kept_count += 1
