@@ -34,12 +34,14 @@ def read_windows(
     parts = _split_batches(batches, row_count)
     for first_part in parts:
         columns: dict[str, list[Array]] = {}
-        embeddings: Iterable[Array] = _read_window(itertools.chain([first_part], parts), columns)
+        # An exhausted iterator drops its list, so the first batch is freed as early as the others.
+        embeddings: Iterable[Array] = _read_window(itertools.chain(iter([first_part]), parts), columns)
+        del first_part
         if not ledger.origin.count:
             embeddings = list(embeddings)
             ledger.origin.replace(compute_origin(embeddings))
         rows = next(encoders).encode_rows(embeddings)
-        del embeddings, first_part
+        del embeddings
         yield Window(rows, {name: np.concatenate(values) for name, values in columns.items()})
 
 

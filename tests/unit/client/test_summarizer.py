@@ -1,5 +1,6 @@
 """One round: sums, floors, distinct queries and input forms."""
 
+import itertools
 import pickle
 
 import numpy as np
@@ -152,3 +153,20 @@ def test_ledger_is_bound_to_its_firm_and_embedding_space(tmp_path):
         summarize_log(rows, firm_id="other", **options)
     with pytest.raises(EmbeddingSpaceError):
         summarize_log(rows, firm_id="firm", embedding_space=EmbeddingSpace("other"), **options)
+
+
+def test_pipeline_matches_one_thread_with_repeats_across_windows_and_merges():
+    """Topics arrive in order, so clusters merge while earlier windows are still being grouped."""
+    parts = [create_rows(30_000, seed, range(6 * seed, 6 * seed + 6), dimension=32) for seed in range(5)]
+    rows = parts[0]
+    for previous, part in itertools.pairwise(parts):
+        rows = rows + part + previous[::7] + part[:500]
+    ledgers = Ledger(), Ledger()
+    summaries = [
+        summarize_rows(rows, ledger, max_centroid_count=12, thread_count=thread_count)
+        for ledger, thread_count in zip(ledgers, (1, 4), strict=True)
+    ]
+    assert_same_content(*summaries)
+    assert summaries[0].sizes.sum() == 150_000
+    for field in ("cluster", "group"):
+        np.testing.assert_array_equal(*(ledger.queries.values[field] for ledger in ledgers))

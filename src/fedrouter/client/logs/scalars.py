@@ -30,6 +30,11 @@ _MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
 _EPOCH_SERIAL_DAYS, _MIN_SERIAL_DAYS, _MAX_SERIAL_DAYS = 25569, 36526, 73051
 
 
+def convert_type(cells: pa.Array, target_type: pa.DataType) -> pa.Array:
+    """Cast without range checks. Even a cast to the same type would release the GIL four times."""
+    return cells if cells.type == target_type else cells.cast(target_type, safe=False)
+
+
 def convert_to_text(cells: pa.Array) -> pa.Array:
     """Return trimmed strings, null for every spelling of a missing value."""
     if isinstance(cells, pa.ExtensionArray) or pa.types.is_nested(cells.type):
@@ -41,8 +46,9 @@ def convert_to_text(cells: pa.Array) -> pa.Array:
 def encode_categories(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
     """Return the distinct texts, with "" for a missing value, and each row's index into them."""
     encoded = cells if pa.types.is_dictionary(cells.type) else convert_to_text(cells).dictionary_encode()
-    texts = convert_to_text(encoded.dictionary).fill_null("").to_pylist()
-    return [*texts, ""], encoded.indices.cast(pa.int32()).fill_null(len(texts)).to_numpy()
+    texts = [text or "" for text in convert_to_text(encoded.dictionary).to_pylist()]
+    indices = convert_type(encoded.indices, pa.int32())
+    return [*texts, ""], (indices.fill_null(len(texts)) if indices.null_count else indices).to_numpy()
 
 
 def map_cells(cells: pa.Array, convert: Callable[[str], Any], dtype: type[ScalarT]) -> NDArray[ScalarT]:
@@ -54,7 +60,7 @@ def map_cells(cells: pa.Array, convert: Callable[[str], Any], dtype: type[Scalar
 def parse_numbers(cells: pa.Array, percent_scale: float = np.inf) -> NDArray[np.float64]:
     """Return NaN for a missing value and infinity for an unreadable one. `85%` is `0.85 * percent_scale`."""
     try:
-        numbers: NDArray[np.float64] = cells.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+        numbers: NDArray[np.float64] = convert_type(cells, pa.float64()).to_numpy(zero_copy_only=False)
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
         return map_cells(cells, lambda text: _parse_number(text, percent_scale), np.float64)
     return numbers

@@ -8,7 +8,7 @@ import pybase64
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.report import Problem, mark_rows
-from fedrouter.client.logs.scalars import convert_to_text, get_string_buffers
+from fedrouter.client.logs.scalars import convert_to_text, convert_type, get_string_buffers
 from fedrouter.formats.federation import MAX_DIMENSION
 
 # Statuses that replace a length. They are literals because Numba's cache does not notice a change in another file.
@@ -70,12 +70,15 @@ def _read_cells(cells: pa.Array, dimension: int) -> tuple[NDArray[np.float32], N
 
 
 def _read_lists(cells: pa.Array, dimension: int) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
-    lengths = pc.list_value_length(cells).fill_null(0).to_numpy().astype(np.int64)
+    if pa.types.is_fixed_size_list(cells.type) and not cells.null_count:
+        lengths = np.full(len(cells), cells.type.list_size, np.int64)
+    else:
+        lengths = pc.list_value_length(cells).fill_null(0).to_numpy().astype(np.int64)
     has_dimension = lengths == dimension
     lengths[lengths == 0] = _MISSING
     try:
         elements = (cells if has_dimension.all() else cells.filter(has_dimension)).flatten()
-        rows = elements.cast(pa.float32(), safe=False).to_numpy(zero_copy_only=False).reshape(-1, dimension)
+        rows = convert_type(elements, pa.float32()).to_numpy(zero_copy_only=False).reshape(-1, dimension)
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
         return np.empty((len(cells), dimension), np.float32), np.full(len(cells), _INVALID, np.int64)
     if len(rows) == len(cells):
