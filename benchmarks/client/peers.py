@@ -20,7 +20,7 @@ BATCH_ROW_COUNT = 8192
 
 
 def read_batches(path, row_groups=None):
-    file = pq.ParquetFile(path, read_dictionary=["model"])
+    file = pq.ParquetFile(path, read_dictionary=["model"], pre_buffer=False, buffer_size=1 << 20)
     for batch in file.iter_batches(BATCH_ROW_COUNT, row_groups, COLUMNS, use_threads=False):
         embeddings = batch["embedding"].flatten().to_numpy().reshape(len(batch), -1)
         yield embeddings / np.sqrt(np.einsum("ij,ij->i", embeddings, embeddings))[:, None], batch

@@ -21,6 +21,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from threadpoolctl import threadpool_info
 
 from fedrouter.cli.output import format_value
 from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE
@@ -77,8 +78,11 @@ def compile_kernels():
 
 def run_child(contender, log_path, work_directory, setting=(0, 0)):
     arguments = [contender, str(log_path), str(work_directory), *map(str, setting)]
+    # The OpenBLAS in faiss's wheel takes recent CPUs for SSE-only ones, and runs 2.4 times slower. NumPy's knows them.
+    architectures = [library["architecture"] for library in threadpool_info() if library["internal_api"] == "openblas"]
+    environment = os.environ | ({"OPENBLAS_CORETYPE": architectures[0]} if architectures else {})
     start = time.perf_counter()
-    output = subprocess.check_output([sys.executable, "-m", __spec__.name, "--child", *arguments])
+    output = subprocess.check_output([sys.executable, "-m", __spec__.name, "--child", *arguments], env=environment)
     return {**json.loads(output), "process_seconds": time.perf_counter() - start}
 
 

@@ -89,6 +89,14 @@ def read_with_pandas(path):
     return compute_checksum(np.array(column.tolist(), np.float32))
 
 
+READERS = {
+    "fedrouter": read_with_fedrouter,
+    "pyarrow": read_with_pyarrow,
+    "pandas": read_with_pandas,
+    "streaming": read_with_streaming,
+}
+
+
 def time_reader(reader, path, small_path, expected_checksum, repeat_count):
     reader(small_path)
     durations = []
@@ -111,6 +119,7 @@ def main():
     parser.add_argument("--text-rows", type=int, default=100_000)
     parser.add_argument("--small-rows", type=int, default=2000)
     parser.add_argument("--formats", nargs="+", default=["parquet", "csv", "jsonl"])
+    parser.add_argument("--readers", nargs="+", default=["fedrouter", "pyarrow", "pandas", "streaming"])
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for suffix in arguments.formats:
@@ -120,12 +129,11 @@ def main():
             for path, row_count in zip(paths, row_counts, strict=True):
                 checksum = run_in_process(write_file, path, row_count)
                 line = f"{path.name} {path.stat().st_size / 1e6:.0f} MB:"
-                readers = [read_with_fedrouter, read_with_pyarrow, read_with_pandas]
-                for reader in readers + [read_with_streaming] * (suffix == "parquet"):
+                for name in (name for name in arguments.readers if name != "streaming" or suffix == "parquet"):
                     median, worst, memory = run_in_process(
-                        time_reader, reader, path, paths[0], checksum, arguments.repeats
+                        time_reader, READERS[name], path, paths[0], checksum, arguments.repeats
                     )
-                    line += f" {reader.__name__.split('_')[-1]} {median:.4f} s (worst {worst:.4f}) {memory} MiB;"
+                    line += f" {name} {median:.4f} s (worst {worst:.4f}) {memory} MiB;"
                 print(line, flush=True)
 
 
