@@ -8,8 +8,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
-from fedrouter.policy.design import Design
-from fedrouter.policy.effects import sum_cells
+from fedrouter.policy.effects import count_evidence
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.margins import compute_margins
 from fedrouter.policy.reference import invert_quality_link
@@ -39,7 +38,7 @@ def assemble_arrays(
 ) -> TableArrays:
     design = quality.design
     weights = np.bincount(regions.labels, evidence.sizes) / evidence.sizes.sum()
-    sample_counts, firm_counts = _count_evidence(design)
+    sample_counts, firm_counts = count_evidence(design)
     (scores, variances), (log_costs, _) = executor.map(_average_trees, (quality, cost))
     smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
     qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
@@ -80,16 +79,6 @@ def assemble_arrays(
 
 def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.float32]:
     return np.vstack([values, weights @ values]).astype(np.float32)
-
-
-def _count_evidence(design: Design) -> tuple[Floats, Floats]:
-    """Return the samples and the firms [K + 1, M] behind each estimate, with the cooperative's totals last."""
-    shape = design.region_count, design.model_count
-    sample_counts = sum_cells(design.region_models, design.counts, *shape)
-    shares = (1 / np.bincount(design.contributions)).astype(np.float32)[design.contributions]
-    firm_counts = np.rint(sum_cells(design.region_models, shares, *shape))
-    model_firm_counts = np.count_nonzero(sum_cells(design.firm_models, None, design.firm_count, shape[1]), axis=0)
-    return np.vstack([sample_counts, sample_counts.sum(axis=0)]), np.vstack([firm_counts, model_firm_counts])
 
 
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:

@@ -43,6 +43,7 @@ class Design:
     firm_models: NDArray[np.intp]  # [C]
     region_models: NDArray[np.intp]  # [C]
     contributions: NDArray[np.intp]  # [C]; one index per firm, region and model.
+    contribution_firm_models: NDArray[np.intp]  # The firm and model of each contribution.
     is_fitted: NDArray[np.bool_]  # [C]; false for a cell that is counted as evidence but moves no estimate.
     counts: NDArray[np.float32]  # [C]
     quality: NDArray[np.float32]  # [C]
@@ -76,6 +77,9 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
     firm_regions = np.unique(evidence.firms * region_count + regions.labels, return_inverse=True)[1]
     contribution_keys = firm_regions[centroids] * model_count + models
     firms = evidence.firms[centroids]
+    contributions = (np.cumsum(np.bincount(contribution_keys) > 0) - 1)[contribution_keys]
+    contribution_firm_models = np.empty(contributions.max() + 1, np.intp)
+    contribution_firm_models[contributions] = firms * model_count + models
     return Design(
         model_count=model_count,
         firm_count=len(evidence.firm_ids),
@@ -95,7 +99,8 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         firms=firms,
         firm_models=firms * model_count + models,
         region_models=regions.labels[centroids] * model_count + models,
-        contributions=(np.cumsum(np.bincount(contribution_keys) > 0) - 1)[contribution_keys],
+        contributions=contributions,
+        contribution_firm_models=contribution_firm_models,
         is_fitted=~_find_stray_cells(evidence)[order],
         counts=evidence.cell_counts[order].astype(np.float32),
         quality=evidence.cell_quality[order].astype(np.float32),

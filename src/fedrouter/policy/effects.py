@@ -29,11 +29,23 @@ _SELECTION_VARIANCE = 0.1
 _MAX_COEFFICIENT = 0.7
 # Degrees of freedom of the Student t prior on firm effects, under which one extreme firm does not move the others.
 _FIRM_FREEDOM = 5.0
+# With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
+_MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 
 
 def sum_cells(indices: NDArray[np.intp], values: Cells | None, row_count: int, model_count: int) -> Floats:
     """Return sums [row_count, model_count] of `values` by combined index."""
     return np.bincount(indices, values, row_count * model_count).reshape(row_count, model_count).astype(np.float64)
+
+
+def count_evidence(design: Design) -> tuple[Floats, Floats]:
+    """Return the samples and the firms [K + 1, M] behind each estimate, with the cooperative's totals last."""
+    shape = design.region_count, design.model_count
+    sample_counts = sum_cells(design.region_models, design.counts, *shape)
+    shares = (1 / np.bincount(design.contributions)).astype(np.float32)[design.contributions]
+    firm_counts = np.rint(sum_cells(design.region_models, shares, *shape))
+    model_firm_counts = np.count_nonzero(sum_cells(design.firm_models, None, design.firm_count, shape[1]), axis=0)
+    return np.vstack([sample_counts, sample_counts.sum(axis=0)]), np.vstack([firm_counts, model_firm_counts])
 
 
 class RegionEffects:
@@ -44,6 +56,11 @@ class RegionEffects:
         self._covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
         self.scores = np.tile(initial_scores, (design.region_count, 1))
         self.variances, self.precisions, self.weighted_sums = np.zeros((3, *self.scores.shape))
+        # Prior variances of deviations that belong to one region and model alone. They make the prior heavy-tailed.
+        self._outlier_variances: Floats = np.zeros_like(self.scores)
+        sample_counts, firm_counts = count_evidence(design)
+        is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
+        self._is_well_observed = is_well_observed[:-1]
         self.cell_responses, self.cell_weights = np.zeros((2, len(design.counts)), np.float32)
         self.values: Cells = initial_scores.astype(np.float32)[design.models]
 
@@ -62,8 +79,22 @@ class RegionEffects:
     def infer(self, tree_index: int, precisions: Floats, weighted_sums: Floats) -> TreePosterior:
         root = create_covariance(self._design.model_count, 0, _ROOT_VARIANCE)
         centered_sums = weighted_sums - precisions * self._initial_scores
-        posterior = infer_tree(self._design.trees[tree_index], [*self._covariances, root], precisions, centered_sums)
-        return posterior._replace(means=posterior.means + self._initial_scores)
+        shares = 1 / (1 + precisions * self._outlier_variances)
+        tree = self._design.trees[tree_index]
+        posterior = infer_tree(tree, [*self._covariances, root], shares * precisions, shares * centered_sums)
+        means = shares * (posterior.means + self._outlier_variances * centered_sums)
+        covariances = posterior.covariances * shares[:, :, None] * shares[:, None, :]
+        np.einsum("kii->ki", covariances)[:] += shares * self._outlier_variances
+        return posterior._replace(means=means + self._initial_scores, covariances=covariances)
+
+    def update_outlier_variances(self) -> None:
+        """Widen the prior of each well-observed score that is far from what all other evidence predicts."""
+        # Leave-one-out residuals and their precisions.
+        precisions = np.maximum(self.precisions * (1 - self.precisions * self.variances), 1e-9)
+        residuals = (self.weighted_sums - self.precisions * self.scores) / precisions
+        variances = np.maximum(1 / precisions - self._outlier_variances, 0)
+        excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
+        self._outlier_variances = np.where(self._is_well_observed, excess, 0)
 
 
 class SlopeEffects:
@@ -128,6 +159,8 @@ class FirmEffects:
         self._design, self._basis_count = design, basis_count
         self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 0.01), np.full(design.model_count, 0.01)])
         self._scales = np.ones((design.firm_count, len(self.variances)))
+        # Of each firm's effect on each model, given its other coefficients.
+        self.model_variances: Floats = np.zeros((design.firm_count, design.model_count))
         self.coefficients, self.means = np.zeros_like(self._scales), np.zeros_like(self.variances)
         self.parameter_count = 0.0
         self.values: Cells = np.zeros_like(design.counts)
@@ -150,6 +183,8 @@ class FirmEffects:
         mean_gram = (gains / prior_variances[:, :, None]).sum(axis=0) + np.diag(mean_precisions)
         self.means = np.linalg.solve(mean_gram, (own / prior_variances).sum(axis=0))
         self.coefficients = own - gains @ self.means
+        models = slice(basis_count, None)
+        self.model_variances = 1 / (np.einsum("fii->fi", grams) + 1 / prior_variances)[:, models]
         self._update_variances(np.einsum("fii->fi", posteriors) / prior_variances)
         coefficients = self.coefficients.astype(np.float32)
         self.values = (coefficients[:, basis_count:] + coefficients[:, :1]).ravel()[design.firm_models]

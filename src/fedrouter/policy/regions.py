@@ -11,9 +11,11 @@ from fedrouter.policy.clustering import (
     assign_clusters,
     compute_cluster_means,
     compute_squared_norms,
+    find_nearest_centers,
     fit_clusters,
     run_on_chunks,
 )
+from fedrouter.policy.discovery import find_missed_centers
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.settings import PolicySettings
 
@@ -95,7 +97,7 @@ def fit_regions(
     if len(weights) > _MAX_FIT_ROW_COUNT:
         rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
-    points, distances = np.empty_like(evidence.centroids), np.empty(len(weights), np.float32)
+    points = np.empty_like(evidence.centroids)
     run_on_chunks(
         lambda chunk: np.copyto(points[chunk], metric.compute_unit_points(evidence.centroids[chunk])),
         len(points),
@@ -119,13 +121,21 @@ def fit_regions(
         centers = compute_cluster_means(sample_centroids, clustering.labels, sample_weights).centers
         parents = _merge_regions(clustering.centers, totals, compute_merge_distances(centers, settings))
         unit_centers = normalize_rows(compute_cluster_means(clustering.centers, parents, totals).centers)
-    labels = _assign_regions(points, unit_centers, evidence, executor)
-
-    def fill_distances(chunk: slice) -> None:
-        distances[chunk] = compute_squared_norms(points[chunk] - unit_centers[labels[chunk]])
+    min_firm_count = min(MIN_REGION_FIRM_COUNT, len(evidence.firm_ids))
+    assignment = Clustering(unit_centers, assign_clusters(points, unit_centers, executor))
+    assignment = _dissolve_regions(points, assignment, evidence.firms, min_firm_count, executor)
+    distances = _compute_distances(points, assignment, executor)
+    new_centers = find_missed_centers(points, distances, evidence.firms, min_firm_count, settings, executor)
+    new_centers = normalize_rows(new_centers[: settings.max_region_count - len(assignment.centers)])
+    if len(new_centers) > 0:
+        new_labels, new_distances = find_nearest_centers(points, new_centers, executor)
+        labels = np.where(new_distances < distances, len(assignment.centers) + new_labels, assignment.labels)
+        assignment = Clustering(np.concatenate([assignment.centers, new_centers]), labels)
+        assignment = _dissolve_regions(points, assignment, evidence.firms, min_firm_count, executor)
+        distances = _compute_distances(points, assignment, executor)
+    labels = assignment.labels
 
     # A centroid that fits no region still has a label, but should barely move that region's center.
-    run_on_chunks(fill_distances, len(points), executor)
     typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
     weights = _equalize_firms(weights * typicalities, labels, typicalities > 0.5, evidence)
     return Regions(*compute_cluster_means(evidence.centroids, labels, weights), typicalities, metric)
@@ -183,18 +193,32 @@ def _merge_regions(
     return parents
 
 
-def _assign_regions(
-    points: NDArray[np.float32], unit_centers: NDArray[np.float32], evidence: Evidence, executor: Executor
-) -> NDArray[np.intp]:
-    """Assign every point, and dissolve regions with too few firms into their neighbors."""
-    min_firm_count = min(MIN_REGION_FIRM_COUNT, len(evidence.firm_ids))
-    labels = assign_clusters(points, unit_centers, executor)
+def _compute_distances(points: NDArray[np.float32], assignment: Clustering, executor: Executor) -> NDArray[np.float32]:
+    """Return the squared distance from each point to its center."""
+    distances = np.empty(len(points), np.float32)
+
+    def fill_distances(chunk: slice) -> None:
+        distances[chunk] = compute_squared_norms(points[chunk] - assignment.centers[assignment.labels[chunk]])
+
+    run_on_chunks(fill_distances, len(points), executor)
+    return distances
+
+
+def _dissolve_regions(
+    points: NDArray[np.float32],
+    assignment: Clustering,
+    firms: NDArray[np.intp],
+    min_firm_count: int,
+    executor: Executor,
+) -> Clustering:
+    """Remove the regions with fewer than `min_firm_count` firms, and assign their points to the nearest other."""
+    unit_centers, labels = assignment.centers, assignment.labels.copy()
     is_kept = np.ones(len(unit_centers), bool)
     while True:
-        firm_counts = count_firms(labels, evidence.firms, len(unit_centers))
+        firm_counts = count_firms(labels, firms, len(unit_centers))
         deficient = np.flatnonzero(is_kept & (firm_counts < min_firm_count))
         if len(deficient) == 0:
-            return labels
+            return Clustering(unit_centers[is_kept], (np.cumsum(is_kept) - 1)[labels])
         # Only the smaller half is dissolved per pass, because its centroids may complete the other half.
         is_kept[deficient[np.argsort(firm_counts[deficient], kind="stable")[: (len(deficient) + 1) // 2]]] = False
         is_orphan = ~is_kept[labels]

@@ -22,6 +22,9 @@ _MIN_DERIVATIVE = 0.05
 _MIN_DISPERSION = 0.5
 _MAX_SQUARED_RESIDUAL = 25
 _MIN_NOISE_VARIANCES = (0.02, 1e-4, 0.0)
+# At most one contribution per firm and model exceeds this leverage, so joint steps do not add up and overshoot.
+_MIN_JOINT_LEVERAGE = 0.5
+_MIN_UNABSORBED_SHARE = 0.02
 
 
 class Regression(ABC):
@@ -44,6 +47,8 @@ class Regression(ABC):
             shared_scores = self.regions.values + self.slopes.values
             if self._iteration_index == _SCREENING_ITERATION:
                 self._screen_firms(shared_scores)
+            if self._iteration_index > _SCREENING_ITERATION + 1:
+                self.regions.update_outlier_variances()
             self._update_effects(shared_scores)
 
     @abstractmethod
@@ -66,17 +71,31 @@ class Regression(ABC):
             residuals += self.firms.values
             self.firms.update(residuals, weights, self._compute_firm_bases(shared_scores))
             residuals -= self.firms.values
-        residuals += self.regions.values
         # A firm's cells in one region share an error, so their total weight is capped at its inverse variance.
         shared_variance = max(self.noise_variances[1], settings.min_firm_deviation**2)
-        caps = (1 / (1 + shared_variance * np.bincount(design.contributions, weights))).astype(np.float32)
-        capped_weights = weights * caps[design.contributions]
-        self.regions.update(residuals, capped_weights)
+        totals = np.bincount(design.contributions, weights).astype(np.float64)
+        shares = self._compute_unabsorbed_shares(totals)
+        capped_weights = weights * (shares / (1 + shared_variance * totals)).astype(np.float32)[design.contributions]
+        # The per-model means over firms belong to the regions in full, so they are not rescaled.
+        deviations = residuals - self.firms.means[-design.model_count :].astype(np.float32)[design.models]
+        residuals += self.regions.values
+        corrections = deviations * (1 / shares - 1).astype(np.float32)[design.contributions]
+        self.regions.update(residuals + corrections, capped_weights)
         residuals += self.slopes.values - self.regions.values
         self.slopes.update(residuals, weights)
         if settings.has_leverage_correction:
             self._leverages = capped_weights * self.regions.variances.astype(np.float32).ravel()[design.region_models]
             self._leverages += (self.slopes.parameter_count + self.firms.parameter_count) / len(weights)
+
+    def _compute_unabsorbed_shares(self, totals: Floats) -> Floats:
+        """Return, per contribution of weight `totals`, the share of a change in its score that stays in its residual.
+
+        If a firm tried a model mostly in one region, its effect on that model absorbs the rest, and backfitting
+        barely moves. Dividing the residual and multiplying the weight by this share updates both terms jointly.
+        """
+        leverages = totals * self.firms.model_variances.ravel()[self.design.contribution_firm_models]
+        is_joint = (leverages > _MIN_JOINT_LEVERAGE) & (self._iteration_index >= self.settings.first_joint_iteration)
+        return np.where(is_joint, np.maximum(1 - leverages, _MIN_UNABSORBED_SHARE), 1)
 
     def _compute_weights(self, residuals: Cells, sampling_variances: Cells) -> Cells:
         """Refit the noise variances to the squared residuals, and return each cell's precision."""

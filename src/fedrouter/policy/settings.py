@@ -23,11 +23,18 @@ class PolicySettings:
     outlier_ratio: float = 10.0
     # The iteration count of each pass of seeding, k-means and merging.
     clustering_passes: tuple[int, ...] = (1, 2)
+    # Missed topics are searched among the `max_outlier_count` centroids farthest from their regions, above
+    # `min_outlier_ratio` times the median squared distance. Neighbors are within `neighbor_distance` times their own.
+    max_outlier_count: int = 4096
+    min_outlier_ratio: float = 3.0
+    neighbor_distance: float = 0.3
 
     # Shrinkage: the number of trees averaged, and the mean number of children of a node.
     tree_count: int = 8
     branching: float = 5.0
     covariance_prior_count: float = 0.7
+    # A well-observed score this many standard deviations from its prediction gets a prior variance of its own.
+    outlier_deviations: float = 2.5
     has_smoothing: bool = True
 
     # Slopes. One is halved where centroids have `slope_floor` times the variance of single queries.
@@ -39,6 +46,8 @@ class PolicySettings:
 
     # Regression.
     iteration_count: int = 10
+    # Regions and firm effects are updated jointly from this iteration. Earlier, that can reach a worse local optimum.
+    first_joint_iteration: int = 5
     # In logits. A firm's weight in one region and model is at most the inverse of its square.
     min_firm_deviation: float = 0.03
     has_firm_effects: bool = True
