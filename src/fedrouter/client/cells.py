@@ -7,6 +7,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger import NO_INDEX, Array, Ledger
+from fedrouter.client.near_copies import compute_max_copy_distance, find_cell_starts
 
 # Smaller differences are rounding by another export format, not edits.
 _QUALITY_TOLERANCE = 0.006
@@ -44,40 +45,43 @@ def _average_rows(rows: Array, row_counts: Array, quality: Array, cost: Array) -
 
 def freeze_cells(ledger: Ledger, values: CurrentValues, min_size: int, min_time_ms: int) -> None:
     """Freeze the releasable evaluations that are in no cell. The last cell of a run takes the remainder."""
-    evaluations, cells = ledger.evaluations.values, ledger.cells
-    bucket_sizes = np.zeros(ledger.cluster_masses.count * len(ledger.header.models), np.int64)
-    members, buckets = np.empty(len(evaluations), np.int32), np.empty(len(evaluations), np.int32)
+    evaluations, cells, model_count = ledger.evaluations.values, ledger.cells, len(ledger.header.models)
+    selection = np.empty((3, len(evaluations)), np.int32)
     member_count = _select_evaluations(
         (evaluations, ledger.queries.values, ledger.cluster_indices.values, values.row_counts),
-        len(ledger.header.models),
+        model_count,
         min_time_ms,
-        (members, buckets, bucket_sizes),
+        selection,
     )
+    members, member_queries, buckets = selection[:, :member_count]
+    distances = [compute_max_copy_distance(mean, 1, ledger.origin.values) for mean in ledger.cluster_centers.values]
+    max_distances = np.array(distances, np.int64).repeat(model_count)
+    is_start = find_cell_starts(ledger.signatures.values, member_queries, buckets, max_distances, min_size)
     first_cell = cells.count
-    cells.extend(int((bucket_sizes // min_size).sum())).view(np.uint8)[:] = 0
+    cells.extend(int(np.count_nonzero(is_start))).view(np.uint8)[:] = 0
     _cut_cells(
         (evaluations, ledger.queries.values, cells.values),
         values,
-        (members[:member_count], buckets, bucket_sizes),
+        (members, buckets, is_start),
         first_cell,
-        min_size,
+        len(max_distances),
     )
 
 
 @njit(cache=True, nogil=True)
 def _select_evaluations(
-    inputs: tuple[Array, Array, Array, Array], model_count: int, min_time_ms: int, outputs: tuple[Array, Array, Array]
+    inputs: tuple[Array, Array, Array, Array], model_count: int, min_time_ms: int, selection: Array
 ) -> int:
+    """Fill the rows of `selection` with evaluations, their queries and their buckets. Return their count."""
     evaluations, queries, cluster_indices, row_counts = inputs
-    members, buckets, bucket_sizes = outputs
     count = 0
     for index in range(len(evaluations)):
         evaluation = evaluations[index]
         if evaluation.cell == NO_INDEX and row_counts[index] > 0 and evaluation.time_ms >= min_time_ms:
             query = queries[evaluation.query]
             if not query.is_barred and query.cluster != NO_INDEX:
-                members[count], buckets[count] = index, cluster_indices[query.cluster] * model_count + evaluation.model
-                bucket_sizes[buckets[count]] += 1
+                selection[0, count], selection[1, count] = index, evaluation.query
+                selection[2, count] = cluster_indices[query.cluster] * model_count + evaluation.model
                 count += 1
     return count
 
@@ -88,19 +92,18 @@ def _cut_cells(
     values: CurrentValues,
     selection: tuple[Array, Array, Array],
     next_cell: int,
-    min_size: int,
+    bucket_count: int,
 ) -> None:
     evaluations, queries, cells = records
-    members, buckets, remaining_counts = selection
-    open_cells = np.full(len(remaining_counts), NO_INDEX, np.int64)
+    members, buckets, is_start = selection
+    open_cells = np.full(bucket_count, NO_INDEX, np.int64)
     for position in range(len(members)):
         index, bucket = members[position], buckets[position]
         evaluation, cell = evaluations[index], open_cells[bucket]
-        if remaining_counts[bucket] >= min_size and (cell == NO_INDEX or cells[cell].size >= min_size):
+        if is_start[position]:
             cell = open_cells[bucket] = next_cell
             cells[cell].cluster, cells[cell].model = queries[evaluation.query].cluster, evaluation.model
             next_cell += 1
-        remaining_counts[bucket] -= 1
         if cell != NO_INDEX:
             cells[cell].size += 1
             evaluation.cell, evaluation.row_count = cell, min(values.row_counts[index], _MAX_ROW_COUNT)

@@ -2,7 +2,9 @@
 
 If a whole log is embedded again with more noise than the query index tolerates, its queries vanish and near copies
 appear. Releasing those as new would let the old and new sums be subtracted. This search costs twice the memory per
-query and confuses more distinct queries, so it runs only on that pattern. See journal/query-identity.md.
+query and confuses more distinct queries, so it runs only on that pattern. If it leaves rows unmatched, and a sample
+of them each has one missing query far nearer than any other, an exhaustive search follows. See
+journal/query-identity.md.
 """
 
 import numpy as np
@@ -15,6 +17,10 @@ from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array
 MAX_MISSING_DISTANCE = 12
 _MAX_CANDIDATE_COUNT = 64
 _HALF_WORD_SIZE = np.uint64(32)
+_BIT_MASK, _PAIR_MASK, _NIBBLE_MASK, _BYTE_MASK = (np.uint64((2**64 - 1) // divisor) for divisor in (3, 5, 17, 255))
+# About cosine 0.83. A row is a copy of its nearest missing query if the second nearest is this many times as far.
+_MAX_COPY_DISTANCE, _MIN_DISTANCE_RATIO = 48, 1.5
+_SAMPLE_SIZE, _MIN_COPY_SHARE = 16, 0.125
 
 
 class MissingQueries:
@@ -36,15 +42,53 @@ class MissingQueries:
         return matches
 
 
+def match_reembedded_rows(
+    known: NDArray[np.uint64], is_missing: NDArray[np.bool_], signatures: NDArray[np.uint64]
+) -> NDArray[np.int32]:
+    """Return the missing query of which each signature is a copy, or NO_INDEX.
+
+    The time is quadratic, but only a log that was embedded again passes the test on the sample.
+    """
+    query_indices = np.flatnonzero(is_missing)
+    candidates = known[query_indices]
+    sample = signatures[:: -(-len(signatures) // _SAMPLE_SIZE)].copy()
+    _, distances, is_copy = _scan_signatures(candidates, sample)
+    if is_copy.mean() < _MIN_COPY_SHARE:
+        return np.full(len(signatures), NO_INDEX, np.int32)
+    # Variants of one template have no single nearest query, but are as near as the sample's copies.
+    noise_distance = np.median(distances[is_copy])
+    nearest, distances, is_copy = _scan_signatures(candidates, signatures)
+    is_copy |= distances <= noise_distance + 3 * np.sqrt(noise_distance)
+    return np.where(is_copy, query_indices[nearest], NO_INDEX).astype(np.int32)
+
+
+@njit(cache=True, nogil=True)
+def _scan_signatures(known: Array, signatures: Array) -> tuple[Array, Array, Array]:
+    """Return each signature's nearest row of `known`, the distance to it, and whether it is a copy of it."""
+    nearest, distances = np.zeros(len(signatures), np.int64), np.zeros(len(signatures), np.int64)
+    is_copy = np.zeros(len(signatures), np.bool_)
+    for row in range(len(signatures)):
+        first = second = int(_MIN_DISTANCE_RATIO * _MAX_COPY_DISTANCE)
+        for query in range(len(known)):
+            distance = compute_distance(known, query, signatures, row)
+            if distance < second:
+                if distance < first:
+                    nearest[row] = query
+                first, second = min(first, distance), max(first, distance)
+        distances[row], is_copy[row] = first, _MIN_DISTANCE_RATIO * first <= second
+    return nearest, distances, is_copy
+
+
 @njit(cache=True, inline="always")
 def compute_distance(known: Array, query: int, signatures: Array, row: int) -> int:
-    """Return the Hamming distance. LLVM compiles the inner loop to one popcount instruction."""
+    """Return the Hamming distance. LLVM compiles these steps to a popcount instruction, but not a loop over bits."""
     distance = 0
     for index in range(SIGNATURE_WORD_COUNT):
         word = known[query, index] ^ signatures[row, index]
-        while word:
-            word &= word - np.uint64(1)
-            distance += 1
+        word -= (word >> np.uint64(1)) & _BIT_MASK
+        word = (word & _PAIR_MASK) + ((word >> np.uint64(2)) & _PAIR_MASK)
+        word = (word + (word >> np.uint64(4))) & _NIBBLE_MASK
+        distance += int(np.int64((word * _BYTE_MASK) >> np.uint64(56)))
     return distance
 
 

@@ -10,7 +10,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array, Ledger
-from fedrouter.client.missing_queries import MissingQueries, compute_distance
+from fedrouter.client.missing_queries import MissingQueries, compute_distance, match_reembedded_rows
 from fedrouter.errors import InputTooLargeError
 
 # About cosine 0.997.
@@ -86,6 +86,8 @@ class QueryIndex:
         if len(unmatched) and self._is_missing.any():
             self._missing_queries = self._missing_queries or MissingQueries(known, np.flatnonzero(self._is_missing))
             query_indices[unmatched] = self._missing_queries.find_nearest(known, signatures[unmatched])
+            if len(unmatched := np.flatnonzero(query_indices == NO_INDEX)):
+                query_indices[unmatched] = match_reembedded_rows(known, self._is_missing, signatures[unmatched])
 
     def _build_table(self, key_filter: NDArray[np.uint64], spare_count: int, entry_capacity: int) -> NDArray[np.uint64]:
         while True:

@@ -1,0 +1,78 @@
+"""Keeps noisy copies of one query from filling a group or a cell.
+
+The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries and keep their
+votes, but only members that are far from each other count toward a floor. See journal/query-identity.md.
+"""
+
+import numpy as np
+from numba import njit
+
+from fedrouter.client.ledger import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT, Array
+from fedrouter.client.missing_queries import compute_distance
+
+# Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
+MIN_COPY_COSINE = 0.985
+# The mean signature distance at cosine 0.99, for an origin of zero.
+_COPY_DISTANCE = 64 * SIGNATURE_WORD_COUNT * float(np.arccos(0.99)) / np.pi
+_STANDARD_DEVIATION_COUNT = 2
+
+
+@njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
+    """Return the largest signature distance of two copies, among unit embeddings with the mean `mean / scale`.
+
+    Subtracting the origin divides an angle by the norm of what remains.
+    """
+    origin_squared_norm, product = np.float32(0), np.float32(0)
+    for column in range(len(origin)):
+        origin_squared_norm += np.float32(origin[column]) * np.float32(origin[column])
+        product += np.float32(origin[column]) * mean[column]
+    squared_norm = 1 + (origin_squared_norm / FIXED_POINT_SCALE - 2 * product / scale) / FIXED_POINT_SCALE
+    distance = _COPY_DISTANCE / np.sqrt(squared_norm)
+    return int(distance + _STANDARD_DEVIATION_COUNT * np.sqrt(distance))
+
+
+@njit(cache=True, nogil=True, fastmath=True)
+def find_group_copies(
+    rows: Array, queries: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array
+) -> int:
+    """Mark the `queries` whose `rows` copy an earlier one. Return their count, or 0 if `min_size` others remain."""
+    copy_count = 0
+    for member in range(len(queries)):
+        is_copy[member] = False
+        for other in range(member):
+            # The signatures only spare most products, so their limit is loose.
+            distance = compute_distance(signatures, queries[other], signatures, queries[member])
+            if distance <= 2 * max_distance and not is_copy[other]:
+                product = np.float32(0)
+                for column in range(rows.shape[1]):
+                    product += np.float32(rows[member, column]) * np.float32(rows[other, column])
+                if product >= MIN_COPY_COSINE * FIXED_POINT_SCALE**2:
+                    is_copy[member] = True
+                    copy_count += 1
+                    break
+    return 0 if len(queries) - copy_count >= min_size else copy_count
+
+
+@njit(cache=True, nogil=True)
+def find_cell_starts(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
+    """Mark the first position of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
+
+    The ledger keeps no embedding of a grouped query, so the signatures decide alone.
+    """
+    is_start = np.zeros(len(queries), np.bool_)
+    counted_queries = np.empty((len(max_distances), min_size), np.int32)
+    counts, starts = np.zeros(len(max_distances), np.int64), np.zeros(len(max_distances), np.int64)
+    for position in range(len(queries)):
+        query, bucket = queries[position], buckets[position]
+        count, is_copy = counts[bucket], False
+        for index in range(count):
+            distance = compute_distance(signatures, counted_queries[bucket, index], signatures, query)
+            is_copy |= distance <= max_distances[bucket]
+        if not is_copy:
+            if count == 0:
+                starts[bucket] = position
+            counted_queries[bucket, count], counts[bucket] = query, count + 1
+            if count + 1 == min_size:
+                is_start[starts[bucket]], counts[bucket] = True, 0
+    return is_start

@@ -1,0 +1,65 @@
+"""Copies of a query with more noise than the query index tolerates, and no `query_id`."""
+
+import numpy as np
+import pytest
+
+from fedrouter.client.ledger import Ledger
+from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
+
+COSINES = [0.995, 0.999, 0.9999]
+
+
+def create_anonymous_rows(row_count, shared_mean_norm, seed=0, **arguments):
+    rows = create_rows(row_count, seed, **arguments)
+    embeddings = rows.embedding + shared_mean_norm * get_topic_centers(9)[8]
+    return rows.replace_columns(embedding=embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True), query_id="")
+
+
+def embed_again(rows, cosine):
+    """Return a copy of each row at `cosine` to the original."""
+    standard_deviation = np.sqrt((1 / cosine**2 - 1) / rows.embedding.shape[1])
+    noise = np.random.default_rng(1).normal(0, standard_deviation, rows.embedding.shape)
+    return rows.replace_columns(embedding=rows.embedding + noise)
+
+
+@pytest.mark.parametrize("shared_mean_norm", [0, 2])
+@pytest.mark.parametrize("cosine", COSINES)
+def test_noisy_copies_of_one_query_do_not_fill_a_cell(cosine, shared_mean_norm):
+    rows = create_anonymous_rows(200, shared_mean_norm, models=["small"])
+    copies = embed_again(rows[[0] * 40], cosine).replace_columns(model="large")
+    summary = summarize_rows(rows + copies)
+    assert summary.counts.sum(axis=0).tolist() == [200, 0, 0]
+
+
+@pytest.mark.parametrize("shared_mean_norm", [0, 2])
+@pytest.mark.parametrize("cosine", COSINES)
+def test_noisy_copies_of_one_query_do_not_fill_a_group(cosine, shared_mean_norm):
+    rows, ledger = create_anonymous_rows(112, shared_mean_norm), Ledger()
+    first = summarize_rows(rows[:100], ledger, max_centroid_count=1)
+    second = summarize_rows(rows + embed_again(rows[[100] * 12], cosine), ledger, max_centroid_count=1)
+    assert second.sizes.tolist() == first.sizes.tolist() == [100]
+
+
+@pytest.mark.parametrize("shared_mean_norm", [0, 2])
+@pytest.mark.parametrize("cosine", [0.98, 0.99, *COSINES])
+def test_reembedded_log_less_one_row_changes_nothing(cosine, shared_mean_norm):
+    rows, ledger = create_anonymous_rows(1000, shared_mean_norm), Ledger()
+    first = summarize_rows(rows, ledger)
+    assert_same_content(summarize_rows(embed_again(rows, cosine)[:0:-1], ledger), first)
+
+
+@pytest.mark.parametrize(("shared_mean_norm", "min_query_count"), [(0, 1500), (2, 1400)])
+def test_new_queries_beside_a_reembedded_log_are_released(shared_mean_norm, min_query_count):
+    """With a large shared mean, some new queries are as near to an old one as its copy, and are withheld."""
+    rows, ledger = create_anonymous_rows(1000, shared_mean_norm), Ledger()
+    summarize_rows(rows, ledger, max_centroid_count=1)
+    log = embed_again(rows, 0.99) + create_anonymous_rows(500, shared_mean_norm, seed=1)
+    assert min_query_count <= summarize_rows(log, ledger, max_centroid_count=1).sizes.sum() <= 1500
+
+
+@pytest.mark.parametrize("shared_mean_norm", [0, 2])
+def test_rotated_log_is_not_taken_for_a_reembedded_one(shared_mean_norm):
+    ledger = Ledger()
+    summarize_rows(create_anonymous_rows(1000, shared_mean_norm), ledger, max_centroid_count=1)
+    rows = create_anonymous_rows(1500, shared_mean_norm, seed=1)
+    assert summarize_rows(rows, ledger, max_centroid_count=1).sizes.tolist() == [1500]
