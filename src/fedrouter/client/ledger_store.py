@@ -153,10 +153,10 @@ class LedgerStore:
     def _read_block(self, digest: str, block: Array) -> None:
         try:
             with open(self._block_directory / digest, "rb") as file:
-                file.readinto(block.data)
+                read_size = file.readinto(block.data)
         except FileNotFoundError:
             raise self._create_error(f"is damaged: block={digest} is missing") from None
-        if xxhash.xxh3_128_hexdigest(block.data) != digest:
+        if read_size != len(block) or xxhash.xxh3_128_hexdigest(block.data) != digest:
             raise self._create_error(f"is damaged: block={digest} does not match its checksum")
 
     def _create_error(self, problem: str) -> LedgerError:
