@@ -6,14 +6,18 @@ rows that it covers.
 
 import bisect
 import itertools
+import json
+from collections import Counter
 
 import numpy as np
 import safetensors.numpy
 
-from tests.faults.history import ClientRun, LedgerReset, Upload
+from tests.faults.history import ClientRun, LedgerReset, TableRead, Upload
 from tests.faults.timeline import group_by
 
 _CONTAINER_PREFIX_SIZE = 10
+# The leading models of every pool.
+_BASE_MODEL_COUNT = 3
 
 
 def get_client_uploads(history):
@@ -49,8 +53,8 @@ def check_upload_differences_meet_the_floors(history):
         for upload, arrays in uploads:
             ledger_index = bisect.bisect(reset_times, upload.start_time)
             sizes_by_ledger.setdefault(ledger_index, set()).add(int(arrays["sizes"].sum()))
-            # The first model is in every pool.
-            counts_by_ledger.setdefault(ledger_index, set()).add(int(arrays["counts"][:, 0].sum()))
+            for model_index, count in enumerate(arrays["counts"].sum(axis=0)[:_BASE_MODEL_COUNT].tolist()):
+                counts_by_ledger.setdefault((ledger_index, model_index), set()).add(count)
         for name, totals_by_ledger, floor in (("queries", sizes_by_ledger, 20), ("evaluations", counts_by_ledger, 5)):
             for totals in totals_by_ledger.values():
                 if len(totals) > 1 and (difference := np.diff(sorted(totals)).min()) < floor:
@@ -61,6 +65,22 @@ def check_upload_differences_meet_the_floors(history):
             yield f"the ledgers of firm_id={firm_id} released {released_count} queries of a log with {query_count}"
 
 
+def check_ledger_sequence_has_one_content(history):
+    """Two copies of a ledger would send different bytes under one sequence number."""
+    for firm_id, uploads in get_client_uploads(history).items():
+        sequences = Counter(json.loads(arrays["header"].tobytes())["ledger_sequence"] for _, arrays in uploads)
+        for sequence, count in sequences.items():
+            if count > 1:
+                yield f"firm_id={firm_id} sent {count} contents with ledger_sequence={sequence}"
+
+
+def check_tables_name_no_firm(history):
+    for digest in {read.digest for read in history.get_events(TableRead)}:
+        for firm_id in history.setup.sample_weights:
+            if firm_id.encode() in history.contents[digest]:
+                yield f"the table with digest={digest} contains firm_id={firm_id}"
+
+
 def check_marker_stays_in_the_firm(history):
     marker = history.setup.marker.encode()
     for digest, content in history.contents.items():
@@ -68,4 +88,10 @@ def check_marker_stays_in_the_firm(history):
             yield f"the upload or table with digest={digest} contains query text"
 
 
-CHECKS = (check_uploads_meet_the_floors, check_upload_differences_meet_the_floors, check_marker_stays_in_the_firm)
+CHECKS = (
+    check_uploads_meet_the_floors,
+    check_upload_differences_meet_the_floors,
+    check_ledger_sequence_has_one_content,
+    check_tables_name_no_firm,
+    check_marker_stays_in_the_firm,
+)

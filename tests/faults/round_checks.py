@@ -152,6 +152,16 @@ def check_tables_come_from_published_rounds(history):
             )
 
 
+def check_derived_tables_come_from_published_rounds(history):
+    """A republish, a pool change or a recovery repeats the manifest of a round that was published before it."""
+    tables = decode_tables(history)
+    built_versions = {read.table_version for read in get_final_reads(history).values()} & tables.keys()
+    first_versions = {tables[version][0].header.manifest_digest: version for version in sorted(built_versions)[::-1]}
+    for version in {read.version for read in get_surviving_events(history, TableRead) if read.is_derived}:
+        if version in tables and first_versions.get(tables[version][0].header.manifest_digest, version) >= version:
+            yield f"table version={version} has the manifest_digest of no earlier published round"
+
+
 CHECKS = (
     check_receipts_match_requests,
     check_one_receipt_per_round_and_firm,
@@ -162,4 +172,5 @@ CHECKS = (
     check_round_states_only_advance,
     check_one_round_is_unfinished,
     check_tables_come_from_published_rounds,
+    check_derived_tables_come_from_published_rounds,
 )

@@ -68,17 +68,18 @@ class ExampleHistory(History):
         return compute_digest(content)
 
     def add_upload(self, round_id, firm_id, time, is_acknowledged=True, refusal_code=None, **arrays):
-        digest = self.add_content(dataclasses.replace(create_summary(firm_id, round_id=round_id), **arrays).to_bytes())
+        summary = create_summary(firm_id, round_id=round_id, ledger_sequence=round_id)
+        digest = self.add_content(dataclasses.replace(summary, **arrays).to_bytes())
         receipt = Receipt(round_id, firm_id, digest, WEIGHTS[firm_id]).sign(PRIVATE_KEY) if is_acknowledged else None
         fields = {"firm_id": firm_id, "round_id": round_id, "receipt": receipt, "refusal_code": refusal_code}
         self.events.append(Upload(digest=digest, **fields, **during(time)))
         return self.events[-1]
 
-    def add_table(self, version, time, parent_version=None, seed=0, sample_count=264, is_derived=False):
+    def add_table(self, version, time, parent_version=None, seed=0, sample_count=264, is_derived=False, **fields):
         data = create_table_data(version, seed=seed + version)
         parent_digest = decode_table(self.tables[parent_version].to_bytes())[1].digest if parent_version else ""
         arrays = dataclasses.replace(data.arrays, sample_counts=np.full_like(data.arrays.sample_counts, sample_count))
-        content = TableData(replace(data.header, firm_count=1, parent_digest=parent_digest), arrays).to_bytes(
+        content = TableData(replace(data.header, firm_count=1, parent_digest=parent_digest, **fields), arrays).to_bytes(
             PRIVATE_KEY
         )
         self.tables[version] = RoutingTable.from_bytes(content)
@@ -195,6 +196,9 @@ VIOLATIONS = {
         lambda h: h.change_event(h.reads[1], table_version=10),
         lambda h: h.replace_second_table(parent_version=10, sample_count=2 * 264),
     ],
+    "check_derived_tables_come_from_published_rounds": [
+        lambda h: h.add_table(30, 40, parent_version=20, is_derived=True, manifest_digest="0" * 64),
+    ],
     "check_tables_are_whole_and_immutable": [
         lambda h: h.add_table(10, 50, seed=1),
         lambda h: h.events.append(TableRead(version=30, digest=h.add_content(h.tables[20].to_bytes()[:-1]))),
@@ -225,8 +229,11 @@ VIOLATIONS = {
     "check_upload_differences_meet_the_floors": [
         lambda h: h.add_unanswered_upload(sizes=add_to_first_entry(np.full(8, 100), 19)),
         lambda h: h.add_unanswered_upload(counts=add_to_first_entry(np.full((8, 3), 33), 4)),
+        lambda h: h.add_unanswered_upload(counts=add_to_first_entry(np.full((8, 3), 33), 4)[:, ::-1].copy()),
         lambda h: h.events.append(LedgerReset(firm_id="large", **during(8))),
     ],
+    "check_ledger_sequence_has_one_content": [lambda h: h.add_unanswered_upload(ledger_sequence=2)],
+    "check_tables_name_no_firm": [lambda h: h.replace_second_table(parent_version=10, blend_digest="large")],
     "check_marker_stays_in_the_firm": [lambda h: h.add_content(b"... MARKER ...")],
     "check_anomalies": [lambda h: h.events.append(Anomaly(description="router-0 did not recover"))],
 }
