@@ -38,8 +38,41 @@ subtracting the origin magnifies the angle. 34% was not acceptable for the one c
 for every query would double the table and the cache misses of the first round. The leak needs queries that vanish while
 near copies appear, so the wider search runs only for unmatched rows against queries that have no row yet in this pass.
 
-A copy that is missed while its original stays in the log gets a second vote. That isolates nothing unless many copies meet
-in one group, which the cosine rule prevents.
+A copy that is missed while its original stays in the log gets a second vote. The first version assumed that this isolates
+nothing, because of the cosine rule. That was wrong.
+
+## Two leaks that a review reproduced
+
+**Noisy copies filled a floor.** Cells have no cosine rule: 40 copies of one query at cosine 0.999 were released as a
+model's only evaluations. In a group, 12 copies at 0.995 and 12 other queries passed the cosine rule. Now only members
+that are far from each other count toward a floor. The copies keep their votes, so an unchanged log gives an unchanged
+upload. Groups compare embeddings, after a filter on signatures. Cells can only compare signatures, and their limit
+depends on the cluster, because the origin magnifies angles by up to 2.5.
+
+| Limit between two members | Result |
+|---|---|
+| Groups 0.975; cells 0.98 plus 3 standard deviations | Stops copies at 0.99 to the query, but withheld 7.5% of 200 distinct queries with a large shared mean |
+| Groups 0.98; cells 0.99 plus 2 | Released 195 of 600 distinct queries in compact topics of dimension 16 |
+| Groups 0.985; cells 0.99 plus 2 (chosen) | Stops copies from 0.995 on |
+
+Copies at 0.99 to a query are at 0.98 to each other, as are the distinct queries of a compact topic, so no limit separates
+the two. The default world releases exactly as much as before. The anisotropic world releases 1% fewer queries at 500,000
+rows and 4% fewer at 20,000.
+
+**A log embedded again was released twice.** At cosine 0.99 the half words found 52% of the queries, and 2% in the
+anisotropic world. The old sums retired and the same queries formed new ones, so the floors no longer held for
+differences. With 200 rows less one, the difference was at cosine 0.62 to the deleted query, though the rows that were
+left waiting hid its exact cost.
+
+Now 16 unmatched rows of each window are compared with every missing query. If 2 of them have a nearest query that is 1.5
+times nearer than the second, all rows are. A replaced log is then recognized to 100% at cosine 0.99 and 99.3% at 0.9; in
+the anisotropic world, to 99.8% and 0%. Rejected without building: matching on equal scores and costs fails for pass/fail
+scores at fixed prices, and refusing the log would stop a firm whose recurring jobs differ only in a date.
+
+The first run of that search on 100,000 queries did not end in 10 minutes. The distance function cleared one bit at a time,
+and its docstring claimed that LLVM makes a popcount of it. The assembly had none: 80 ns for unrelated signatures. The
+parallel bit count does compile to popcount and takes 1.2 ns, and the search takes 11 to 15 s. It remains quadratic, which
+extrapolates to over an hour for 2 million queries without a `query_id`.
 
 ## Cost
 
