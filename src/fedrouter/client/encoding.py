@@ -22,8 +22,8 @@ SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 _MAX_ORIGIN_NORM = 0.6
 # Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to this, that cannot saturate.
 _MAX_WEIGHT = 63
-# Smaller tiles fit the L2 cache, but lose more to thread switches. See journal/client-pipeline.md.
-_TILE_ROW_COUNT = 4096
+# Smaller tiles lose time to thread switches, and 4,096 rows add 30 MiB. See journal/client-pipeline.md.
+_TILE_ROW_COUNT = 2048
 # Below this, building an ONNX Runtime session takes longer than the product itself.
 _MIN_SESSION_ROW_COUNT = 2048
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
