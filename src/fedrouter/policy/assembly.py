@@ -10,7 +10,7 @@ from scipy.special import expit
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.effects import count_evidence
 from fedrouter.policy.evidence import Evidence
-from fedrouter.policy.margins import compute_margins
+from fedrouter.policy.margins import compute_margins, find_extrapolated_estimates
 from fedrouter.policy.reference import invert_quality_link
 from fedrouter.policy.regions import Metric, Regions
 from fedrouter.policy.regression import MIN_COST, Regression
@@ -46,7 +46,8 @@ def assemble_arrays(
     region_margins = compute_margins(
         quality, scores, variances, sample_counts, firm_counts, smoothing_matrix.diagonal()
     )
-    margins = _append_mean_row(smoothing_matrix @ region_margins, weights)
+    region_margins = np.where(find_extrapolated_estimates(sample_counts), qualities, smoothing_matrix @ region_margins)
+    margins = _append_mean_row(region_margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)

@@ -16,6 +16,8 @@ _MIN_MODEL_STRENGTH = 300
 # all that most regions have, and shrinkage alone does better.
 _THIN_SHARES = (0.08, 0.2)
 _MAX_UPSET_PENALTY = 1.8
+# A model tried only in regions with less than this share of all samples has a bound of 0 in the other regions.
+_MIN_MODEL_COVERAGE = 0.02
 
 
 def compute_margins(
@@ -47,6 +49,16 @@ def compute_margins(
         if strengths[:-1].max() >= MIN_EVIDENCE_STRENGTH:
             bounds[:, is_model_thin] = -np.inf
     return np.asarray(expit(scores) - expit(bounds))
+
+
+def find_extrapolated_estimates(sample_counts: Floats) -> NDArray[np.bool_]:
+    """Return [K, M]: the regions without samples of a model that was tried only on a small share of the traffic.
+
+    Firms often try a model only where they expect it to do well, so its results there do not predict the others.
+    """
+    is_tried = sample_counts[:-1] > 0
+    coverages = sample_counts[:-1].sum(axis=1) @ is_tried / sample_counts[-1].sum()
+    return np.asarray(~is_tried & (coverages > 0) & (coverages < _MIN_MODEL_COVERAGE))
 
 
 def _compute_skeptical_bounds(quality: Regression, is_trusted: NDArray[np.bool_]) -> Floats:

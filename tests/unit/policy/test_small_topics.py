@@ -7,6 +7,7 @@ from scipy.special import expit, logit
 from fedrouter.policy import reference
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.settings import DEFAULT_SETTINGS
+from fedrouter.policy.table import RoutingTable
 from tests.support.cooperative import MODELS, create_cooperative
 
 
@@ -63,3 +64,12 @@ def compute_joint_step_gain(seed):
 
 def test_joint_step_reduces_the_error_for_a_model_that_firms_tried_in_one_region():
     assert np.mean([compute_joint_step_gain(seed) for seed in range(3)]) > 0.03
+
+
+def test_model_tried_only_in_small_topics_wins_only_there():
+    cooperative = create_cooperative(topic_count=20)
+    cooperative.quality[:] = [0.1, 0.4, 0.7]
+    cooperative.quality[:3, 0] = 0.9
+    counts = np.array([[100, 50, 50]] * 3 + [[0, 2000, 2000]] * 17)
+    table = RoutingTable(build_data(cooperative.create_summaries(counts=counts)))
+    assert table.route_batch(cooperative.centers).models == ["cheap"] * 3 + ["dear"] * 17
