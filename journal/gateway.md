@@ -37,3 +37,13 @@ second on one connection, with separate CPUs, requests queued and the median ros
 
 Not tried, and not profiled: the routing node's httptools server and connection pool in place of aiohttp's server and
 client, and decoding only the last user message of a long request.
+
+## Where the added latency goes
+
+We suspected a stall, such as a timer or a thread that holds the GIL, because a single request is so much slower than the
+throughput suggests. A system call trace of the worker shows none: three reads, four writes (one is the audit record),
+and no wait except for the upstream. The time is CPU time. On a busy Zen 5 virtual machine a request took 0.46 ms of CPU
+with 16 connections and 1.2 ms when sent alone, presumably because caches go cold while the core waits for each of the two
+upstream calls. In a sampling profile under load, aiohttp's client was about a third of the worker's time, its server
+and the event loop another third, and the decision with its audit record about a tenth. Reaching 1 ms at a low rate
+therefore needs less HTTP code per request, on both sides. That was not built.
