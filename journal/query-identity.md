@@ -53,7 +53,9 @@ depends on the cluster, because the origin magnifies angles by up to 2.5.
 |---|---|
 | Groups 0.975; cells 0.98 plus 3 standard deviations | Stops copies at 0.99 to the query, but withheld 7.5% of 200 distinct queries with a large shared mean |
 | Groups 0.98; cells 0.99 plus 2 | Released 195 of 600 distinct queries in compact topics of dimension 16 |
-| Groups 0.985; cells 0.99 plus 2 (chosen) | Stops copies from 0.995 on |
+| Groups 0.985; cells 0.99 plus 2 | 10 to 200 copies at 0.995 filled a cell in 6 of 120 trials, but compact topics (0.975 between queries) released 286 of 600 evaluations |
+| The same with 1, or 0.5 | 29 and 53 of 120 trials; 488 and 567 evaluations |
+| The same with 3, capped at 0.7 of the cluster's typical distance (chosen) | 4 of 120 trials, all with 200 copies, and none of 240 from 0.997 on; 592 evaluations |
 
 Copies at 0.99 to a query are at 0.98 to each other, as are the distinct queries of a compact topic, so no limit separates
 the two. The default world releases exactly as much as before. The anisotropic world releases 1% fewer queries at 500,000

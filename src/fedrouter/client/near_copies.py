@@ -12,9 +12,11 @@ from fedrouter.client.missing_queries import compute_distance
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
 MIN_COPY_COSINE = 0.985
-# The mean signature distance at cosine 0.99, for an origin of zero.
-_COPY_DISTANCE = 64 * SIGNATURE_WORD_COUNT * float(np.arccos(0.99)) / np.pi
-_STANDARD_DEVIATION_COUNT = 2
+_BITS_PER_RADIAN = 64 * SIGNATURE_WORD_COUNT / np.pi
+_COPY_ANGLE = float(np.arccos(0.99))
+_STANDARD_DEVIATION_COUNT = 3
+# In a compact cluster, that margin would cover most pairs of distinct queries.
+_MAX_SHARE_OF_TYPICAL_DISTANCE = 0.7
 
 
 @njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
@@ -23,13 +25,18 @@ def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
 
     Subtracting the origin divides an angle by the norm of what remains.
     """
-    origin_squared_norm, product = np.float32(0), np.float32(0)
+    origin_squared_norm, mean_squared_norm, product = np.float32(0), np.float32(0), np.float32(0)
     for column in range(len(origin)):
         origin_squared_norm += np.float32(origin[column]) * np.float32(origin[column])
+        mean_squared_norm += mean[column] * mean[column]
         product += np.float32(origin[column]) * mean[column]
     squared_norm = 1 + (origin_squared_norm / FIXED_POINT_SCALE - 2 * product / scale) / FIXED_POINT_SCALE
-    distance = _COPY_DISTANCE / np.sqrt(squared_norm)
-    return int(distance + _STANDARD_DEVIATION_COUNT * np.sqrt(distance))
+    bits_per_radian = _BITS_PER_RADIAN / np.sqrt(squared_norm)
+    copy_distance = _COPY_ANGLE * bits_per_radian
+    # The squared norm of a mean of unit vectors is their mean cosine to each other.
+    typical_distance = np.arccos(min(float(mean_squared_norm) / scale**2, 1.0)) * bits_per_radian
+    margin = _STANDARD_DEVIATION_COUNT * np.sqrt(copy_distance)
+    return int(max(copy_distance, min(copy_distance + margin, _MAX_SHARE_OF_TYPICAL_DISTANCE * typical_distance)))
 
 
 @njit(cache=True, nogil=True, fastmath=True)

@@ -63,3 +63,8 @@ def test_rotated_log_is_not_taken_for_a_reembedded_one(shared_mean_norm):
     summarize_rows(create_anonymous_rows(1000, shared_mean_norm), ledger, max_centroid_count=1)
     rows = create_anonymous_rows(1500, shared_mean_norm, seed=1)
     assert summarize_rows(rows, ledger, max_centroid_count=1).sizes.tolist() == [1500]
+
+
+def test_distinct_queries_of_compact_topics_fill_cells():
+    """Two queries of a topic are at cosine 0.975."""
+    assert summarize_rows(create_anonymous_rows(600, 0, noise=0.16)).counts.sum() >= 540
