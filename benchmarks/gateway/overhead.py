@@ -17,6 +17,7 @@ import httpx
 
 from benchmarks.gateway.load import encode_request, measure_latency, measure_throughput
 from benchmarks.gateway.upstream import LAST_WORD
+from benchmarks.pinning import pin_cpus
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.simulation.world import create_world
 from tests.support.gateway import (
@@ -32,17 +33,6 @@ FIRM_COUNT = 40
 _SENTENCE = "The tenant shall keep the premises in good repair, and pay the rent on the first day of each month.\n"
 # Name -> prompt bytes, whether the answer streams, and requests per second for the latency.
 WORKLOADS = {"1 KB": (1_000, False, 30), "300 KB": (300_000, False, 20), "stream": (1_000, True, 10)}
-
-
-@contextlib.contextmanager
-def pin_cpus(cpus):
-    """Processes started in the block inherit `cpus`."""
-    previous_cpus = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cpus)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cpus)
 
 
 def start_servers(stack, directory, litellm_program, cpus):

@@ -34,7 +34,9 @@ def pin_command(cpus, command):
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
 
 
-def run_load(server, traffic, *, seconds, rate=0, connection_count=128, get_table_data=None, seed=0, on_end=None):
+def run_load(
+    server, traffic, *, seconds, rate=0, burst_size=3, connection_count=128, get_table_data=None, seed=0, on_end=None
+):
     """Load `server` (with `port`, `token`, `cpus` and `is_tls`) and return the figures after the warm-up.
 
     `rate` is in requests per second, or 0 for a closed loop. With `get_table_data`, a wrong reply raises.
@@ -48,7 +50,7 @@ def run_load(server, traffic, *, seconds, rate=0, connection_count=128, get_tabl
         for index, cpu in enumerate(generator_cpus):
             command = [build_generator(server.is_tls), server.port, directory / "requests", directory / str(index)]
             command += [max(1, connection_count // len(generator_cpus)), rate / len(generator_cpus)]
-            command += [WARM_UP_SECONDS + seconds, 1000 * seed + index]
+            command += [WARM_UP_SECONDS + seconds, 1000 * seed + index, burst_size]
             processes.append(
                 subprocess.Popen(pin_command([cpu], command), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             )

@@ -1,8 +1,8 @@
 /* Sends prepared HTTP/1.1 requests to a loopback port and records every reply. load.py builds and runs it.
  *
- * With RATE > 0 the load is open loop: bursts arrive as a Poisson process, a request that finds no idle
- * connection is pipelined, and latency counts from the scheduled time. With RATE = 0 it is closed loop, with one
- * request in flight per connection.
+ * With RATE > 0 the load is open loop: bursts of BURST requests on average arrive as a Poisson process, a request
+ * that finds no idle connection is pipelined, and latency counts from the scheduled time. With RATE = 0 it is closed
+ * loop, with one request in flight per connection.
  *
  * REQUESTS holds uint64 values (a count n, then n + 1 offsets), followed by the bytes of the requests. The
  * program writes one `struct sample` per request to OUTPUT.samples, and one line per 200 reply to OUTPUT.bodies.
@@ -28,7 +28,7 @@
 #endif
 
 enum { QUEUE_SIZE = 1 << 14, INPUT_SIZE = 1 << 20, OUTPUT_SIZE = 1 << 18, EVENT_COUNT = 256 };
-static const double MEAN_BURST_SIZE = 3, DRAIN_SECONDS = 5;
+static const double DRAIN_SECONDS = 5;
 
 /* status is 0 for a request that got no reply. */
 struct sample { double scheduled_seconds; float latency_seconds; uint32_t request_index, status, padding; };
@@ -161,9 +161,11 @@ static void write_output(const char *prefix, const char *suffix, const void *con
 }
 
 int main(int argument_count, char **arguments) {
-    if (argument_count != 8) return fputs("usage: PORT REQUESTS OUTPUT CONNECTIONS RATE SECONDS SEED\n", stderr), 2;
+    if (argument_count != 9)
+        return fputs("usage: PORT REQUESTS OUTPUT CONNECTIONS RATE SECONDS SEED BURST\n", stderr), 2;
     int connection_count = atoi(arguments[4]), epoll_descriptor = epoll_create1(0), cursor = 0;
     double rate = atof(arguments[5]), duration_seconds = atof(arguments[6]), arrival_seconds = 0, now;
+    double mean_burst_size = atof(arguments[8]);
     signal(SIGPIPE, SIG_IGN);
     srand48(atol(arguments[7]));
     map_requests(arguments[2]);
@@ -183,7 +185,7 @@ int main(int argument_count, char **arguments) {
                 if (connections[cursor].answered_count == connections[cursor].queued_count) break;
             }
             queue_request(&connections[cursor], arrival_seconds);
-            if (drand48() < 1 / MEAN_BURST_SIZE) arrival_seconds -= log(1 - drand48()) * MEAN_BURST_SIZE / rate;
+            if (drand48() < 1 / mean_burst_size) arrival_seconds -= log(1 - drand48()) * mean_burst_size / rate;
         }
         for (int index = 0; index < connection_count; index++) send_requests(&connections[index]);
         struct epoll_event events[EVENT_COUNT];

@@ -1,7 +1,6 @@
 """The peers and limits that the routing node is measured against, each on the node's CPUs."""
 
 import contextlib
-import os
 import subprocess
 import sys
 import tempfile
@@ -67,13 +66,3 @@ def measure_int8_peak():
     program = BUILD_DIRECTORY / "int8_peak"
     subprocess.run(["cc", "-O2", "-mavx512vnni", "-o", program, Path(__file__).with_name("int8_peak.c")], check=True)
     return float(subprocess.check_output(pin_command(split_cpus(1)[0], [program])))
-
-
-@contextlib.contextmanager
-def pin_process(cpus):
-    previous_cpus = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cpus)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cpus)

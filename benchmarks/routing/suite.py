@@ -3,24 +3,28 @@
 import argparse
 import asyncio
 import concurrent.futures
+import contextlib
 import itertools
 import os
 import signal
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 from pathlib import Path
 
 import httpx
+import numpy as np
 import psutil
 import trustme
 from threadpoolctl import threadpool_limits
 
 import fedrouter
-from benchmarks.routing import peers
+from benchmarks.pinning import pin_cpus
+from benchmarks.routing import failover, peers
 from benchmarks.routing.federation import TOKEN, open_federation, run_process, wait_until_ready
 from benchmarks.routing.load import BUILD_DIRECTORY, pin_command, run_load, split_cpus
 from benchmarks.routing.traffic import Traffic, sample_embeddings
@@ -38,6 +42,19 @@ def time_calls(function, arguments, seconds=0.5):
         function(argument)
         if (elapsed_seconds := time.perf_counter() - start_time) > seconds:
             return 1e6 * elapsed_seconds / call_count
+
+
+def resume_process(process):
+    """The supervisor may have replaced `process` already."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.resume()
+
+
+def select_latencies(name, figures):
+    """Return p50 and p99 in milliseconds, and the count of requests that got no decision if there are any."""
+    unserved_count = figures["shed_count"] + figures["failed_count"]
+    latencies = {f"{name}_p50": figures["p50_ms"], f"{name}_p99": figures["p99_ms"]}
+    return latencies | ({f"{name}_unserved": unserved_count} if unserved_count else {})
 
 
 class Suite:
@@ -76,30 +93,40 @@ class Suite:
         return {"node": rate, "nginx": nginx_rate, "fastapi": fastapi_rate, **ratios}
 
     def measure_latency(self):
-        with self.federation.run_node() as node:
-            figures = self.load_node(node, rate=REQUIRED_RATE, connection_count=64)
-        with peers.run_nginx() as peer:
-            peer_figures = run_load(peer, self.traffic, seconds=self.seconds, rate=REQUIRED_RATE, connection_count=64)
-        return figures | {"nginx_p99_ms": peer_figures["p99_ms"]}
+        """The required rate, then the same without bursts, then half of it. nginx gets the same arrival process."""
+        figures = {}
+        with self.federation.run_node() as node, peers.run_nginx() as peer:
+            for name, rate, burst_size in (("bursty", 1, 3), ("poisson", 1, 1), ("half", 0.5, 3)):
+                arguments = {"rate": rate * REQUIRED_RATE, "burst_size": burst_size, "connection_count": 64}
+                figures |= select_latencies(name, self.load_node(node, **arguments))
+                figures[f"{name}_nginx_p99"] = run_load(peer, self.traffic, seconds=self.seconds, **arguments)["p99_ms"]
+        return figures
 
     def measure_swaps(self):
+        """On one core, then with a second core for the process that follows the coordinator."""
+        return select_latencies("shared", self._load_with_swaps(1)) | select_latencies("two", self._load_with_swaps(2))
+
+    def _load_with_swaps(self, cpu_count):
         """Two new versions per second, each with another price and so with other decisions."""
         stop_event, model = threading.Event(), self.table.models[0]
 
         def change_prices():
-            with peers.pin_process(sorted(os.sched_getaffinity(0))[-2:][:1]):
+            with pin_cpus(sorted(os.sched_getaffinity(0))[-3:][:1]):
                 for factor in itertools.cycle((3.0, 1.0)):
                     if stop_event.wait(0.5) and factor != 1:
                         return
                     self.federation.admin.set_model_price(model, factor)
 
-        with self.federation.run_node() as node, concurrent.futures.ThreadPoolExecutor() as executor:
-            future = executor.submit(change_prices)
-            figures = self.load_node(
-                node, Traffic(self.embeddings[:16384]), rate=REQUIRED_RATE, connection_count=64, on_end=stop_event.set
-            )
-            future.result()
-        return figures
+        with (
+            self.federation.run_node(cpus=split_cpus(cpu_count)[0]) as node,
+            concurrent.futures.ThreadPoolExecutor() as executor,
+        ):
+            traffic, future = Traffic(self.embeddings[:16384]), executor.submit(change_prices)
+            try:
+                return self.load_node(node, traffic, rate=REQUIRED_RATE, connection_count=64, on_end=stop_event.set)
+            finally:
+                stop_event.set()
+                future.result()
 
     def measure_floats(self):
         with self.federation.run_node() as node:
@@ -113,7 +140,7 @@ class Suite:
             with self.federation.run_node() as node:
                 traffic = Traffic(self.embeddings, "raw", size)
                 rate = self.load_node(node, traffic, connection_count=4)["decisions_per_second"]
-            with peers.pin_process(node.cpus):
+            with pin_cpus(node.cpus):
                 batches = self.embeddings.reshape(-1, size, self.embeddings.shape[1])
                 kmeans_rate, table_rate = (
                     1e6 * size / time_calls(function, batches) for function in (kmeans.predict, self.table.route_batch)
@@ -131,7 +158,7 @@ class Suite:
             fedrouter.Router(
                 self.federation.credentials_path, f"{directory}/data", floor_directory=directory
             ) as router,
-            peers.pin_process(split_cpus(1)[0]),
+            pin_cpus(split_cpus(1)[0]),
         ):
             table_us, router_us = (time_calls(source.route, self.embeddings) for source in (self.table, router))
             kmeans_us = time_calls(peers.create_kmeans(self.table).predict, self.embeddings[:, None])
@@ -141,7 +168,7 @@ class Suite:
         """Microseconds per sequential round trip. A bare socket with a prepared request is the lower bound."""
         with (
             self.federation.run_node() as node,
-            peers.pin_process(split_cpus(1)[1][:1]),
+            pin_cpus(split_cpus(1)[1][:1]),
             fedrouter.RouterClient(node.url, TOKEN) as client,
             httpx.Client(headers={"authorization": f"Bearer {TOKEN}"}, trust_env=False) as httpx_client,
             socket.create_connection(("127.0.0.1", node.port)) as stream,
@@ -182,8 +209,44 @@ class Suite:
             "goodput_ratio": figures["decisions_per_second"] / peak_rate,
             "goodput_ratio_4x": extreme_figures["decisions_per_second"] / peak_rate,
             "p99_ms_4x": extreme_figures["p99_ms"],
+            "shed_p99_ms_4x": extreme_figures.get("shed_p99_ms", 0),
             "rss_mib": max(sizes) / 2**20,
         }
+
+    def measure_failover(self):
+        """`AsyncRouterClient` processes at 2,400/s each, four for each TLS node. One node is paused after 5 of 10 s."""
+        cpus, authority = sorted(os.sched_getaffinity(0)), trustme.CA()
+        node_count = max(2, len(cpus) // 8)
+        with contextlib.ExitStack() as stack:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY)))
+            authority.cert_pem.write_to_path(directory / "ca.pem")
+            authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(directory / "node.pem")
+            (directory / "table").write_bytes(
+                self.federation.admin.download_table(self.federation.get_latest_version())
+            )
+            nodes = [
+                stack.enter_context(self.federation.run_node(1, f"--tls-certificate={directory}/node.pem", cpus=[cpu]))
+                for cpu in cpus[-node_count:]
+            ]
+            start_time = time.time() + 8
+            command = [
+                *(sys.executable, "-m", failover.__name__, "--urls", *(node.url for node in nodes), f"--token={TOKEN}"),
+                *(f"--ca-certificate={directory}/ca.pem", f"--table={directory}/table", f"--start-time={start_time}"),
+                *(f"--processes={4 * node_count}", f"--rate={9600 * node_count}", "--seconds=10"),
+                f"--output={directory}/samples.npy",
+            ]
+            with run_process(pin_command(cpus[:-node_count], command), stdout=subprocess.DEVNULL) as process:
+                time.sleep(start_time + failover.WARM_UP_SECONDS + 5 - time.time())
+                for child in psutil.Process(nodes[0].process.pid).children():
+                    child.suspend()
+                    stack.callback(resume_process, child)
+                process.wait()
+            times, latencies = np.load(directory / "samples.npy").T
+        figures = {"unserved": int((latencies < 0).sum())}
+        for name, selection in (("up", times < 4.9), ("paused", times >= 4.9)):
+            values = 1000 * np.percentile(latencies[selection & (latencies >= 0)], [50, 99, 99.9])
+            figures |= {f"{name}_{key}": value for key, value in zip(("p50", "p99", "p999"), values, strict=True)}
+        return figures
 
     def measure_restart(self):
         """Seconds from starting the command after SIGKILL until /readyz is 200, on one core."""
@@ -227,6 +290,7 @@ def main():
         "clients",
         "workers",
         "overload",
+        "failover",
         "restart",
         "tls",
     ]
