@@ -135,7 +135,7 @@ Three weaknesses of the benchmark remain.
 - **Dropout is the easy case.** The firms that stay send the same summaries twice, so carrying over the previous table
   is nearly exact and most changes are below 0.2%. A second round with grown logs would test more.
 - **Bad firms lie exactly.** The builder reverses an inverted firm, which works because the inversion is complete.
-- **Full-size `rare-topics` is not converged after one round.** A second build, with no new data, lowered the absent
-  firms' regret by 5% to 9%, and ten rounds lowered everyone's by 23%. The same world gives a truly better cheap model
+- **Full-size `rare-topics` was not converged after one round.** A second build, with no new data, lowered the absent
+  firms' regret by 5% to 9%, and ten rounds lowered everyone's by 23%. The same world gave a truly better cheap model
   only 42% of a new region. On the tuning seed, trial regions in this family were merged into others or flagged as
-  unfamiliar, so region finding is the first thing to look at.
+  unfamiliar, which led to the search in `small-topics.md`.

@@ -118,7 +118,7 @@ and, except on `flat`, 10% to 17% better than not merging. The limit of 1,024 se
 build's clustering time is linear in it, and the build has a budget of 5 s.
 
 One pass of four k-means iterations spends most centers on busy topics. Seeding, merging, seeding again and one
-iteration gained 6% on rare topics with fewer passes over the data.
+iteration gained 6% on rare topics with fewer passes over the data. `small-topics.md` covers the topics that this still misses.
 
 ## What failed or was left
 
@@ -126,6 +126,11 @@ iteration gained 6% on rare topics with fewer passes over the data.
   fitted to the ground truth with the true topics reaches 0.0099, so no estimator of this table format can meet the
   target there. 2,000 unmerged regions gave 0.0103. Quadratic features would need a new kernel; we estimated their
   signal in centroids at a third to a tenth of the linear one's, and did not build them.
+  Smaller regions, each with its slopes, do not help either. At one twentieth, 1,000 times the regret is 11.2 with 426
+  regions, 11.6 with 1,552 (no whitening, little merging), and 12.0 with 1,955 and 200 slope groups.
+- **Ten incremental rounds** lose regret in the summaries, not in the warm start. At one twentieth, one round, a cold
+  build from the tenth summaries and ten chained builds give 1.45, 1.89 and 2.04 on `flat`, and 5.26, 5.66 and 5.59 on
+  `anisotropic` (every eighth firm scored). We left the builder unchanged.
 - **Shrinking the covariance toward a factor model** (rank 1 or 2) instead of equal correlations: no change beyond
   noise. Strong shrinkage gains 10% on `flat` at 36 firms and costs RouterBench 0.001, so we kept it weak.
 - **A margin proportional to the variance** instead of the standard deviation: 1%, within noise.

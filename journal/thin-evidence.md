@@ -41,3 +41,4 @@ failure that users named.
 A truly better model with 500 samples from 5 firms won 94% to 100%, except among rare topics (74%). There, centroids
 of dissolved regions moved the new region's center. Down-weighting far centroids in the center gave 93%. That let one
 firm set the center of a region whose other two firms were outliers, so such regions now weigh their firms equally.
+The remaining misses had other causes: see `small-topics.md`.
