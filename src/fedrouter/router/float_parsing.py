@@ -56,7 +56,7 @@ def parse_floats(text: bytes, position: int, values: NDArray[np.float32]) -> int
     for index in range(len(values)):
         if position + _MAX_READ_SIZE > len(text):
             return NOT_PARSED
-        is_negative = np.int64(text[np.uint64(position)] == _MINUS)
+        is_negative: Any = np.int64(text[np.uint64(position)] == _MINUS)
         position += is_negative
         digit = _read_digit(text, position)
         if digit > 9:

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numba.core.caching import Cache
 from numba.core.compiler_lock import global_compiler_lock
-from numba.core.runtime import rtsys
+from numba.core.runtime.nrt import rtsys
 
 from fedrouter.policy import kernels
 from fedrouter.policy.matrix_product import create_matrix_product
@@ -33,11 +33,12 @@ def _defer_compiler_imports() -> Iterator[None]:
             del context.refresh
 
     with global_compiler_lock:
-        load_overload, Cache.load_overload = Cache.load_overload, load_without_registration
+        load_overload: Any = Cache.load_overload
+        Cache.load_overload = load_without_registration  # type: ignore[method-assign]
         try:
             yield
         finally:
-            Cache.load_overload = load_overload
+            Cache.load_overload = load_overload  # type: ignore[method-assign]
 
 
 @_defer_compiler_imports()
