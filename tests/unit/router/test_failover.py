@@ -66,6 +66,27 @@ def test_hedging_is_delayed_when_every_node_is_suspended():
     assert simulation.now == pytest.approx(100.24)
 
 
+def test_slow_node_is_preferred_to_a_silent_one_when_both_are_suspended():
+    simulation = Simulation(SILENT, 5)
+    silent_node, slow_node = simulation.pool.nodes
+    silent_node.probe_time, slow_node.probe_time, slow_node.reply_time = 100.3, 100.4, 99.9
+    assert simulation.get_versions(1) == {5}
+    assert (simulation.attempt_counts, simulation.now) == ([0, 1], 100)
+
+
+@pytest.mark.parametrize("is_first_node_replying", [False, True])
+def test_hedge_to_a_suspended_node_is_prompt_if_only_that_node_replies_to_other_calls(is_first_node_replying):
+    pool = Simulation(5, 5).pool
+    first_node, second_node = pool.nodes
+    first_node.probe_time, second_node.probe_time = 100.3, 100.4
+    call = Call(pool, wire.create_route_request([1.0], 10.0, {}), 100.0)
+    assert call.advance(100.0) is first_node
+    second_node.reply_time = 100.01
+    if is_first_node_replying:
+        first_node.reply_time = 100.01
+    assert call.advance(call.wake_time) is (None if is_first_node_replying else second_node)
+
+
 def test_call_hedges_to_few_of_many_silent_nodes():
     simulation = Simulation(*[SILENT] * 16)
     with pytest.raises(RetryLaterError):
@@ -79,6 +100,14 @@ def test_stall_of_the_client_itself_causes_no_hedge():
     node = call.advance(100.0)
     assert (call.advance(100.1), node.probe_time) == (None, 0)
     assert call.advance(call.wake_time) not in (None, node)
+
+
+def test_client_whose_timers_are_always_late_hedges_within_half_of_the_timeout():
+    call = Call(Simulation(5, 5).pool, wire.create_route_request([1.0], 10.0, {}), 100.0)
+    call.advance(100.0)
+    while call.advance(now := call.wake_time + 0.01) is None:
+        pass
+    assert 101 < now < 105.01
 
 
 def test_lagging_node_is_used_only_when_no_other_answers():

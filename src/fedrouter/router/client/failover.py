@@ -47,9 +47,12 @@ class Call(Generic[ReplyT]):
             return None
         deadline = self._deadline
         is_late = now - self.wake_time > self._hedge_seconds / 4
-        if is_late and self._running_nodes and self._lagging_reply is None and now < deadline:
+        postponed_time = 2 * now - self._start_time
+        has_time_left = postponed_time < (self._start_time + deadline) / 2
+        if is_late and has_time_left and self._running_nodes and self._lagging_reply is None:
             # This process is behind, so the silence says nothing about the node, and a hedge would add to the backlog.
-            self.wake_time = min(2 * now - self._start_time, deadline)
+            # Its timers may always be late, so half of the timeout is reserved for another node.
+            self.wake_time = postponed_time
             return None
         for node in self._running_nodes:
             node.probe_time = now + SUSPENSION_SECONDS
@@ -67,7 +70,7 @@ class Call(Generic[ReplyT]):
             cause = ", ".join(node.url for node in self._running_nodes) or self._error or "too many calls"
             raise RetryLaterError(f"no reply within timeout_seconds={self._pool.timeout_seconds}: {cause}")
         late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
-        if is_reply_expected and now < late_hedge_time and all(node.probe_time > now for node in self._untried_nodes):
+        if is_reply_expected and now < late_hedge_time and self._is_every_node_slow(now):
             # If every node is slow, the cause is overload, and a second attempt would add to it.
             self.wake_time = min(late_hedge_time, deadline)
             return None
@@ -104,7 +107,7 @@ class Call(Generic[ReplyT]):
         pool = self._pool
         version = getattr(reply, "table_version", pool.highest_version)
         if version >= pool.highest_version:
-            pool.highest_version, self.reply = version, reply
+            pool.highest_version, self.reply, node.reply_time = version, reply, now
             if node not in self._slow_nodes:
                 node.probe_time = 0.0
             return
@@ -124,6 +127,14 @@ class Call(Generic[ReplyT]):
             self.wake_time = now
         else:
             self._record_error(node, RetryLaterError(f"{node.url}: {type(error).__name__}: {error}"), now)
+
+    def _is_every_node_slow(self, now: float) -> bool:
+        """Return False if an untried node is healthy, or if only untried nodes have replied since the call began."""
+        if any(node.probe_time <= now for node in self._untried_nodes):
+            return False
+        return any(node.reply_time > self._start_time for node in self._running_nodes) or not any(
+            node.reply_time > self._start_time for node in self._untried_nodes
+        )
 
     def _record_error(self, node: Node, error: FedRouterError, now: float) -> None:
         if isinstance(error, NotFoundError) and self._request.is_node_specific:

@@ -1,5 +1,6 @@
 """The nodes that a client knows, and the order in which it tries them."""
 
+import math
 import random
 import ssl
 from collections.abc import Iterable, Sequence
@@ -37,6 +38,8 @@ class Node:
         self._headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
         # 0 for a healthy node, and otherwise the monotonic time of the next probe.
         self.probe_time = 0.0
+        # The monotonic time of the last accepted reply, which tells a slow node from a failed one.
+        self.reply_time = -math.inf
         # Set when the node stayed silent while a caller held a reply from a lagging node.
         self.is_silent = False
 
@@ -84,7 +87,7 @@ class NodePool(Generic[ConnectionsT]):
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
 
     def select_node(self, candidates: list[Node], now: float) -> Node:
-        """Take turns among healthy candidates. Without one, take the candidate whose probe is due first."""
+        """Take turns among healthy candidates. Without one, prefer a slow candidate to one that may have failed."""
         for _ in candidates:
             self._next_index += 1
             node = candidates[self._next_index % len(candidates)]
@@ -92,4 +95,7 @@ class NodePool(Generic[ConnectionsT]):
                 if node.probe_time:
                     node.probe_time = now + SUSPENSION_SECONDS
                 return node
+        min_reply_time = now - SUSPENSION_SECONDS
+        if slow_nodes := [node for node in candidates if node.reply_time > min_reply_time and not node.is_silent]:
+            return random.choice(slow_nodes)
         return min(candidates, key=lambda node: (node.is_silent, node.probe_time))
