@@ -28,6 +28,24 @@ time, although every heavy call released the GIL. It made about nine such calls 
 microseconds long. The likely cause is that threads spend that time handing over the GIL; it was not confirmed.
 
 One kernel call per page and batches of 16 MB in place of 8 took 400,000 rows from 0.40 s to 0.32 s on a busy machine.
-Batches of 32 MB gave 0.22 s, but up to ten are in memory at once. Next to try: decompress and decode a whole run of
-pages in one call, and convert the scalar columns once per row group. If that does not beat streaming clearly, the
-decoder should go.
+Batches of 32 MB gave 0.22 s, but up to ten are in memory at once.
+
+## Second version, and the decision to keep it
+
+Counting calls confirmed the cause: a batch released the GIL about 180 times (see [client-pipeline.md](client-pipeline.md)).
+Now one `preadv` per run of pages puts uncompressed values straight into the matrix. Pages of equal-length lists repeat the
+same level bytes, so each distinct encoding is verified once and cached. Batches are 16 MB, and no-op casts are skipped.
+
+4 cores of a Zen 5 virtual machine on a busy host, 3 passes each:
+
+| Reader | 2 row groups | 62 row groups | CPU seconds, 62 row groups |
+|---|---|---|---|
+| PyArrow streaming, no validation | 0.96 to 1.10 s | 0.59 to 0.72 s | 2.2 to 2.8 |
+| Page decoder before, 8 MB, 2 threads | 1.25 s | | |
+| Now, 8 MB, 2 threads | | 1.01 s | 1.6 |
+| Now, 16 MB, 2 threads (chosen) | 0.61 s | 0.62 s | 1.1 |
+| Now, 16 MB, 4 threads | | 0.90 s | 1.6 |
+
+The decoder stays. It is 1.6 times as fast on PyArrow's default layout and level on small row groups, at half the CPU time,
+and CPU time is what the rest of the client competes for. Four threads are still slower than two. Files whose pages are all
+compressed were not timed.
