@@ -314,4 +314,7 @@ def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch, o
     firm.start_round()
     firm.upload_rows(rows)
     assert tracer.find_leaks(firm.read_uploads()) == []
-    assert len(tracer.find_covered_queries(firm.read_uploads()[-1])) > 0.8 * len(rows)
+    covered_queries = [set(tracer.find_covered_queries(upload)) for upload in firm.read_uploads()]
+    assert len(covered_queries[-1]) > 0.8 * len(rows)
+    # The log only grew, so no kill may cost a query that an earlier upload held.
+    assert all(earlier <= later for earlier, later in itertools.pairwise(covered_queries))
