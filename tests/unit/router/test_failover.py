@@ -87,6 +87,18 @@ def test_hedge_to_a_suspended_node_is_prompt_if_only_that_node_replies_to_other_
     assert call.advance(call.wake_time) is (None if is_first_node_replying else second_node)
 
 
+@pytest.mark.parametrize(("latency_seconds", "expected_seconds"), [(0.001, 0.02), (0.03, 0.075), (5, 0.16)])
+def test_hedge_interval_follows_the_latency_within_limits(latency_seconds, expected_seconds):
+    pool, request = Simulation(5, 5).pool, wire.create_route_request([1.0], 10.0, {})
+    body = msgspec.json.encode(Decision("a", [], 5, 0, 0, 0))
+    for _ in range(300):
+        call = Call(pool, request, 100.0)
+        call.record_reply(call.advance(100.0), 200, body, 100.0 + latency_seconds)
+    call = Call(pool, request, 200.0)
+    call.advance(200.0)
+    assert call.wake_time - 200 == pytest.approx(expected_seconds, rel=0.01)
+
+
 def test_call_hedges_to_few_of_many_silent_nodes():
     simulation = Simulation(*[SILENT] * 16)
     with pytest.raises(RetryLaterError):

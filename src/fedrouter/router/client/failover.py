@@ -17,6 +17,11 @@ _RETRY_INTERVAL_SECONDS = 0.05
 # After this many hedge intervals of silence, a lagging node's reply is used, or a suspended node is asked too.
 _LATE_HEDGE_COUNT = 12
 _HEDGE_BACKOFF_FACTOR = 4
+# A call waits this many mean latencies before its first hedge, but at least one and at most 8 hedge intervals.
+# Otherwise most calls are sent twice as soon as the nodes or the network are slower than `hedge_seconds`.
+_HEDGE_LATENCY_FACTOR = 2.5
+_MAX_HEDGE_FACTOR = 8
+_LATENCY_AVERAGE_WEIGHT = 1 / 32
 # A large batch takes longer, and is hedged later.
 _HEDGE_BODY_SIZE = 256 << 10
 
@@ -33,6 +38,7 @@ class Call(Generic[ReplyT]):
         self.wake_time = now
         self._pool, self._request, self._start_time = pool, request, now
         self._hedge_seconds = pool.hedge_seconds * (1 + len(request.body) // _HEDGE_BODY_SIZE)
+        self._first_node: Node | None = None
         self._untried_nodes = pool.nodes.copy()
         self._running_nodes: list[Node] = []
         self._retriable_nodes: list[Node] = []
@@ -78,8 +84,11 @@ class Call(Generic[ReplyT]):
             node = self._pool.select_node(self._untried_nodes, now)
             self._untried_nodes.remove(node)
             self._running_nodes.append(node)
+            self._first_node = self._first_node or node
             # Each further hedge waits longer, so a call never loads all nodes at once.
-            interval_seconds = self._hedge_seconds * _HEDGE_BACKOFF_FACTOR ** (len(self._running_nodes) - 1)
+            latency_factor = _HEDGE_LATENCY_FACTOR * self._pool.mean_latency_ratio
+            backoff_factor = _HEDGE_BACKOFF_FACTOR ** (len(self._running_nodes) - 1)
+            interval_seconds = self._hedge_seconds * max(latency_factor, backoff_factor)
             self.wake_time = min(now + interval_seconds, deadline)
             return node
         is_retrying = bool(self._running_nodes) or now < self._start_time + _RETRY_SECONDS
@@ -108,6 +117,9 @@ class Call(Generic[ReplyT]):
         version = getattr(reply, "table_version", pool.highest_version)
         if version >= pool.highest_version:
             pool.highest_version, self.reply, node.reply_time = version, reply, now
+            if node is self._first_node:
+                ratio = min((now - self._start_time) / self._hedge_seconds, _MAX_HEDGE_FACTOR / _HEDGE_LATENCY_FACTOR)
+                pool.mean_latency_ratio += _LATENCY_AVERAGE_WEIGHT * (ratio - pool.mean_latency_ratio)
             if node not in self._slow_nodes:
                 node.probe_time = 0.0
             return

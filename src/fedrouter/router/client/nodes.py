@@ -78,6 +78,8 @@ class NodePool(Generic[ConnectionsT]):
         self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
         self._connections_by_node: dict[Node, ConnectionsT] = {}
         self.highest_version = 0
+        # A moving average over first attempts, as a multiple of their hedge interval.
+        self.mean_latency_ratio = 0.0
         self._next_index = random.randrange(len(self.nodes))
         self._tls_context = None
         if any(node.is_tls for node in self.nodes):
