@@ -58,8 +58,8 @@ with `RouterClient` and 715 us with HTTPX.
 
 A third run, with 125 processes at 2,400 requests/s each, lost none of 9.0 million requests through a pause and a
 power loss. It changed both the code and the load per process, so it does not measure the semaphore by itself. Its p50
-was 33 ms or more, which is above the hedge interval of 20 ms, so hedges probably still added load. A hedge interval
-that follows the observed latency is the next thing to try.
+was 33 ms or more, which is above the hedge interval of 20 ms, so hedges probably still added load. The hedge interval
+now follows the observed latency: see [routing-latency.md](routing-latency.md).
 
 No reply was wrong in the last two runs. The unit tests on a simulated clock could find none of this, because there an
 attempt costs the client nothing.

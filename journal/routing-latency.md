@@ -1,0 +1,76 @@
+# Routing latency
+
+## Problem
+
+One core saturated at 55,000 requests/s, yet p99 at 30,000/s was 1.9 to 57 ms against a target of 1 ms. We suspected
+stalls of the event loop: garbage collection, audit writes, the follower on the same core, or the host.
+
+## Steady load: queueing, not stalls
+
+We timed each step inside the worker, and read its scheduler statistics. Three runs of 3.5 s on a quiet Zen 3 core,
+with p99 of 1.9, 2.5 and 3.4 ms. The step times come from three more runs with table swaps.
+
+| Suspect | Measured | Verdict |
+| --- | --- | --- |
+| Other processes on the core | 4 to 5 ms of run-queue wait per run | No |
+| Steal time | 0 | No |
+| Garbage collection | About 70 collections; at most 1.1 ms, apart from one that we attribute to start-up | No |
+| Audit writes | 17 to 20 us each; 2 to 7 of 10,000 over 0.5 ms | No |
+| Audit rotation | 0.4 ms | No |
+| The worker's own CPU time | 93 to 95% of the core | **Yes** |
+
+The wrong guess was that 30,000 of 55,000 means 55% utilization. The peak is reached with batches of up to 128. At
+30,000/s an iteration holds 8 to 11 requests, and the kernel call alone takes 56 to 70 us for them. The loop therefore
+never idles: batches grow until the fixed cost fits, and a burst makes the next several batches long. Latency passed
+1 ms in 137 to 220 separate episodes per run. `perf` gives 45% of the worker's time to the operating system.
+
+The 57 ms came from the host: on a busy machine nginx itself has a p99 of 5 to 11 ms.
+
+## Table swaps
+
+A swap costs the follower 10 ms of CPU time and blocks the worker for about 2.5 ms, on a core with no idle time. The
+worker waits 8 ms per swap for the follower. We tried other scheduling policies for the follower:
+
+| Policy | p99 in three runs, ms |
+| --- | --- |
+| `nice` 10 (**kept**) | 5.6; 4.8; 6.3 |
+| `nice` 10 with a time slice of 0.1 ms | 5.2; 5.4; 5.0 |
+| `nice` 19 | 4.3; 4.2; 6.1 |
+| `SCHED_IDLE` | 4.2; 4.3; 4.2 |
+
+None reaches 2 ms. The last two leave the follower 1.5% and 0.3% of a saturated core, so a blend of 0.5 s would delay
+a new table by half a minute or more. A current table matters more than 1 ms.
+
+## Replies to one connection share a write
+
+Each reply had its own `write`, which costs about 10 us on loopback, also when a connection had pipelined hundreds of
+requests. Joining consecutive replies more than halves the cost of a backlog. Before, twice the closed-loop peak gave a
+goodput of 0.91 of the peak, and 503 replies after 1 s. After, on a busy machine, 1.4 to 2.0. Requests that are not
+pipelined gain nothing. Giving refusals 3 times the serving time, or a lower load limit, showed no gain above the
+noise.
+
+## A failed node among slow ones
+
+On several machines, p99 rose from 83 to about 280 ms after a power loss, and stayed there. That is the late hedge of
+240 ms plus the usual latency. With a latency above `hedge_seconds`, every node was suspended. The client then chose
+the node whose probe was due first, which could be the failed one, and held back its hedge because all nodes were slow.
+
+We drove the real `Call` class with a simulated clock: 2,400 calls/s, log-normal latency with a median of 33 ms and
+sigma 0.4, and one node silent. Attempts cost nothing there, so the last column is load that real nodes would feel.
+
+| Rule | 16 nodes: p99, p99.9, ms | 2 nodes: p99, p99.9, ms | Attempts per call, 16 nodes |
+| --- | --- | --- | --- |
+| Before | 85, 286 | 297, 323 | 1.55 |
+| Prefer nodes that replied lately, and hedge if only others reply | 72, 94 | 87, 274 | 1.70 |
+| Also hedge after 2.5 mean latencies, if that is later | 85, 114 | 91, 136 | 1.01 |
+
+With a median of 2 ms, all three give the same figures. The run on several machines was not repeated.
+
+One more defect: a timer that fired late postponed the hedge without a limit, so a client whose timers were always late
+timed out beside a healthy node. Postponing now ends at half of the timeout.
+
+## Hung workers
+
+The supervisor keeps each listener open, so a stopped worker kept receiving its share of new connections. `waitpid`
+can report a stopped process but not a blocked event loop, so the loop clears a shared byte twice a second. The
+supervisor counts its own ticks and not elapsed time, because after a pause of the whole machine every heartbeat is old.
