@@ -90,9 +90,9 @@ def supervise_workers(
             if pid == 0:
                 _run_worker(functools.partial(workers[name], heartbeats[name]), lifeline, stop_timeout_seconds)
             names_by_pid[pid] = name
-        if (number := signal.sigwait(signals)) in _STOP_SIGNALS:
+        if (received_signal := signal.Signals(signal.sigwait(signals))) in _STOP_SIGNALS:
             break
-        if number == signal.SIGALRM:
+        if received_signal == signal.SIGALRM:
             for pid, name in names_by_pid.items():
                 if heartbeats[name].count_tick() > heartbeat_timeout_seconds:
                     _logger.error("worker sent no heartbeat and is killed", extra={"worker": name})
