@@ -16,8 +16,9 @@ from fedrouter.cluster.info import ClusterError
 from fedrouter.formats.files import create_private_directory
 
 LOOPBACK_HOST = "127.0.0.1"
-# The default ephemeral range starts at 32768 on Linux and at 49152 on macOS.
-PORT_RANGE = range(12000, 32768)
+# The default ephemeral range starts at 32768 on Linux and at 49152 on macOS, and at 16384 on some virtual machines.
+# Inside it, a probe of a closed port can connect to itself, and the port then stays in TIME-WAIT for a minute.
+PORT_RANGE = range(10000, 16384)
 
 
 def is_port_free(port: int) -> bool:
