@@ -74,6 +74,30 @@ faults is weak evidence for an election protocol; forced interleavings are neede
 - **The checker took over 5 minutes** on one history, because it scanned all events for the setup once per manifest
   entry, and decoded each upload again. With both cached it takes 14 s.
 
+## A second review
+
+A reader of the design and the docs who had written neither the product nor the harness listed the promises again.
+
+- **Three had no check**, and now do: one content per ledger sequence number, no firm name in a table, and a republished
+  table descends from a published round. Differences of uploads were checked for one model, and now for all three.
+- **The two real leaks were outside the campaign's reach**, because its logs hold only distinct, appended queries. See
+  [query-identity.md](query-identity.md).
+- **A truncated ledger block could load.** The unread part of a reused buffer still held the block's bytes, so the checksum
+  matched. An existing test failed by chance, and the size is now compared.
+- **The launcher's ports overlapped one machine's ephemeral range**, which stopped one campaign before its first fault.
+  All seeds were started again after the fix.
+- **The int8 product was run without VNNI**, under `valgrind --tool=none`. Signed weights saturate there, the self-test
+  notices, and all 120 extreme cases are exact: the router's with unsigned weights, and the client's with weights up to 63.
+- **A raised floor does not cover old groups.** With the floor at 50, deleting 20 old rows changed a size from 400 to 380.
+  The only cure is to withhold all earlier evidence, so the docs state the limit.
+- **The changes to the harness above removed no assertion.** The cap of 10 crash steps can miss the publication's update
+  of `rounds` if lease renewals use up the steps, but the other pattern crashes before and after that commit. The wait for
+  a slow client makes one liveness condition easier: a client need not fit into a 3 s round.
+
+The first campaign had 602 faults and ran before the store's binding votes and the client's hedge backoff. The repeat on
+the final code had 668, and found no violation either. On 7 machines, the longest time without an acknowledged upload rose
+from 23 s to 48 s under the same schedule, and 403 uploads were acknowledged instead of 621.
+
 ## Not covered
 
 - Clock steps, and power loss on a client's machine. Clients are only killed, which keeps the page cache.

@@ -17,7 +17,8 @@ not timed against each other.
 ## Ports
 
 A restart must find its port free. `bind(0)` returns an ephemeral port, which any outgoing connection can take while
-the process is down. So ports are drawn from 12000 to 32767. A bind test alone leaves a window of seconds in which a
+the process is down. So ports are drawn from 10000 to 16383. The first range ended at 32767, until a machine whose
+ephemeral ports start at 16384 failed a restart: a connection to the closed port had reached itself. A bind test alone leaves a window of seconds in which a
 parallel test run can draw the same port, so each port is also reserved by an atomically created symbolic link to the
 cluster's directory. Deleting the directory frees its ports.
 
