@@ -38,14 +38,16 @@ worker waits 8 ms per swap for the follower. We tried other scheduling policies 
 | `nice` 19 | 4.3; 4.2; 6.1 |
 | `SCHED_IDLE` | 4.2; 4.3; 4.2 |
 
-None reaches 2 ms. The last two leave the follower 1.5% and 0.3% of a saturated core, so a blend of 0.5 s would delay
+None reaches 2 ms, and neither does a second core (4.5 to 6.2 ms), so the worker's own load of the table is enough
+to miss it. Loading in a thread on that second core was not tried. The last two policies leave the follower 1.5% and 0.3% of a saturated core, so a blend of 0.5 s would delay
 a new table by half a minute or more. A current table matters more than 1 ms.
 
 ## Replies to one connection share a write
 
 Each reply had its own `write`, which costs about 10 us on loopback, also when a connection had pipelined hundreds of
 requests. Joining consecutive replies more than halves the cost of a backlog. Before, twice the closed-loop peak gave a
-goodput of 0.91 of the peak, and 503 replies after 1 s. After, on a busy machine, 1.4 to 2.0. Requests that are not
+goodput of 0.91 of the peak, and 503 replies after 1 s. After, 1.3 to 2.0, and a p99 for them of 664 ms, 59 ms,
+or no refusal after the warm-up. Requests that are not
 pipelined gain nothing. Giving refusals 3 times the serving time, or a lower load limit, showed no gain above the
 noise.
 
@@ -65,6 +67,7 @@ sigma 0.4, and one node silent. Attempts cost nothing there, so the last column 
 | Also hedge after 2.5 mean latencies, if that is later | 85, 114 | 91, 136 | 1.01 |
 
 With a median of 2 ms, all three give the same figures. The run on several machines was not repeated.
+With real processes over loopback, p99.9 during a pause was 21, 352 and 1,124 ms, so the tail is not fully explained.
 
 One more defect: a timer that fired late postponed the hedge without a limit, so a client whose timers were always late
 timed out beside a healthy node. Postponing now ends at half of the timeout.
