@@ -5,7 +5,7 @@ cached by their exact bytes, so the repeated head of a keep-alive client is pars
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
@@ -54,9 +54,15 @@ class HttpLimits:
 class ServerState:
     """What the connections of one worker share. `seconds` is a coarse clock that the server advances."""
 
-    def __init__(self, application: Application, limits: HttpLimits) -> None:
+    def __init__(
+        self,
+        application: Application,
+        limits: HttpLimits,
+        encode_error: Callable[[FedRouterError], bytes] = encode_error_reply,
+    ) -> None:
         self.application = application
         self.limits = limits
+        self.encode_error = encode_error
         self.connections: set[HttpConnection] = set()
         # Head bytes -> handler, head, body size. Only heads that need no special treatment are cached.
         self.cached_heads: dict[bytes, tuple[Handler, RequestHead, int]] = {}
@@ -66,11 +72,12 @@ class ServerState:
 
 
 class HttpConnection(asyncio.Protocol):
-    """Handlers use `write`, `send_reply` or `reply_from_thread`."""
+    """Handlers use `write`, `send_reply`, `reply_from_thread` or `reply_from_task`."""
 
     __slots__ = (
-        "_body_parts", "_buffer", "_chunk_parser", "_deadline", "_endpoint", "_head", "_is_closing", "_is_idle",
-        "_is_last_request", "_is_waiting", "_is_write_paused", "_received_size", "_state", "_transport", "write",
+        "_body_parts", "_buffer", "_chunk_parser", "_deadline", "_drain_event", "_endpoint", "_head", "_is_closing",
+        "_is_idle", "_is_last_request", "_is_waiting", "_is_write_paused", "_received_size", "_state", "_task",
+        "_transport", "write",
     )  # fmt: skip
 
     _transport: asyncio.Transport
@@ -80,7 +87,9 @@ class HttpConnection(asyncio.Protocol):
         self._state = state
         self._deadline = state.seconds + state.limits.head_timeout_seconds
         self._is_idle = True  # Between requests, with nothing buffered.
-        self._is_waiting = False  # For a thread to produce a reply.
+        self._is_waiting = False  # For a thread or a task to produce a reply.
+        self._task: asyncio.Task[bytes] | None = None
+        self._drain_event: asyncio.Event | None = None  # Set while the task waits for the client to read.
         self._is_write_paused = False
         self._is_last_request = False
         self._is_closing = False
@@ -120,6 +129,8 @@ class HttpConnection(asyncio.Protocol):
         self._state.connections.discard(self)
         self._stop_input()
         self.write = _discard_output
+        if self._task is not None:
+            self._task.cancel()
 
     def pause_writing(self) -> None:
         self._is_write_paused = True
@@ -128,6 +139,8 @@ class HttpConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self._is_write_paused = False
         self._update_reading()
+        if self._drain_event is not None:
+            self._drain_event.set()
 
     def send_reply(self, reply: bytes) -> None:
         """Write a whole reply now, after the deferred replies to earlier requests."""
@@ -139,10 +152,28 @@ class HttpConnection(asyncio.Protocol):
         self._state.application.flush_replies()
         self._is_waiting, self._is_idle = True, False
         self._update_reading()
-        asyncio.get_running_loop().run_in_executor(None, create_reply).add_done_callback(self._finish_thread)
+        asyncio.get_running_loop().run_in_executor(None, create_reply).add_done_callback(self._finish_reply)
+
+    def reply_from_task(self, coroutine: Coroutine[Any, Any, bytes]) -> None:
+        """`coroutine` may `write` the start of its reply, and returns the rest. A disconnect cancels it.
+
+        After its first `write` it must call `abort` instead of raising. Later requests wait for its reply.
+        """
+        self._state.application.flush_replies()
+        self._is_waiting, self._is_idle = True, False
+        self._task = asyncio.get_running_loop().create_task(coroutine)
+        self._task.add_done_callback(self._finish_reply)
+
+    async def drain(self) -> None:
+        """Wait while the write buffer is full. A client that reads nothing for the idle timeout is disconnected."""
+        if self._is_write_paused:
+            self._deadline = self._state.seconds + self._state.limits.idle_timeout_seconds
+            self._drain_event = asyncio.Event()
+            await self._drain_event.wait()
+            self._drain_event = None
 
     def check_deadline(self) -> None:
-        if self._state.seconds <= self._deadline or self._is_waiting:
+        if self._state.seconds <= self._deadline or (self._is_waiting and self._drain_event is None):
             return
         if self._is_closing or self._transport.get_write_buffer_size():
             self._transport.abort()
@@ -175,6 +206,8 @@ class HttpConnection(asyncio.Protocol):
         self._is_idle = not self._buffer and self._head is None and not self._is_waiting
         if self._buffer:
             self._deadline = min(self._deadline, state.seconds + state.limits.head_timeout_seconds)
+            if self._task is not None:
+                self._update_reading()
 
     def _read_known_requests(self, data: bytes, offset: int) -> int:
         """Handle the run of whole requests with cached heads that starts at `offset`, and return its end."""
@@ -283,10 +316,13 @@ class HttpConnection(asyncio.Protocol):
     def _report_failure(self, cause: BaseException) -> None:
         error = convert_exception(cause)
         self._state.application.count_error(error.http_status)
-        self.send_reply(encode_error_reply(error))
+        self.send_reply(self._state.encode_error(error))
 
-    def _finish_thread(self, future: "asyncio.Future[bytes]") -> None:
-        self._is_waiting = False
+    def _finish_reply(self, future: "asyncio.Future[bytes]") -> None:
+        self._is_waiting, self._task = False, None
+        if future.cancelled():
+            self.abort()
+            return
         if (error := future.exception()) is not None:
             self._report_failure(error)
         else:
@@ -301,7 +337,8 @@ class HttpConnection(asyncio.Protocol):
         self._update_reading()
 
     def _update_reading(self) -> None:
-        if self._is_waiting or self._is_write_paused:
+        # During a task, reading continues until the next request arrives, so that a disconnect is noticed.
+        if (self._is_waiting and (self._task is None or self._buffer)) or self._is_write_paused:
             self._transport.pause_reading()
         else:
             self._transport.resume_reading()
@@ -311,7 +348,7 @@ class HttpConnection(asyncio.Protocol):
         the reply, so input is discarded until the client closes or the deadline passes."""
         self._state.application.flush_replies()
         self._state.application.count_error(error.http_status)
-        self._write_final_reply(encode_error_reply(error))
+        self._write_final_reply(self._state.encode_error(error))
         self._stop_input()
         if self._transport.can_write_eof():
             self._transport.write_eof()
