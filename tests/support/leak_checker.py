@@ -85,9 +85,9 @@ class TraceableRows:
     def find_covered_queries(self, content):
         return {variable[0] for sums in self.decode_sums(content).values() for entry in sums for variable in entry}
 
-    def find_leaks(self, uploads):
+    def find_leaks(self, uploads, min_centroid_size=MIN_CENTROID_SIZE, min_cell_size=MIN_CELL_SIZE):
         decoded = [self.decode_sums(content) for content in uploads]
-        floors = {"embedding": MIN_CENTROID_SIZE, "quality": MIN_CELL_SIZE, "cost": MIN_CELL_SIZE}
+        floors = {"embedding": min_centroid_size, "quality": min_cell_size, "cost": min_cell_size}
         return [
             Leak(field, queries)
             for field, floor in floors.items()

@@ -1,9 +1,9 @@
 """The release ledger in memory: which queries and evaluations a firm has frozen, and in which sums.
 
 Invariants:
-- A query is in at most one group, and an evaluation in at most one cell. Membership never changes.
+- A query is in at most one group, and an evaluation in at most one cell. Groups and cells never split.
 - Every transmitted value is a sum of whole groups or whole cells.
-- Queries, evaluations, groups and cells are only appended, so their indices are permanent.
+- Queries and evaluations are only appended. So are groups and cells, until a floor increase merges them.
 
 An evaluation is a pair of a distinct query and a model. Rows that repeat the pair share one evaluation.
 """

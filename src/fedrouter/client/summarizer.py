@@ -11,6 +11,7 @@ import numpy as np
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
 from fedrouter.client.clusters import ClusterSet
 from fedrouter.client.encoding import add_rows
+from fedrouter.client.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.groups import freeze_waiting_queries
 from fedrouter.client.ingestion import ingest_log
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger, LedgerHeader
@@ -141,6 +142,7 @@ def create_summary(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"firm_id={firm_id!r}, expected 1 to 128 printable characters") from error
     ledger.bind_identity(firm_id, embedding_space)
+    merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
     if excluded_hashes := get_excluded_hashes(source):
         erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
@@ -183,12 +185,16 @@ def _freeze_evidence(ledger: Ledger, settings: ReleaseSettings, min_time_ms: int
     freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
     evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
     masses = _update_cluster_masses(ledger, evidence)
-    if masses[masses < settings.min_centroid_size].sum() <= _MAX_STRANDED_SHARE * masses.sum():
-        return evidence
-    ClusterSet(ledger, settings, None).save_clusters(enforce_floor=True)
-    freeze_waiting_queries(ledger, settings.min_centroid_size)
-    freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
-    return find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+    if masses[masses < settings.min_centroid_size].sum() > _MAX_STRANDED_SHARE * masses.sum():
+        ClusterSet(ledger, settings, None).save_clusters(enforce_floor=True)
+        freeze_waiting_queries(ledger, settings.min_centroid_size)
+        freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
+        evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+    if merge_small_sums(ledger, settings, evidence.is_group_live, evidence.is_cell_live):
+        evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
+    evidence.is_group_live[ledger.groups.values["size"] < settings.min_centroid_size] = False
+    evidence.is_cell_live[ledger.cells.values["size"] < settings.min_cell_size] = False
+    return evidence
 
 
 def _update_cluster_masses(ledger: Ledger, evidence: LiveEvidence) -> Array:

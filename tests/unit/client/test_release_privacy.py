@@ -35,6 +35,7 @@ class History:
         self.removed_rows, self.erased_queries = self.log[:0], set()
         self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(thread_count=1)
         self.first_sequence = 0
+        self.upload_settings = []
 
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
@@ -84,7 +85,7 @@ class History:
         self.models = tuple(rng.permutation(TRACEABLE_MODELS)[: 5 + size % 4].tolist())
 
     def change_settings(self, size, rng):
-        floors = {"min_centroid_size": int(rng.integers(20, 40)), "min_cell_size": int(rng.integers(5, 8))}
+        floors = {"min_centroid_size": int(rng.integers(20, 70)), "min_cell_size": int(rng.integers(5, 13))}
         self.settings = ReleaseSettings(**floors, max_centroid_count=1 + size % 6, thread_count=1)
 
     def erase_queries(self, size, rng):
@@ -125,6 +126,7 @@ class History:
         with suppress(InvalidLogError):
             options = {"models": self.models, "state_directory": self.directory, "settings": self.settings}
             self.uploads.append(summarize_log(self.log, firm_id="firm", **options).to_bytes())
+            self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
 
     def _append_evaluations(self, queries, models):
@@ -168,3 +170,6 @@ def test_no_combination_of_uploads_isolates_too_few_queries(initial_count, steps
                 history.release_summary()
     assert history.tracer.find_covered_queries(history.uploads[0]) == set(range(initial_count))
     assert history.tracer.find_leaks(history.uploads) == []
+    for floors, run in itertools.groupby(zip(history.upload_settings, history.uploads, strict=True), lambda x: x[0]):
+        uploads = [content for _, content in run]
+        assert history.tracer.find_leaks(uploads, floors.min_centroid_size, floors.min_cell_size) == []
