@@ -7,7 +7,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger import NO_INDEX, Array, Ledger
-from fedrouter.client.near_copies import compute_max_copy_distance, find_cell_starts
+from fedrouter.client.near_copies import CELL_COPY, CELL_START, compute_max_copy_distance, find_cell_roles
 
 # Smaller differences are rounding by another export format, not edits.
 _QUALITY_TOLERANCE = 0.006
@@ -56,13 +56,13 @@ def freeze_cells(ledger: Ledger, values: CurrentValues, min_size: int, min_time_
     members, member_queries, buckets = selection[:, :member_count]
     distances = [compute_max_copy_distance(mean, 1, ledger.origin.values) for mean in ledger.cluster_centers.values]
     max_distances = np.array(distances, np.int64).repeat(model_count)
-    is_start = find_cell_starts(ledger.signatures.values, member_queries, buckets, max_distances, min_size)
+    roles = find_cell_roles(ledger.signatures.values, member_queries, buckets, max_distances, min_size)
     first_cell = cells.count
-    cells.extend(int(np.count_nonzero(is_start))).view(np.uint8)[:] = 0
+    cells.extend(int(np.count_nonzero(roles == CELL_START))).view(np.uint8)[:] = 0
     _cut_cells(
         (evaluations, ledger.queries.values, cells.values),
         values,
-        (members, buckets, is_start),
+        (members, buckets, roles),
         first_cell,
         len(max_distances),
     )
@@ -95,18 +95,20 @@ def _cut_cells(
     bucket_count: int,
 ) -> None:
     evaluations, queries, cells = records
-    members, buckets, is_start = selection
+    members, buckets, roles = selection
     open_cells = np.full(bucket_count, NO_INDEX, np.int64)
     for position in range(len(members)):
         index, bucket = members[position], buckets[position]
         evaluation, cell = evaluations[index], open_cells[bucket]
-        if is_start[position]:
+        if roles[position] == CELL_START:
             cell = open_cells[bucket] = next_cell
             cells[cell].cluster, cells[cell].model = queries[evaluation.query].cluster, evaluation.model
             next_cell += 1
-        if cell != NO_INDEX:
+        evaluation.cell = cell
+        # A copy keeps row_count=0 and zero values. With votes, many copies would outweigh the other members.
+        if cell != NO_INDEX and roles[position] != CELL_COPY:
             cells[cell].size += 1
-            evaluation.cell, evaluation.row_count = cell, min(values.row_counts[index], _MAX_ROW_COUNT)
+            evaluation.row_count = min(values.row_counts[index], _MAX_ROW_COUNT)
             evaluation.quality, evaluation.cost = values.quality[index], values.cost[index]
 
 
@@ -120,7 +122,7 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> N
         is_edited = (edited_fields & field) > 0
         # The spare last entry is for NO_INDEX.
         is_candidate = np.bincount(evaluations["cell"][is_edited], minlength=len(cells) + 1) >= min_size
-        members = np.flatnonzero(is_candidate[evaluations["cell"]])
+        members = np.flatnonzero(is_candidate[evaluations["cell"]] & (evaluations["row_count"] > 0))
         members = members[np.argsort(evaluations["cell"][members], kind="stable")]
         candidates = np.flatnonzero(is_candidate)
         sizes = cells["size"][candidates]

@@ -1,13 +1,14 @@
 """Keeps noisy copies of one query from filling a group or a cell.
 
-The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries and keep their
-votes, but only members that are far from each other count toward a floor. See journal/query-identity.md.
+The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries, but only
+members that are far from each other count toward a floor, and in a cell a member and its copies have at most two
+votes. See journal/query-identity.md.
 """
 
 import numpy as np
 from numba import njit
 
-from fedrouter.client.ledger import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT, Array
+from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array
 from fedrouter.client.missing_queries import compute_distance
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
@@ -17,6 +18,8 @@ _COPY_ANGLE = float(np.arccos(0.99))
 _STANDARD_DEVIATION_COUNT = 3
 # In a compact cluster, that margin would cover most pairs of distinct queries.
 _MAX_SHARE_OF_TYPICAL_DISTANCE = 0.7
+# The roles of an evaluation in its cell. Every other member is 0.
+CELL_START, CELL_COPY = 1, 2
 
 
 @njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
@@ -62,24 +65,32 @@ def find_group_copies(
 
 
 @njit(cache=True, nogil=True)
-def find_cell_starts(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
-    """Mark the first position of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
+def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
+    """Mark the start of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
 
-    The ledger keeps no embedding of a grouped query, so the signatures decide alone.
+    Also mark every copy of a member after the first. The ledger keeps no embedding of a grouped query, so the signatures
+    decide alone.
     """
-    is_start = np.zeros(len(queries), np.bool_)
+    roles = np.zeros(len(queries), np.uint8)
     counted_queries = np.empty((len(max_distances), min_size), np.int32)
+    has_copy = np.zeros((len(max_distances), min_size), np.bool_)
     counts, starts = np.zeros(len(max_distances), np.int64), np.zeros(len(max_distances), np.int64)
     for position in range(len(queries)):
         query, bucket = queries[position], buckets[position]
-        count, is_copy = counts[bucket], False
+        count, original = counts[bucket], NO_INDEX
         for index in range(count):
             distance = compute_distance(signatures, counted_queries[bucket, index], signatures, query)
-            is_copy |= distance <= max_distances[bucket]
-        if not is_copy:
+            if distance <= max_distances[bucket]:
+                original = index
+                break
+        if original != NO_INDEX:
+            roles[position] = CELL_COPY * has_copy[bucket, original]
+            has_copy[bucket, original] = True
+        else:
+            has_copy[bucket, count] = False
             if count == 0:
                 starts[bucket] = position
             counted_queries[bucket, count], counts[bucket] = query, count + 1
             if count + 1 == min_size:
-                is_start[starts[bucket]], counts[bucket] = True, 0
-    return is_start
+                roles[starts[bucket]], counts[bucket] = CELL_START, 0
+    return roles

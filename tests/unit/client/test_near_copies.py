@@ -68,3 +68,15 @@ def test_rotated_log_is_not_taken_for_a_reembedded_one(shared_mean_norm):
 def test_distinct_queries_of_compact_topics_fill_cells():
     """Two queries of a topic are at cosine 0.975."""
     assert summarize_rows(create_anonymous_rows(600, 0, noise=0.16)).counts.sum() >= 540
+
+
+@pytest.mark.parametrize("shared_mean_norm", [0, 2])
+def test_noisy_copies_do_not_outweigh_the_other_queries_of_a_cell(shared_mean_norm):
+    rows, ledger = create_anonymous_rows(200, shared_mean_norm, models=["small"]), Ledger()
+    copies = embed_again(rows[[0] * 200], 0.999).replace_columns(model="large", quality=1.0)
+    log = rows + copies + rows[1:9].replace_columns(model="large", quality=0.0)
+    summary = summarize_rows(log, ledger, max_centroid_count=1)
+    assert (summary.counts[0, 2], summary.quality_sums[0, 2]) == (10, 2.0)
+    assert_same_content(summarize_rows(log, ledger, max_centroid_count=1), summary)
+    corrected = summarize_rows(log.replace_columns(cost=log.cost / 100), ledger, max_centroid_count=1)
+    np.testing.assert_allclose(corrected.cost_sums, summary.cost_sums / 100, 1e-5)
