@@ -99,6 +99,11 @@ class RowEncoder:
         return EncodedRows(*(buffer[:row_count] for buffer in self._buffers))
 
 
+def compute_signatures(embeddings: NDArray[np.float32], origin: NDArray[np.int16]) -> NDArray[np.uint64]:
+    """Return the [n, SIGNATURE_WORD_COUNT] signatures of `embeddings` in a ledger with `origin`."""
+    return RowEncoder(origin, len(embeddings), None).encode_rows([embeddings]).signatures
+
+
 def _create_product(matrix: NDArray[np.int8]) -> MatrixProduct:
     """Return a product of one tile. Its result is valid until the thread's next product."""
     session = create_product_session(matrix, is_signed=True)
