@@ -7,7 +7,9 @@ from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableArrays, TableData, TableHeader
 
 
-def create_table_data(version=1, models=("a", "b", "c"), region_count=32, dimension=256, feature_count=4, seed=0):
+def create_table_data(
+    version=1, models=("a", "b", "c"), region_count=32, dimension=256, feature_count=4, seed=0, curvature_count=0
+):
     rng = np.random.default_rng(seed)
     row_shape, slope_shape = (region_count + 1, len(models)), (2, feature_count, len(models))
     region_vectors = rng.integers(-127, 128, (region_count, dimension), np.int8)
@@ -27,6 +29,8 @@ def create_table_data(version=1, models=("a", "b", "c"), region_count=32, dimens
         region_centers=(0.8 * region_vectors / np.linalg.norm(region_vectors, axis=1)[:, None]).astype(np.float16),
         region_weights=np.full(region_count, 1 / region_count, np.float32),
         region_ages=np.zeros(region_count, np.uint8),
+        curvature_directions=rng.normal(0, 0.01, (2, feature_count, curvature_count)).astype(np.float32),
+        quality_curvatures=rng.normal(0, 0.1, (2, curvature_count, len(models))).astype(np.float32),
     )
     space = EmbeddingSpace(dimension=dimension)
     return TableData(TableHeader(version=version, models=parse_model_pool(models), embedding_space=space), arrays)

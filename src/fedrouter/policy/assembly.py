@@ -59,6 +59,7 @@ def assemble_arrays(
         slopes = regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales
         return np.concatenate([slopes, np.zeros_like(slopes[:1])]).astype(np.float32)
 
+    group_count = int(design.region_groups.max()) + 1
     return TableArrays(
         region_vectors=region_vectors,
         min_region_scores=min_region_scores,
@@ -67,6 +68,8 @@ def assemble_arrays(
         slope_groups=np.append(design.region_groups, design.region_groups.max() + 1).astype(np.int32),
         quality_slopes=convert_slopes(quality),
         cost_slopes=convert_slopes(cost),
+        curvature_directions=np.zeros((group_count + 1, len(scales), 0), np.float32),
+        quality_curvatures=np.zeros((group_count + 1, 0, design.model_count), np.float32),
         quality_scores=invert_quality_link(_append_mean_row(qualities, weights).astype(np.float64)).astype(np.float32),
         quality_margins=margins,
         costs=_append_mean_row(costs, weights),

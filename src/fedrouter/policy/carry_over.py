@@ -85,6 +85,11 @@ def carry_over_regions(
         old_slopes = np.einsum("of,gom->gfm", projection, getattr(previous, name)[old_groups])
         new_slopes = values[current.slope_groups[nearest[carried[first_indices]]]]
         arrays[name] = np.concatenate([values, np.where(is_model_renewed, new_slopes, old_slopes).astype(np.float32)])
+    # A renewed model's curvatures belong to this round's directions, so it has none in a carried region.
+    old_curvatures = np.where(is_model_renewed, 0, previous.quality_curvatures[old_groups])
+    old_directions = projection.T @ previous.curvature_directions[old_groups]
+    arrays["quality_curvatures"] = _join_groups(current.quality_curvatures, old_curvatures)
+    arrays["curvature_directions"] = _join_groups(current.curvature_directions, old_directions)
     centers, weights = (
         join_rows(new_centers, old_centers[carried]),
         join_rows(current.region_weights, previous.region_weights[carried]),
@@ -101,6 +106,14 @@ def carry_over_regions(
         region_weights=weights / weights.sum(),
         region_ages=join_rows(current.region_ages, previous.region_ages[carried] + 1),
     )
+
+
+def _join_groups(values: NDArray[np.float32], old_values: NDArray[Any]) -> NDArray[np.float32]:
+    """Concatenate two arrays of slope groups. Zeros pad the one with fewer curvatures."""
+    joined = np.zeros((len(values) + len(old_values), *np.maximum(values.shape, old_values.shape)[1:]), np.float32)
+    joined[: len(values), : values.shape[1], : values.shape[2]] = values
+    joined[len(values) :, : old_values.shape[1], : old_values.shape[2]] = old_values
+    return joined
 
 
 def _find_weakened_regions(previous: TableArrays, evidence: Evidence, executor: Executor) -> NDArray[np.bool_]:

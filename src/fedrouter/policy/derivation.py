@@ -10,7 +10,8 @@ from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 
 _PER_MODEL_ARRAYS = (
-    "quality_slopes", "cost_slopes", "quality_scores", "quality_margins", "costs", "sample_counts", "firm_counts",
+    "quality_slopes", "cost_slopes", "quality_curvatures", "quality_scores", "quality_margins", "costs",
+    "sample_counts", "firm_counts",
 )  # fmt: skip
 
 

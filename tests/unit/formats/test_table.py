@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import InvalidTableError, SignatureError
-from fedrouter.formats.signatures import derive_public_key, generate_private_key
+from fedrouter.formats.signatures import SIGNATURE_SIZE, derive_public_key, generate_private_key
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.table import load_table
 from tests.support.samples import create_table_data
@@ -13,10 +13,12 @@ from tests.support.samples import create_table_data
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures" / "table-v1.table"
 
 
-def test_signed_table_round_trips_and_detects_a_changed_byte():
+@pytest.mark.parametrize(("curvature_count", "format_version"), [(0, 1), (3, 2)])
+def test_signed_table_round_trips_and_detects_a_changed_byte(curvature_count, format_version):
     private_key = generate_private_key()
     public_key = derive_public_key(private_key)
-    content = create_table_data(version=5).to_bytes(private_key)
+    content = create_table_data(version=5, curvature_count=curvature_count).to_bytes(private_key)
+    assert content[8] == format_version
     data, proof = decode_table(content, public_key)
     assert (proof.version, data.to_bytes(private_key)) == (5, content)
     with pytest.raises(SignatureError):
@@ -36,6 +38,16 @@ def test_invalid_array_is_refused(name, value, message):
     data = create_table_data()
     with pytest.raises(InvalidTableError, match=f"{name}.*{message}"):
         TableData(data.header, replace(data.arrays, **{name: np.full_like(getattr(data.arrays, name), value)}))
+
+
+def test_too_many_curvatures_are_refused():
+    with pytest.raises(InvalidTableError, match="curvature_count=5"):
+        create_table_data(curvature_count=5)
+
+
+def test_version_1_fixture_encodes_to_the_same_bytes():
+    content = FIXTURE_PATH.read_bytes()
+    assert decode_table(content)[0].to_bytes()[:-SIGNATURE_SIZE] == content[:-SIGNATURE_SIZE]
 
 
 def test_version_1_fixture_gives_the_recorded_decision_bit_for_bit():
