@@ -10,7 +10,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy.reference import MAX_LINK_SCORE
+from fedrouter.policy.reference import MAX_CURVATURE_POSITION, MAX_LINK_SCORE
 
 STATUS_OK = 0
 STATUS_NOT_FINITE = 1
@@ -44,7 +44,8 @@ class PackedTable(NamedTuple):
 
     matrix: NDArray[np.int8]  # [K + F, D]: region vectors, then feature vectors.
     rows: NDArray[np.float32]  # [K + 1, 2 + F + 3 M]: min score, slope group, feature means, scores, costs, margins.
-    slopes: NDArray[np.float32]  # [G, F, 2 M or more]: quality slopes, cost slopes, then zeros.
+    slopes: NDArray[np.float32]  # [G, F, 2 M + R or more]: quality slopes, cost slopes, curvature directions, zeros.
+    curvatures: NDArray[np.float32]  # [G, R, M]
 
 
 def pack_table(table: TableData) -> PackedTable:
@@ -58,11 +59,12 @@ def pack_table(table: TableData) -> PackedTable:
         arrays.costs * price_factors,
         arrays.quality_margins,
     )
-    padding = np.zeros((*arrays.cost_slopes.shape[:2], -2 * len(price_factors) % _SLOPE_ALIGNMENT), np.float32)
+    slopes = np.concatenate([arrays.quality_slopes, arrays.cost_slopes, arrays.curvature_directions], axis=2)
     return PackedTable(
         np.concatenate([arrays.region_vectors, arrays.feature_vectors]),
         np.column_stack(columns).astype(np.float32, order="C"),
-        np.ascontiguousarray(np.concatenate([arrays.quality_slopes, arrays.cost_slopes, padding], axis=2)),
+        np.ascontiguousarray(np.pad(slopes, ((0, 0), (0, 0), (0, -slopes.shape[2] % _SLOPE_ALIGNMENT)))),
+        arrays.quality_curvatures.copy(),
     )
 
 
@@ -127,7 +129,7 @@ def _apply_cost_link(score: Any) -> Any:
 
 @njit(cache=True, error_model="numpy")
 def _compute_scores(
-    queries: Array, products: Array, rows: Array, slopes: Array, decisions: Array, estimates: Array
+    queries: Array, products: Array, rows: Array, slopes: Array, curvatures: Array, decisions: Array, estimates: Array
 ) -> None:
     """Set each decision's region and flags. Fill `estimates` [4, M, n]: quality score, cost score, cost and margin."""
     region_count, feature_count, model_count = len(rows) - 1, slopes.shape[1], estimates.shape[1]
@@ -177,6 +179,11 @@ def _compute_scores(
             offset = offsets[feature]
             for index in range(len(scores)):
                 scores[index] += offset * group_slopes[feature, index]
+        for term in range(curvatures.shape[1]):
+            position = min(np.abs(scores[2 * model_count + term]), np.float32(MAX_CURVATURE_POSITION))
+            factor = position * position - np.float32(1)
+            for model in range(model_count):
+                scores[model] += factor * curvatures[int(values[1]), term, model]
         for model in range(model_count):
             estimates[0, model, row] = scores[model]
             estimates[1, model, row] = scores[model_count + model]
@@ -248,12 +255,12 @@ def _rank_models(qualities: Array, costs: Array, margins: Array, parameters: Arr
 
 @njit(cache=True, error_model="numpy")
 def choose_models(
-    queries: Array, products: Array, parameters: Array, rows: Array, slopes: Array, decisions: Array
+    queries: Array, products: Array, parameters: Array, rows: Array, slopes: Array, curvatures: Array, decisions: Array
 ) -> None:
     """Complete each decision whose status is STATUS_OK. A single row of `parameters` applies to all queries."""
     model_count = (rows.shape[1] - 2 - slopes.shape[1]) // 3
     estimates = np.empty((4, model_count, len(queries)), np.float32)
-    _compute_scores(queries, products, rows, slopes, decisions, estimates)
+    _compute_scores(queries, products, rows, slopes, curvatures, decisions, estimates)
     values, one = estimates.reshape(4, model_count * len(queries)), np.float32(1)
     for index in range(values.shape[1]):
         values[0, index] = one / (one + _apply_cost_link(-values[0, index]))
@@ -264,11 +271,18 @@ def choose_models(
 
 @njit(cache=True, error_model="numpy")
 def decide_queries(
-    embeddings: Array, parameters: Array, matrix: Array, rows: Array, slopes: Array, queries: Array, decisions: Array
+    embeddings: Array,
+    parameters: Array,
+    matrix: Array,
+    rows: Array,
+    slopes: Array,
+    curvatures: Array,
+    queries: Array,
+    decisions: Array,
 ) -> None:
     """Run all three steps in one call, which is fastest for very small batches."""
     quantize_queries(embeddings, queries, decisions)
-    choose_models(queries, multiply_queries(queries, matrix), parameters, rows, slopes, decisions)
+    choose_models(queries, multiply_queries(queries, matrix), parameters, rows, slopes, curvatures, decisions)
 
 
 @njit(cache=True, error_model="numpy")
@@ -282,6 +296,7 @@ def decide_query(
     matrix: Array,
     rows: Array,
     slopes: Array,
+    curvatures: Array,
 ) -> tuple[int, int, int, int, float, float]:
     """Return the fields of DECISION_DTYPE for one embedding, without arrays allocated by the interpreter."""
     parameters, decisions = np.empty(1, PARAMETER_DTYPE), np.empty(1, DECISION_DTYPE)
@@ -289,5 +304,5 @@ def decide_query(
     entry.cost_weight, entry.min_quality, entry.max_cost = cost_weight, min_quality, max_cost
     entry.allowed_mask, entry.explore = allowed_mask, explore
     queries = np.empty((1, len(embedding)), np.uint8)
-    decide_queries(embedding.reshape(1, -1), parameters, matrix, rows, slopes, queries, decisions)
+    decide_queries(embedding.reshape(1, -1), parameters, matrix, rows, slopes, curvatures, queries, decisions)
     return decision.status, decision.flags, decision.region, decision.ranking, decision.quality, decision.cost

@@ -14,6 +14,8 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 
 # Larger scores are clipped, which keeps both link functions finite.
 MAX_LINK_SCORE = 32.0
+# In standard deviations. A quadratic term is constant beyond it, which bounds its effect on an unusual query.
+MAX_CURVATURE_POSITION = 2.5
 
 
 class Estimates(NamedTuple):
@@ -63,18 +65,26 @@ def compute_estimates(table: TableData, embeddings: NDArray[np.float32]) -> Esti
     regions = region_scores.argmax(axis=1)
     is_unfamiliar = region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions]
     features = (queries @ arrays.feature_vectors.T.astype(np.float64)) * inverse_norms[:, None]
-    return _evaluate_regions(table, regions, is_unfamiliar, features.astype(np.float32))
+    return _evaluate_regions(table, regions, is_unfamiliar, features.astype(np.float32), has_curvatures=True)
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
-    """Return the estimates at means of unit queries, such as centroids. Unlike queries, they are not rescaled."""
+    """Return the estimates at means of unit queries, such as centroids. Unlike queries, they are not rescaled.
+
+    The quadratic terms have a mean of 0 over a region's queries, so they are left out.
+    """
     regions = (centers @ table.arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
     features = centers @ table.arrays.feature_vectors.T.astype(np.float32)
-    return _evaluate_regions(table, regions, np.zeros(len(centers), bool), features)
+    return _evaluate_regions(table, regions, np.zeros(len(centers), bool), features, has_curvatures=False)
 
 
 def _evaluate_regions(
-    table: TableData, regions: NDArray[np.int64], is_unfamiliar: NDArray[np.bool_], features: NDArray[np.float32]
+    table: TableData,
+    regions: NDArray[np.int64],
+    is_unfamiliar: NDArray[np.bool_],
+    features: NDArray[np.float32],
+    *,
+    has_curvatures: bool,
 ) -> Estimates:
     arrays = table.arrays
     rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
@@ -82,9 +92,14 @@ def _evaluate_regions(
     groups = arrays.slope_groups[rows]
     quality_scores = arrays.quality_scores[rows]
     cost_scores = np.zeros_like(quality_scores)
+    positions = np.zeros((len(rows), arrays.curvature_directions.shape[2]), np.float32)
     for feature_index in range(offsets.shape[1]):
         quality_scores += offsets[:, feature_index, None] * arrays.quality_slopes[groups, feature_index]
         cost_scores += offsets[:, feature_index, None] * arrays.cost_slopes[groups, feature_index]
+        positions += offsets[:, feature_index, None] * arrays.curvature_directions[groups, feature_index]
+    if has_curvatures:
+        for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
+            quality_scores += (position * position - 1)[:, None] * arrays.quality_curvatures[groups, index]
     price_factors = np.array([model.price_factor for model in table.header.models], np.float32)
     cost = arrays.costs[rows] * price_factors * apply_cost_link(cost_scores)
     return Estimates(regions, is_unfamiliar, apply_quality_link(quality_scores), cost, arrays.quality_margins[rows])

@@ -130,18 +130,18 @@ class RoutingTable:
         """
         row_count = len(embeddings)
         queries, decisions = np.empty(embeddings.shape, np.uint8), np.empty(row_count, kernels.DECISION_DTYPE)
-        matrix, rows, slopes = self._packed
+        matrix, rows, slopes, curvatures = self._packed
         if row_count * matrix.size < _MIN_ONNX_PRODUCT_SIZE:
             # A read-only array has another Numba type, whose compilation would stall this call for seconds.
             embeddings = embeddings if embeddings.flags.writeable else embeddings.copy()
-            kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, queries, decisions)
+            kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, curvatures, queries, decisions)
             return queries, decisions
         kernels.quantize_queries(embeddings, queries, decisions)
         for start in range(0, row_count, _CHUNK_ROW_COUNT):
             chunk = slice(start, start + _CHUNK_ROW_COUNT)
             chunk_queries, chunk_parameters = queries[chunk], parameters if len(parameters) == 1 else parameters[chunk]
             products = self._matrix_product(chunk_queries)
-            kernels.choose_models(chunk_queries, products, chunk_parameters, rows, slopes, decisions[chunk])
+            kernels.choose_models(chunk_queries, products, chunk_parameters, rows, slopes, curvatures, decisions[chunk])
         return queries, decisions
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:

@@ -13,9 +13,9 @@ from fedrouter.policy.table import RoutingTable
 from tests.support.samples import create_table_data
 
 
-def create_table(**arrays):
+def create_table(curvature_count=0, **arrays):
     """Region 0 is the x axis and region 1 the y axis. The one feature is z. All estimates start equal."""
-    data = create_table_data(region_count=2, dimension=3, feature_count=1)
+    data = create_table_data(region_count=2, dimension=3, feature_count=1, curvature_count=curvature_count)
     defaults = {
         "region_vectors": [[100, 0, 0], [0, 100, 0]],
         "min_region_scores": 50,
@@ -54,6 +54,28 @@ def test_slopes_move_estimates_within_a_region():
     assert decision.model == "b"
     assert (decision.expected_quality, decision.expected_cost) == pytest.approx((expit(1), 0.01 * np.exp(0.5)), 3e-3)
     assert table.route([4, 0, -3], cost_weight=0).model == "c"
+
+
+@pytest.mark.parametrize(("query", "factor"), [([1, 0, 0], -1), ([127, 0, -50], 2.355), ([4, 0, 3], 5.25)])
+def test_curvature_adds_the_clipped_square_of_the_position_minus_1(query, factor):
+    # The positions are 5 z: 0, -1.83, and 3, which is clipped to 2.5.
+    table = RoutingTable(create_table(1, curvature_directions=5, quality_curvatures=[0, 0.2, 0]))
+    decision = table.route(query, allowed_models=["b"])
+    assert (decision.expected_quality, decision.expected_cost) == pytest.approx((expit(0.2 * factor), 0.01), 3e-3)
+
+
+@pytest.mark.parametrize("batch_size", [1, 7, 300])
+@pytest.mark.parametrize(("model_count", "curvature_count"), [(3, 1), (14, 4), (15, 3)])
+def test_kernel_matches_the_reference_with_curvatures(model_count, curvature_count, batch_size):
+    models = [f"model-{index}" for index in range(model_count)]
+    data = create_table_data(models=models, feature_count=7, curvature_count=curvature_count)
+    queries = np.random.default_rng(0).normal(size=(batch_size, 256)).astype(np.float32)
+    estimates = reference.compute_estimates(data, queries)
+    choices = reference.choose_models(data, estimates, 10.0)
+    table = RoutingTable(data)
+    assert table.route_batch(queries).models == [models[index] for index in choices]
+    qualities = [table.route(query).expected_quality for query in queries]
+    assert qualities == estimates.quality[np.arange(batch_size), choices].tolist()
 
 
 def test_unfamiliar_query_gets_the_cooperative_wide_estimates():
