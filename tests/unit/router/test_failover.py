@@ -114,12 +114,26 @@ def test_stall_of_the_client_itself_causes_no_hedge():
     assert call.advance(call.wake_time) not in (None, node)
 
 
-def test_client_whose_timers_are_always_late_hedges_within_half_of_the_timeout():
+def test_client_whose_timers_are_always_late_postpones_its_hedge_only_once():
     call = Call(Simulation(5, 5).pool, wire.create_route_request([1.0], 10.0, {}), 100.0)
     call.advance(100.0)
     while call.advance(now := call.wake_time + 0.01) is None:
         pass
-    assert 101 < now < 105.01
+    assert now == pytest.approx(100.045)
+
+
+@pytest.mark.parametrize(("failure_seconds", "max_recovery_seconds"), [(0.01, 0.03), (0.2, 0.25), (30, 0.51)])
+def test_suspension_grows_with_the_duration_of_the_failure(failure_seconds, max_recovery_seconds):
+    simulation = Simulation(REFUSED, 5)
+    while simulation.now < 100 + failure_seconds:
+        simulation.get_versions(1)
+        simulation.now += 0.001
+    assert simulation.attempt_counts[0] <= 6 + 2 * failure_seconds
+    simulation.behaviors[0] = 5
+    while simulation.pool.nodes[0].probe_time:
+        simulation.get_versions(1)
+        simulation.now += 0.001
+    assert simulation.now - 100 - failure_seconds <= max_recovery_seconds
 
 
 def test_lagging_node_is_used_only_when_no_other_answers():
@@ -169,7 +183,9 @@ def test_feedback_is_unknown_only_if_every_node_says_so():
         Simulation((404, "not_found"), REFUSED).send_request(request)
 
 
-@pytest.mark.parametrize("url", ["http://router.example:8700", "127.0.0.1:8700", "http://127.0.0.1:port"])
+@pytest.mark.parametrize(
+    "url", ["http://router.example:8700", "127.0.0.1:8700", "http://127.0.0.1:port", "https://a..b"]
+)
 def test_invalid_url_and_plain_http_off_loopback_are_refused(url):
     with pytest.raises(InvalidInputError, match="url="):
         NodePool([url], "token")

@@ -1,29 +1,46 @@
-"""The connections of an `AsyncRouterClient` to one node."""
+"""The connections of an `AsyncRouterClient` to one node. journal/routing-client.md explains the limits."""
 
 import asyncio
 import collections
+import itertools
 import ssl
+import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from fedrouter.router.client.nodes import Node
-from fedrouter.router.client.wire import ReplyParser
+from fedrouter.router.client.wire import Reply, ReplyParser
 
-# Without these limits, every request that waits starts a TLS handshake, which delays the next ones: a short stall
-# then becomes a lasting collapse.
-_MAX_CONNECTION_COUNT = 256
-_MAX_CONNECTING_COUNT = 2
+Outcome = Reply | OSError
 
-Outcome = tuple[int, bytes] | OSError
+
+class ConnectionLimits(NamedTuple):
+    """A connection's depth is the number of its unanswered requests.
+
+    Without `max_connecting_count`, every request that waits starts a TLS handshake, which delays the next ones.
+    """
+
+    max_depth: int
+    max_connection_count: int
+    max_connecting_count: int
+
+
+PIPELINED_LIMITS = ConnectionLimits(max_depth=64, max_connection_count=32, max_connecting_count=1)
+EXCLUSIVE_LIMITS = ConnectionLimits(max_depth=1, max_connection_count=256, max_connecting_count=2)
+# If every connection is this deep, one more is opened. It may reach another worker of the node, and a proxy handles
+# the requests of one connection one at a time.
+_BUSY_DEPTH = 8
 
 
 class Attempt:
     """One request to one node. `report` is None once the attempt has ended or was abandoned."""
 
-    __slots__ = ("connection", "content", "is_reused", "node", "report")
+    __slots__ = ("connection", "content", "is_reused", "pool", "report", "send_time")
 
-    def __init__(self, node: Node, content: bytes, report: "Callable[[Attempt, Outcome], None]") -> None:
-        self.node, self.content = node, content
+    send_time: float
+
+    def __init__(self, pool: "ConnectionPool", content: bytes, report: "Callable[[Attempt, Outcome], None]") -> None:
+        self.pool, self.content = pool, content
         self.report: Callable[[Attempt, Outcome], None] | None = report
         self.connection: _Connection | None = None
         self.is_reused = False
@@ -34,128 +51,159 @@ class Attempt:
             report(self, outcome)
 
 
-class AsyncConnections:
-    """An attempt takes the first connection that becomes free or is opened."""
+class ConnectionPool:
+    """Attempts wait here until `send_attempts` finds a connection for them, and then share one write."""
 
-    def __init__(self, node: Node, tls_context: ssl.SSLContext | None, timeout_seconds: float) -> None:
-        self.loop = asyncio.get_running_loop()
-        self._node, self._timeout_seconds = node, timeout_seconds
+    def __init__(
+        self,
+        node: Node,
+        limits: ConnectionLimits,
+        tls_context: ssl.SSLContext | None,
+        stall_seconds: float,
+        timeout_seconds: float,
+    ) -> None:
+        """A connection whose oldest request has waited for `stall_seconds` may be dead, and is avoided."""
+        self.node, self._limits = node, limits
+        self._loop = asyncio.get_running_loop()
+        self._stall_seconds, self._timeout_seconds = stall_seconds, timeout_seconds
         self._tls_context = tls_context if node.is_tls else None
-        self._connections: set[_Connection] = set()
-        self._idle_connections: dict[_Connection, None] = {}
+        self._connections: list[_Connection] = []
         self._connect_tasks: set[asyncio.Task[None]] = set()
-        self._waiting_attempts: dict[Attempt, None] = collections.OrderedDict()
+        self.waiting_attempts: dict[Attempt, None] = {}
 
-    def start_attempt(self, attempt: Attempt) -> None:
-        if self._idle_connections:
-            self._idle_connections.popitem()[0].send_request(attempt)
-        else:
-            self._waiting_attempts[attempt] = None
-            self._open_connections()
+    def send_attempts(self) -> None:
+        waiting_attempts, limits = self.waiting_attempts, self._limits
+        while waiting_attempts:
+            now = time.monotonic()
+            connection, depth = self._select_connection(now)
+            if connection is None or depth >= _BUSY_DEPTH:
+                self._open_connection()
+            if connection is None:
+                return
+            attempts = list(itertools.islice(waiting_attempts, limits.max_depth - depth))
+            for attempt in attempts:
+                del waiting_attempts[attempt]
+                attempt.connection, attempt.send_time = connection, now
+            connection.send_attempts(attempts)
 
     def abandon_attempt(self, attempt: Attempt) -> None:
-        """A late reply still returns the connection to the pool, which is cheaper than connecting again."""
+        """The connection stays open for a late reply, which is cheaper than connecting again."""
         attempt.report = None
-        self._waiting_attempts.pop(attempt, None)
+        self.waiting_attempts.pop(attempt, None)
         if attempt.connection is not None:
-            self.loop.call_later(self._timeout_seconds, attempt.connection.close_if_serving, attempt)
+            self._loop.call_later(self._timeout_seconds, attempt.connection.close_if_serving, attempt)
 
-    def add_free_connection(self, connection: "_Connection") -> None:
-        self._connections.add(connection)
-        if self._waiting_attempts:
-            attempt = next(iter(self._waiting_attempts))
-            del self._waiting_attempts[attempt]
-            connection.send_request(attempt)
-        else:
-            self._idle_connections[connection] = None
+    def add_connection(self, connection: "_Connection") -> None:
+        self._connections.append(connection)
+        self.send_attempts()
 
     def remove_connection(self, connection: "_Connection") -> None:
-        self._connections.discard(connection)
-        self._idle_connections.pop(connection, None)
-        self._open_connections()
+        if connection in self._connections:
+            self._connections.remove(connection)
+            self._loop.call_soon(self.send_attempts)
 
     def close(self) -> None:
         self._fail_waiting_attempts(ConnectionError("the client was closed"))
         for task in self._connect_tasks:
             task.cancel()
-        for connection in list(self._connections):
+        for connection in self._connections.copy():
             connection.close()
 
-    def _open_connections(self) -> None:
-        free_count = _MAX_CONNECTION_COUNT - len(self._connections)
-        while len(self._connect_tasks) < min(len(self._waiting_attempts), _MAX_CONNECTING_COUNT, free_count):
-            task = self.loop.create_task(self._connect())
+    def _select_connection(self, now: float) -> "tuple[_Connection | None, int]":
+        """Return the connection with the lowest depth, and that depth, or None if no connection has room."""
+        is_full = len(self._connections) >= self._limits.max_connection_count
+        best_connection, best_depth = None, self._limits.max_depth
+        for connection in self._connections:
+            attempts = connection.attempts
+            if not attempts:
+                return connection, 0
+            if len(attempts) < best_depth and (is_full or now - attempts[0].send_time < self._stall_seconds):
+                best_connection, best_depth = connection, len(attempts)
+        return best_connection, best_depth
+
+    def _open_connection(self) -> None:
+        connecting_count, limits = len(self._connect_tasks), self._limits
+        free_count = limits.max_connection_count - len(self._connections)
+        if connecting_count < min(len(self.waiting_attempts), limits.max_connecting_count, free_count):
+            task = self._loop.create_task(self._connect())
             self._connect_tasks.add(task)
             task.add_done_callback(self._finish_connect_task)
 
     async def _connect(self) -> None:
         try:
             async with asyncio.timeout(self._timeout_seconds):
-                await self.loop.create_connection(
-                    lambda: _Connection(self), self._node.host, self._node.port, ssl=self._tls_context
+                await self._loop.create_connection(
+                    lambda: _Connection(self), self.node.host, self.node.port, ssl=self._tls_context
                 )
         except OSError as error:
             self._fail_waiting_attempts(error)
 
     def _finish_connect_task(self, task: "asyncio.Task[None]") -> None:
         self._connect_tasks.discard(task)
-        if not task.cancelled():
-            self._open_connections()
+        self.send_attempts()
 
     def _fail_waiting_attempts(self, error: OSError) -> None:
-        for attempt in self._waiting_attempts:
+        attempts = list(self.waiting_attempts)
+        self.waiting_attempts.clear()
+        for attempt in attempts:
             attempt.finish(error)
-        self._waiting_attempts.clear()
 
 
 class _Connection(asyncio.Protocol):
-    """Carries one request at a time."""
+    """`attempts` holds the unanswered requests, in the order of their replies."""
 
     _transport: asyncio.Transport
 
-    def __init__(self, pool: AsyncConnections) -> None:
+    def __init__(self, pool: ConnectionPool) -> None:
         self._pool = pool
         self._parser = ReplyParser()
-        self._attempt: Attempt | None = None
-        self._has_replied = False
+        self.attempts: collections.deque[Attempt] = collections.deque()
+        # Whether the node may close the connection without having failed: it has replied, or the connection was idle.
+        self._is_reused = False
 
-    def send_request(self, attempt: Attempt) -> None:
-        self._attempt, attempt.connection, attempt.is_reused = attempt, self, self._has_replied
-        if not self._transport.is_closing():  # Otherwise `connection_lost` follows, and fails the attempt.
-            self._transport.write(attempt.content)
+    def send_attempts(self, attempts: list[Attempt]) -> None:
+        self.attempts.extend(attempts)
+        if not self._transport.is_closing():  # Otherwise `connection_lost` follows, and fails the attempts.
+            self._transport.write(b"".join([attempt.content for attempt in attempts]))
 
     def close(self) -> None:
         self._pool.remove_connection(self)
         self._transport.abort()
 
     def close_if_serving(self, attempt: Attempt) -> None:
-        if self._attempt is attempt:
+        if attempt in self.attempts:
             self.close()
 
     def connection_made(self, transport: Any) -> None:
         self._transport = transport
-        self._pool.add_free_connection(self)
+        self._pool.add_connection(self)
+        self._is_reused = not self.attempts
 
     def data_received(self, data: bytes) -> None:
-        attempt = self._attempt
-        if attempt is None:
-            self.close()
-            return
+        attempts = self.attempts
         try:
-            reply = self._parser.feed_data(data)
+            replies = self._parser.feed_data(data)
+            if not attempts or len(replies) > len(attempts):
+                raise ConnectionError("the node sent a reply without a request")
         except ConnectionError as error:
-            attempt.finish(error)
+            self._is_reused = False
+            self._fail_attempts(error)
             self.close()
             return
-        if reply is not None:
-            self._attempt, self._has_replied = None, True
-            attempt.finish(reply)
-            if self._parser.is_keep_alive:
-                self._pool.add_free_connection(self)
-            else:
-                self.close()
+        for reply in replies:
+            self._is_reused = True
+            attempts.popleft().finish(reply)
+        if not self._parser.is_keep_alive:
+            self.close()
+        elif self._pool.waiting_attempts:
+            self._pool.send_attempts()
 
     def connection_lost(self, error: Exception | None) -> None:
-        if self._attempt is not None:
-            self._attempt.finish(ConnectionError(f"the node closed the connection: {error or 'end of stream'}"))
         self._pool.remove_connection(self)
+        self._fail_attempts(ConnectionError(f"the node closed the connection: {error or 'end of stream'}"))
+
+    def _fail_attempts(self, error: OSError) -> None:
+        while self.attempts:
+            attempt = self.attempts.popleft()
+            attempt.is_reused = self._is_reused
+            attempt.finish(error)

@@ -5,7 +5,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from fedrouter.errors import AuthenticationError, FedRouterError, NotFoundError, RetryLaterError
-from fedrouter.router.client.nodes import SUSPENSION_SECONDS, Node, NodePool
+from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.client.wire import Request
 from fedrouter.transport import decode_error_reply
 
@@ -30,39 +30,45 @@ class Call(Generic[ReplyT]):
     """Usage: until `reply` is set, start an attempt if `advance` returns a node, then wait until `wake_time` for
     an outcome and record it. Attempts that are still running at the end are abandoned."""
 
-    def __init__(
-        self, pool: NodePool[Any], request: Request[ReplyT], now: float, queued_time: float | None = None
-    ) -> None:
+    reply: ReplyT | None = None
+    _first_node: Node | None = None
+    _is_postponed = False
+    _retriable_nodes: tuple[Node, ...] = ()
+    _slow_nodes: tuple[Node, ...] = ()
+    _lagging_reply: Any = None
+    _lagging_deadline = 0.0
+    _error: FedRouterError | None = None
+
+    def __init__(self, pool: NodePool, request: Request[ReplyT], now: float, queued_time: float | None = None) -> None:
+        self._pool, self.request = pool, request
+        self.wake_time = self._start_time = now
         self._deadline = (now if queued_time is None else queued_time) + pool.timeout_seconds
-        self.reply: ReplyT | None = None
-        self.wake_time = now
-        self._pool, self._request, self._start_time = pool, request, now
         self._hedge_seconds = pool.hedge_seconds * (1 + len(request.body) // _HEDGE_BODY_SIZE)
-        self._first_node: Node | None = None
         self._untried_nodes = pool.nodes.copy()
         self._running_nodes: list[Node] = []
-        self._retriable_nodes: list[Node] = []
-        self._slow_nodes: tuple[Node, ...] = ()
-        self._lagging_reply: Any = None
-        self._lagging_deadline = 0.0
-        self._error: FedRouterError | None = None
 
-    def advance(self, now: float) -> Node | None:
-        """Return the node to send the request to now, if any. Raises the call's error when no hope is left."""
+    def advance(self, now: float, preferred_node: Node | None = None) -> Node | None:
+        """Return the node to send the request to now, if any. Raises the call's error when no hope is left.
+
+        `preferred_node` is chosen if it is healthy and untried.
+        """
         if now < self.wake_time:
             return None
+        if self._first_node is None and now < self._deadline:
+            self._first_node = self._start_attempt(now, self._deadline, preferred_node)
+            return self._first_node
         deadline = self._deadline
         is_late = now - self.wake_time > self._hedge_seconds / 4
-        postponed_time = 2 * now - self._start_time
-        has_time_left = postponed_time < (self._start_time + deadline) / 2
-        if is_late and has_time_left and self._running_nodes and self._lagging_reply is None:
-            # This process is behind, so the silence says nothing about the node, and a hedge would add to the backlog.
-            # Its timers may always be late, so half of the timeout is reserved for another node.
-            self.wake_time = postponed_time
+        self._is_postponed = is_late and bool(self._running_nodes) and not self._is_postponed
+        if self._is_postponed:
+            # This process was stalled, so a reply may be waiting unread. Never postpone twice in a row: the timers
+            # of a process that is short of CPU time are always late.
+            self.wake_time = now + self._hedge_seconds / 4
             return None
         for node in self._running_nodes:
-            node.probe_time = now + SUSPENSION_SECONDS
-            self._slow_nodes += (node,)
+            if node not in self._slow_nodes:
+                node.suspend(now)
+                self._slow_nodes += (node,)
         is_reply_expected = any(not node.is_silent for node in self._running_nodes)
         if self._lagging_reply is not None:
             self._untried_nodes = [node for node in self._untried_nodes if not node.is_silent]
@@ -70,6 +76,7 @@ class Call(Generic[ReplyT]):
             if now >= deadline or not (self._untried_nodes or is_reply_expected):
                 for node in self._running_nodes:
                     node.is_silent = True
+                    node.suspend(now)
                 self.reply = self._lagging_reply
                 return None
         if now >= deadline:
@@ -78,22 +85,13 @@ class Call(Generic[ReplyT]):
         late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
         if is_reply_expected and now < late_hedge_time and self._is_every_node_slow(now):
             # If every node is slow, the cause is overload, and a second attempt would add to it.
-            self.wake_time = min(late_hedge_time, deadline)
+            self.wake_time = min(now + self._hedge_seconds, late_hedge_time, deadline)
             return None
         if self._untried_nodes:
-            node = self._pool.select_node(self._untried_nodes, now)
-            self._untried_nodes.remove(node)
-            self._running_nodes.append(node)
-            self._first_node = self._first_node or node
-            # Each further hedge waits longer, so a call never loads all nodes at once.
-            latency_factor = _HEDGE_LATENCY_FACTOR * self._pool.mean_latency_ratio
-            backoff_factor = _HEDGE_BACKOFF_FACTOR ** (len(self._running_nodes) - 1)
-            interval_seconds = self._hedge_seconds * max(latency_factor, backoff_factor)
-            self.wake_time = min(now + interval_seconds, deadline)
-            return node
+            return self._start_attempt(now, deadline, preferred_node)
         is_retrying = bool(self._running_nodes) or now < self._start_time + _RETRY_SECONDS
         if self._retriable_nodes and is_retrying and self._lagging_reply is None:
-            self._untried_nodes, self._retriable_nodes = self._retriable_nodes, []
+            self._untried_nodes, self._retriable_nodes = list(self._retriable_nodes), ()
             self.wake_time = min(now + _RETRY_INTERVAL_SECONDS, deadline)
         elif self._running_nodes:
             self.wake_time = deadline
@@ -109,8 +107,8 @@ class Call(Generic[ReplyT]):
             self._record_error(node, decode_error_reply(http_status, body), now)
             return
         try:
-            reply = self._request.decoder.decode(body)
-        except msgspec.DecodeError as error:
+            reply = self.request.decoder.decode(body)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             self._record_error(node, RetryLaterError(f"{node.url} sent an unexpected reply: {error}"), now)
             return
         pool = self._pool
@@ -140,6 +138,16 @@ class Call(Generic[ReplyT]):
         else:
             self._record_error(node, RetryLaterError(f"{node.url}: {type(error).__name__}: {error}"), now)
 
+    def _start_attempt(self, now: float, deadline: float, preferred_node: Node | None) -> Node:
+        node = self._pool.select_node(self._untried_nodes, now, preferred_node)
+        # Each further hedge waits longer, so a call never loads all nodes at once.
+        backoff_factor = _HEDGE_BACKOFF_FACTOR ** len(self._running_nodes)
+        latency_factor = _HEDGE_LATENCY_FACTOR * self._pool.mean_latency_ratio
+        self.wake_time = min(now + self._hedge_seconds * max(latency_factor, backoff_factor), deadline)
+        self._untried_nodes.remove(node)
+        self._running_nodes.append(node)
+        return node
+
     def _is_every_node_slow(self, now: float) -> bool:
         """Return False if an untried node is healthy, or if only untried nodes have replied since the call began."""
         if any(node.probe_time <= now for node in self._untried_nodes):
@@ -149,7 +157,7 @@ class Call(Generic[ReplyT]):
         )
 
     def _record_error(self, node: Node, error: FedRouterError, now: float) -> None:
-        if isinstance(error, NotFoundError) and self._request.is_node_specific:
+        if isinstance(error, NotFoundError) and self.request.is_node_specific:
             self._running_nodes.remove(node)
             self.wake_time, self._error = now, self._error or error
             return
@@ -157,9 +165,10 @@ class Call(Generic[ReplyT]):
             raise error
         self._end_attempt(node, now)
         if isinstance(error, RetryLaterError) and error.code not in ("table_too_old", "overloaded"):
-            self._retriable_nodes.append(node)
+            self._retriable_nodes += (node,)
         self._error = error
 
     def _end_attempt(self, node: Node, now: float) -> None:
         self._running_nodes.remove(node)
-        node.probe_time, self.wake_time = now + SUSPENSION_SECONDS, now
+        node.suspend(now)
+        self.wake_time = now

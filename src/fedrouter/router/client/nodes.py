@@ -5,7 +5,7 @@ import random
 import ssl
 from collections.abc import Iterable, Sequence
 from numbers import Real
-from typing import Any, Generic, TypeVar
+from typing import Any
 from urllib.parse import urlsplit
 
 from fedrouter.errors import InvalidInputError, check_type
@@ -13,12 +13,12 @@ from fedrouter.formats.files import PathLike
 from fedrouter.router.client.wire import Request
 from fedrouter.transport import is_loopback_host
 
-ConnectionsT = TypeVar("ConnectionsT")
-
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_HEDGE_SECONDS = 0.02
-# A node that failed or lagged is tried last for this long. Then one request probes it.
-SUSPENSION_SECONDS = 0.5
+# A node that failed or lagged is tried last for as long as it has been failing, within these limits. Then one request
+# probes it. A long first suspension would move the load of every briefly stalled node to the others, and overload them.
+_MIN_SUSPENSION_SECONDS = 0.025
+_MAX_SUSPENSION_SECONDS = 0.5
 
 
 class Node:
@@ -27,6 +27,7 @@ class Node:
             parts = urlsplit(url)
             self.is_tls = parts.scheme == "https"
             self.host, self.port = parts.hostname or "", parts.port or (443 if self.is_tls else 80)
+            self.host.encode("idna")  # The resolver would raise this UnicodeError.
         except (ValueError, AttributeError, TypeError) as error:
             raise InvalidInputError(f"url={url!r} is invalid: {error}") from error
         if parts.scheme not in ("http", "https") or not self.host or not url.isascii() or " " in url:
@@ -38,10 +39,17 @@ class Node:
         self._headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
         # 0 for a healthy node, and otherwise the monotonic time of the next probe.
         self.probe_time = 0.0
+        self._first_failure_time = 0.0
         # The monotonic time of the last accepted reply, which tells a slow node from a failed one.
         self.reply_time = -math.inf
         # Set when the node stayed silent while a caller held a reply from a lagging node.
         self.is_silent = False
+
+    def suspend(self, now: float) -> None:
+        if not self.probe_time:
+            self._first_failure_time = now
+        failure_seconds = now - self._first_failure_time
+        self.probe_time = now + min(max(failure_seconds, _MIN_SUSPENSION_SECONDS), _MAX_SUSPENSION_SECONDS)
 
     def encode_request(self, request: Request[Any]) -> bytes:
         return b"%b %b%b HTTP/1.1\r\n%b\r\nContent-Type: %b\r\nContent-Length: %d\r\n\r\n%b" % (
@@ -50,7 +58,7 @@ class Node:
         )  # fmt: skip
 
 
-class NodePool(Generic[ConnectionsT]):
+class NodePool:
     """The state and the constructor that `RouterClient` and `AsyncRouterClient` share."""
 
     def __init__(
@@ -76,28 +84,29 @@ class NodePool(Generic[ConnectionsT]):
             )
         self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
         self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
-        self._connections_by_node: dict[Node, ConnectionsT] = {}
         self.highest_version = 0
         # A moving average over first attempts, as a multiple of their hedge interval.
         self.mean_latency_ratio = 0.0
         self._next_index = random.randrange(len(self.nodes))
-        self._tls_context = None
+        self.tls_context = None
         if any(node.is_tls for node in self.nodes):
             try:
-                self._tls_context = ssl.create_default_context(cafile=ca_certificate_path)
+                self.tls_context = ssl.create_default_context(cafile=ca_certificate_path)
             except (OSError, TypeError, ValueError) as error:
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
 
-    def select_node(self, candidates: list[Node], now: float) -> Node:
+    def select_node(self, candidates: list[Node], now: float, preferred_node: Node | None = None) -> Node:
         """Take turns among healthy candidates. Without one, prefer a slow candidate to one that may have failed."""
+        if preferred_node is not None and not preferred_node.probe_time and preferred_node in candidates:
+            return preferred_node
         for _ in candidates:
             self._next_index += 1
             node = candidates[self._next_index % len(candidates)]
             if node.probe_time <= now:
                 if node.probe_time:
-                    node.probe_time = now + SUSPENSION_SECONDS
+                    node.suspend(now)
                 return node
-        min_reply_time = now - SUSPENSION_SECONDS
+        min_reply_time = now - _MAX_SUSPENSION_SECONDS
         if slow_nodes := [node for node in candidates if node.reply_time > min_reply_time and not node.is_silent]:
             return random.choice(slow_nodes)
         return min(candidates, key=lambda node: (node.is_silent, node.probe_time))

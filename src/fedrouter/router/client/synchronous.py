@@ -1,5 +1,6 @@
 """`RouterClient`: the blocking client."""
 
+import functools
 import os
 import select
 import socket
@@ -19,7 +20,7 @@ from fedrouter.router.options import RouteKeywords
 
 ReplyT = TypeVar("ReplyT")
 # Yields a descriptor and the poll event that it waits for, and returns the reply's status and body.
-Exchange = Generator[tuple[int, int], None, tuple[int, bytes]]
+Exchange = Generator[tuple[int, int], None, wire.Reply]
 
 
 class _Connection:
@@ -61,11 +62,11 @@ class _Attempt:
                 continue
             if not data:
                 raise ConnectionError("the node closed the connection")
-            if (reply := connection.parser.feed_data(data)) is not None:
+            if replies := connection.parser.feed_data(data):
                 if connection.parser.is_keep_alive:
                     self.connection = None
                     self._idle_connections.append(connection)
-                return reply
+                return replies[0]
 
     def _connect(self, tls_context: ssl.SSLContext | None) -> Generator[tuple[int, int], None, _Connection]:
         for family, _, _, _, address in socket.getaddrinfo(self.node.host, self.node.port, type=socket.SOCK_STREAM):
@@ -109,12 +110,16 @@ def _take_connection(idle_connections: list[_Connection]) -> _Connection | None:
         connection.stream.close()  # Sharing it with the parent process would mix up replies.
 
 
-class RouterClient(NodePool[list[_Connection]]):
+class RouterClient(NodePool):
     """Spreads requests over routing nodes and fails over between them. It is thread-safe and survives `fork`.
 
     It prefers nodes at the highest table version that it has seen, and uses a lagging one only when no other
     answers. RetryLaterError means that no node could answer.
     """
+
+    @functools.cached_property
+    def _connections_by_node(self) -> dict[Node, list[_Connection]]:
+        return {node: [] for node in self.nodes}
 
     def route(
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
@@ -141,7 +146,7 @@ class RouterClient(NodePool[list[_Connection]]):
         return self._send_request(wire.create_feedback_request(decision_id, quality, cost, model, labels))
 
     def close(self) -> None:
-        for idle_connections in list(self._connections_by_node.values()):
+        for idle_connections in self._connections_by_node.values():
             while (connection := _take_connection(idle_connections)) is not None:
                 connection.stream.close()
 
@@ -172,8 +177,8 @@ class RouterClient(NodePool[list[_Connection]]):
         try:
             while True:
                 if (node := call.advance(time.monotonic())) is not None:
-                    idle_connections = self._connections_by_node.setdefault(node, [])
-                    continue_attempt(_Attempt(node, idle_connections, node.encode_request(request), self._tls_context))
+                    idle_connections = self._connections_by_node[node]
+                    continue_attempt(_Attempt(node, idle_connections, node.encode_request(request), self.tls_context))
                 if call.reply is not None:
                     return call.reply
                 for descriptor, _ in poller.poll(max(0.0, call.wake_time - time.monotonic()) * 1000):

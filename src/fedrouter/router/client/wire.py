@@ -15,19 +15,24 @@ from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableIn
 from fedrouter.router.options import RouteKeywords, create_options
 
 ReplyT = TypeVar("ReplyT")
+# The status and the body.
+Reply = tuple[int, bytes]
 
+_MAX_PIPELINED_BODY_SIZE = 64 << 10
 _DECISION_DECODER = msgspec.json.Decoder(Decision)
 _BATCH_DECODER = msgspec.json.Decoder(BatchDecision)
 
 
 class Request(NamedTuple, Generic[ReplyT]):
-    """`is_node_specific` marks a request that only the node with a certain audit record can answer."""
+    """`is_pipelined` marks a request that is answered quickly, so that others may follow it on its connection.
+    `is_node_specific` marks one that only the node with a certain audit record can answer."""
 
     method: bytes
     target: bytes
     content_type: bytes
     body: bytes
     decoder: "msgspec.json.Decoder[ReplyT]"
+    is_pipelined: bool = True
     is_node_specific: bool = False
 
 
@@ -46,7 +51,8 @@ def create_batch_request(embeddings: ArrayLike, cost_weight: float, keywords: Ro
     if len(array):
         fields["dimension"] = array.shape[1]
     target = b"/v1/route/batch?" + urlencode(fields).encode()
-    return Request(b"POST", target, b"application/octet-stream", array.tobytes(), _BATCH_DECODER)
+    is_pipelined = array.nbytes <= _MAX_PIPELINED_BODY_SIZE
+    return Request(b"POST", target, b"application/octet-stream", array.tobytes(), _BATCH_DECODER, is_pipelined)
 
 
 def create_table_request() -> Request[TableInfo]:
@@ -57,32 +63,33 @@ def create_feedback_request(
     decision_id: str | None, quality: float, cost: float, model: str | None, labels: FeedbackKeywords
 ) -> Request[FeedbackReceipt]:
     body = msgspec.json.encode(create_feedback(decision_id, quality, cost, model, labels))
-    return Request(b"POST", b"/v1/feedback", b"application/json", body, msgspec.json.Decoder(FeedbackReceipt), True)
+    decoder = msgspec.json.Decoder(FeedbackReceipt)
+    return Request(b"POST", b"/v1/feedback", b"application/json", body, decoder, False, is_node_specific=True)
 
 
 class ReplyParser:
-    """Parses the replies of one connection, one at a time."""
+    """Parses the replies of one connection."""
 
     def __init__(self) -> None:
         self._parser = httptools.HttpResponseParser(self)
         self._parts: list[bytes] = []
-        self._reply: tuple[int, bytes] | None = None
+        self._replies: list[Reply] = []
         self.is_keep_alive = True
 
-    def feed_data(self, data: bytes) -> tuple[int, bytes] | None:
-        """Return the status and body once the reply is complete. Raises ConnectionError for bytes that are not HTTP."""
+    def feed_data(self, data: bytes) -> list[Reply]:
+        """Return the replies that `data` completes. Raises ConnectionError for bytes that are not HTTP."""
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             raise ConnectionError(f"the reply is not HTTP: {error}") from error
-        reply, self._reply = self._reply, None
-        return reply
+        replies, self._replies = self._replies, []
+        return replies
 
     def on_body(self, content: bytes) -> None:
         self._parts.append(content)
 
     def on_message_complete(self) -> None:
-        self._reply = self._parser.get_status_code(), b"".join(self._parts)
+        self._replies.append((self._parser.get_status_code(), b"".join(self._parts)))
         self._parts = []
         self.is_keep_alive = self._parser.should_keep_alive()
 

@@ -1,0 +1,167 @@
+"""Runs the calls of an `AsyncRouterClient` from event-loop callbacks.
+
+The calls of one loop iteration go to one node in one write, and all calls share one timer. A call therefore gets
+cheaper when the process falls behind, and a backlog drains.
+"""
+
+import asyncio
+import collections
+import math
+import time
+from typing import Any, TypeVar
+
+from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.router.client.async_connections import (
+    EXCLUSIVE_LIMITS,
+    PIPELINED_LIMITS,
+    Attempt,
+    ConnectionPool,
+    Outcome,
+)
+from fedrouter.router.client.failover import Call
+from fedrouter.router.client.nodes import Node, NodePool
+from fedrouter.router.client.wire import Request
+
+ReplyT = TypeVar("ReplyT")
+
+# Further calls wait without hedges, which bounds the backlog that one client can build on the nodes.
+_MAX_ACTIVE_CALL_COUNT = 512
+# After this many attempts of one iteration, the next node takes its turn.
+_MAX_RUN_LENGTH = 32
+# The resolution of the event loops' timers.
+_MIN_TIMER_SECONDS = 0.001
+
+
+class _ActiveCall(Call[Any]):
+    future: "asyncio.Future[Any]"
+    attempts: list[Attempt]
+    dispatcher: "Dispatcher"
+
+    def record_outcome(self, attempt: Attempt, outcome: Outcome) -> None:
+        try:
+            if isinstance(outcome, OSError):
+                self.record_failure(attempt.pool.node, outcome, attempt.is_reused, time.monotonic())
+            else:
+                self.record_reply(attempt.pool.node, *outcome, time.monotonic())
+        except FedRouterError as error:
+            self.dispatcher.finish_call(self, error)
+            return
+        if self.reply is None:
+            self.dispatcher.resume_call(self)
+        else:
+            self.dispatcher.finish_call(self)
+
+
+class Dispatcher:
+    """Belongs to the event loop that is running when it is created."""
+
+    def __init__(self, pool: NodePool) -> None:
+        self.loop = asyncio.get_running_loop()
+        self._pool = pool
+        self._connection_pools = {
+            (node, is_pipelined): ConnectionPool(
+                node, limits, pool.tls_context, pool.hedge_seconds, pool.timeout_seconds
+            )
+            for node in pool.nodes
+            for is_pipelined, limits in ((True, PIPELINED_LIMITS), (False, EXCLUSIVE_LIMITS))
+        }
+        self._queue: collections.deque[tuple[Request[Any], asyncio.Future[Any], float]] = collections.deque()
+        self._active_calls: dict[_ActiveCall, None] = {}
+        self._due_calls: list[_ActiveCall] = []
+        self._is_dispatch_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = math.inf
+
+    def submit_request(self, request: Request[ReplyT]) -> "asyncio.Future[ReplyT]":
+        future = self.loop.create_future()
+        self._queue.append((request, future, time.monotonic()))
+        self._schedule_dispatch()
+        return future
+
+    def resume_call(self, call: _ActiveCall) -> None:
+        self._due_calls.append(call)
+        self._schedule_dispatch()
+
+    def finish_call(self, call: _ActiveCall, error: FedRouterError | None = None) -> None:
+        del self._active_calls[call]
+        for attempt in call.attempts:
+            if attempt.report is not None:
+                attempt.pool.abandon_attempt(attempt)
+        _complete_future(call.future, call.reply, error)
+        if self._queue:
+            self._schedule_dispatch()
+
+    def close(self) -> None:
+        error = RetryLaterError("the client was closed")
+        while self._queue:
+            _complete_future(self._queue.popleft()[1], None, error)
+        for call in list(self._active_calls):
+            self.finish_call(call, error)
+        for connections in self._connection_pools.values():
+            connections.close()
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _schedule_dispatch(self) -> None:
+        if not self._is_dispatch_scheduled:
+            self._is_dispatch_scheduled = True
+            self.loop.call_soon(self._dispatch_calls)
+
+    def _dispatch_calls(self) -> None:
+        self._is_dispatch_scheduled = False
+        now, queue, active_calls = time.monotonic(), self._queue, self._active_calls
+        calls, self._due_calls = self._due_calls, []
+        while queue and len(active_calls) < _MAX_ACTIVE_CALL_COUNT:
+            request, future, queued_time = queue.popleft()
+            call = _ActiveCall(self._pool, request, now, queued_time)
+            call.future, call.attempts, call.dispatcher = future, [], self
+            active_calls[call] = None
+            calls.append(call)
+        used_pools: dict[ConnectionPool, None] = {}
+        node, wake_time = None, math.inf
+        for index, call in enumerate(calls):
+            if call not in active_calls:
+                continue
+            node = self._advance_call(call, now, node if index % _MAX_RUN_LENGTH else None)
+            if node is not None:
+                connections = self._connection_pools[node, call.request.is_pipelined]
+                attempt = Attempt(connections, node.encode_request(call.request), call.record_outcome)
+                call.attempts.append(attempt)
+                connections.waiting_attempts[attempt] = used_pools[connections] = None
+            if call.wake_time < wake_time and call in active_calls:
+                wake_time = call.wake_time
+        for connections in used_pools:
+            connections.send_attempts()
+        if wake_time < self._timer_time:
+            self._set_timer(wake_time)
+
+    def _advance_call(self, call: _ActiveCall, now: float, preferred_node: Node | None) -> Node | None:
+        try:
+            node = None if call.future.cancelled() else call.advance(now, preferred_node)
+        except FedRouterError as error:
+            self.finish_call(call, error)
+            return None
+        if call.reply is not None or call.future.cancelled():
+            self.finish_call(call)
+        return node
+
+    def _set_timer(self, wake_time: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_time = wake_time
+        self._timer = self.loop.call_later(max(wake_time - time.monotonic(), _MIN_TIMER_SECONDS), self._wake_calls)
+
+    def _wake_calls(self) -> None:
+        """Dispatch in the next iteration, so that replies that have already arrived are read first."""
+        self._timer, self._timer_time = None, math.inf
+        self._due_calls = list(self._active_calls)
+        self._schedule_dispatch()
+
+
+def _complete_future(future: "asyncio.Future[Any]", reply: object, error: FedRouterError | None) -> None:
+    if future.cancelled():
+        return
+    if error is None:
+        future.set_result(reply)
+    else:
+        future.set_exception(error)

@@ -1,0 +1,185 @@
+"""`AsyncRouterClient` against scripted servers: pipelining, write coalescing and broken connections."""
+
+import asyncio
+import contextlib
+import json
+import re
+
+import msgspec
+import pytest
+
+from fedrouter.errors import InvalidInputError, RetryLaterError
+from fedrouter.policy.decision import Decision
+from fedrouter.router.client import AsyncRouterClient
+from fedrouter.router.http.messages import encode_error_reply, encode_reply
+
+INVALID_COST_WEIGHT = 13
+NO_HEDGE_SECONDS = 60
+
+
+def encode_decision(cost_weight, headers=b""):
+    """The reply's `region` identifies the request."""
+    if cost_weight == INVALID_COST_WEIGHT:
+        return encode_error_reply(InvalidInputError("invalid cost_weight"))
+    return encode_reply(200, msgspec.json.encode(Decision("a", [], 5, int(cost_weight), 0, 0)), headers=headers)
+
+
+def answer_all(connection, cost_weights):
+    connection.transport.write(b"".join(map(encode_decision, cost_weights)))
+
+
+class ScriptedConnection(asyncio.Protocol):
+    """Calls `handle_requests` with the cost weights of the requests that each read completes."""
+
+    def __init__(self, connections, handle_requests):
+        self.index, self.handle_requests = len(connections), handle_requests
+        self.buffer, self.read_counts = b"", []
+        connections.append(self)
+
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def data_received(self, data):
+        self.buffer += data
+        cost_weights = []
+        while match := re.search(rb"Content-Length: (\d+)\r\n\r\n", self.buffer):
+            if len(self.buffer) < (end := match.end() + int(match[1])):
+                break
+            cost_weights.append(json.loads(self.buffer[match.end() : end]).get("cost_weight"))
+            self.buffer = self.buffer[end:]
+        self.read_counts.append(len(cost_weights))
+        self.handle_requests(self, cost_weights)
+
+
+def run_client(use_client, *handlers, **options):
+    """Return the result of `use_client`, and the connections of each server."""
+    connection_lists = [[] for _ in handlers]
+
+    async def start_server(connections, handler):
+        return await asyncio.get_running_loop().create_server(
+            lambda: ScriptedConnection(connections, handler), "127.0.0.1", 0
+        )
+
+    async def run():
+        with contextlib.ExitStack() as stack:
+            servers = [await start_server(*pair) for pair in zip(connection_lists, handlers, strict=True)]
+            for server in servers:
+                stack.callback(server.close)
+            stack.callback(lambda: [each.transport.abort() for group in connection_lists for each in group])
+            urls = [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
+            async with AsyncRouterClient(urls, "token", **options) as client:
+                return await use_client(client)
+
+    return asyncio.run(run()), connection_lists
+
+
+async def route_all(client, cost_weights):
+    """Return each call's region, or the class of its error."""
+    results = await asyncio.gather(*(client.route([1.0], weight) for weight in cost_weights), return_exceptions=True)
+    return [result.region if isinstance(result, Decision) else type(result) for result in results]
+
+
+def test_concurrent_calls_share_one_write_and_get_their_own_replies():
+    results, servers = run_client(
+        lambda client: route_all(client, range(20)), answer_all, answer_all, hedge_seconds=NO_HEDGE_SECONDS
+    )
+    assert results == [*range(13), InvalidInputError, *range(14, 20)]
+    assert [count for server in servers for connection in server for count in connection.read_counts] == [20]
+
+
+def test_large_burst_is_spread_over_the_nodes():
+    results, servers = run_client(
+        lambda client: route_all(client, range(100, 228)), answer_all, answer_all, hedge_seconds=NO_HEDGE_SECONDS
+    )
+    assert results == list(range(100, 228))
+    assert [sum(sum(connection.read_counts) for connection in server) for server in servers] == [64, 64]
+
+
+def test_replies_that_arrive_byte_by_byte_stay_in_order():
+    def answer_slowly(connection, cost_weights):
+        def write_bytes(content):
+            if content:
+                connection.transport.write(content[:1])
+                asyncio.get_running_loop().call_soon(write_bytes, content[1:])
+
+        write_bytes(b"".join(map(encode_decision, cost_weights)))
+
+    assert run_client(lambda client: route_all(client, range(5)), answer_slowly)[0] == list(range(5))
+
+
+@pytest.mark.parametrize("headers", [b"Connection: close\r\n", b""])
+def test_requests_behind_the_last_reply_of_a_connection_are_sent_again(headers):
+    def answer_first(connection, cost_weights):
+        connection.transport.write(encode_decision(cost_weights[0], headers))
+        connection.transport.close()
+
+    assert run_client(lambda client: route_all(client, range(10)), answer_first)[0] == list(range(10))
+
+
+def test_reply_without_a_request_is_never_used():
+    def answer_twice_at_first(connection, cost_weights):
+        answer_all(connection, [99, *cost_weights] if connection.index == 0 else cost_weights)
+
+    assert run_client(lambda client: route_all(client, [1, 2]), answer_twice_at_first)[0] == [1, 2]
+
+
+def test_reply_to_a_cancelled_call_is_not_given_to_the_next():
+    tasks = []
+
+    def cancel_then_answer(connection, cost_weights):
+        tasks[0].cancel()
+        asyncio.get_running_loop().call_later(0.05, answer_all, connection, cost_weights)
+
+    async def route_three(client):
+        tasks.extend(asyncio.create_task(client.route([1.0], weight)) for weight in range(3))
+        return [(await task).region for task in tasks[1:]]
+
+    assert run_client(route_three, cancel_then_answer)[0] == [1, 2]
+
+
+def test_silent_connection_to_the_only_node_does_not_block_later_calls():
+    first_request_event = asyncio.Event()
+
+    def ignore_first_connection(connection, cost_weights):
+        first_request_event.set()
+        if connection.index:
+            answer_all(connection, cost_weights)
+
+    async def route_after_stall(client):
+        stalled_task = asyncio.create_task(client.route([1.0], 1))
+        await first_request_event.wait()
+        await asyncio.sleep(2 * client.hedge_seconds)
+        results = await route_all(client, [2, 3])
+        await client.aclose()
+        with pytest.raises(RetryLaterError, match="closed"):
+            await stalled_task
+        return results
+
+    assert run_client(route_after_stall, ignore_first_connection)[0] == [2, 3]
+
+
+def test_queries_are_not_pipelined_behind_feedback():
+    def ignore_feedback(connection, cost_weights):
+        if None not in cost_weights:
+            answer_all(connection, cost_weights)
+
+    async def route_during_feedback(client):
+        task = asyncio.create_task(client.send_feedback("id", 0.5, 0.1))
+        results = await route_all(client, [1, 2])
+        assert task.cancel()
+        return results
+
+    assert run_client(route_during_feedback, ignore_feedback, hedge_seconds=NO_HEDGE_SECONDS)[0] == [1, 2]
+
+
+def test_silent_node_loses_no_call():
+    results, _ = run_client(lambda client: route_all(client, range(100, 2100)), lambda *arguments: None, answer_all)
+    assert results == list(range(100, 2100))
+
+
+def test_timeout_covers_calls_that_wait_for_their_turn():
+    results, (connections,) = run_client(
+        lambda client: route_all(client, range(2000)), lambda *arguments: None, timeout_seconds=0.2
+    )
+    assert set(results) == {RetryLaterError}
+    assert sum(sum(connection.read_counts) for connection in connections) < 2000
