@@ -140,6 +140,18 @@ def test_cheap_model_with_15_perfect_samples_from_2_firms_gets_no_traffic(seed, 
     assert build_table(summaries, MODELS).route(cooperative.centers[1]).model == "dear"
 
 
+def test_thin_evidence_that_agrees_with_the_other_regions_is_not_penalized():
+    cooperative, summaries = create_cooperative(topic_count=30), []
+    cooperative.quality[:] = expit(cooperative.rng.normal([0, 0.3, 0.6], 0.3, (30, 3)))
+    cooperative.quality[1] = expit([0, 0.3, 0.6])
+    for index, sample_count in enumerate([7, 8, 0, 0, 0, 0]):
+        counts = np.full((30, 3), 100)
+        counts[1, 0] = sample_count
+        summaries.append(cooperative.create_summary(index, counts))
+        summaries[-1].quality_sums[1, 0] = sample_count / 2
+    assert estimate_topics(build_table(summaries, MODELS).data, cooperative).margins[1, 0] < 0.04
+
+
 def test_cheap_model_that_is_better_in_one_topic_on_500_samples_from_5_firms_wins_there():
     cooperative = create_cooperative()
     cooperative.quality[:] = [0.35, 0.5, 0.8]
