@@ -25,6 +25,7 @@ CASES = [
         ("default", "twentieth"),
         ("confounded", "twentieth"),
         ("rare-topics", "twentieth"),
+        ("nonlinear", "twentieth"),
         ("default", "36-firms"),
         ("flat", "36-firms"),
     )
@@ -34,6 +35,7 @@ CHANGES = {
     "No slopes": {"max_feature_count": 0},
     "One slope group": {"max_group_count": 1},
     "No floor or gate on slopes": {"slope_floor": 0.0, "full_reliability": 1e-9},
+    "No curvature": {"max_curvature_count": 0},
     "No firm effects": {"has_firm_effects": False},
     "Grader offset only": {"has_grader_scale": False},
     "No selection term": {"has_selection_term": False},

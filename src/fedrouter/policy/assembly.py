@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
+from fedrouter.policy.curvature import fit_curvatures
 from fedrouter.policy.effects import count_evidence
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.margins import compute_margins, find_extrapolated_estimates
@@ -55,11 +56,9 @@ def assemble_arrays(
     region_vectors, min_region_scores = quantize_regions(regions.centers, regions.metric)
 
     def convert_slopes(regression: Regression) -> NDArray[np.float32]:
-        # The last group, without slopes, serves unfamiliar queries.
-        slopes = regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales
-        return np.concatenate([slopes, np.zeros_like(slopes[:1])]).astype(np.float32)
+        return _append_zero_group(regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales)
 
-    group_count = int(design.region_groups.max()) + 1
+    curvatures = fit_curvatures(quality, executor)
     return TableArrays(
         region_vectors=region_vectors,
         min_region_scores=min_region_scores,
@@ -68,8 +67,8 @@ def assemble_arrays(
         slope_groups=np.append(design.region_groups, design.region_groups.max() + 1).astype(np.int32),
         quality_slopes=convert_slopes(quality),
         cost_slopes=convert_slopes(cost),
-        curvature_directions=np.zeros((group_count + 1, len(scales), 0), np.float32),
-        quality_curvatures=np.zeros((group_count + 1, 0, design.model_count), np.float32),
+        curvature_directions=_append_zero_group(curvatures.directions / scales),
+        quality_curvatures=_append_zero_group(curvatures.coefficients),
         quality_scores=invert_quality_link(_append_mean_row(qualities, weights).astype(np.float64)).astype(np.float32),
         quality_margins=margins,
         costs=_append_mean_row(costs, weights),
@@ -83,6 +82,11 @@ def assemble_arrays(
 
 def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.float32]:
     return np.vstack([values, weights @ values]).astype(np.float32)
+
+
+def _append_zero_group(values: Floats) -> NDArray[np.float32]:
+    """Add the slope group that serves unfamiliar queries."""
+    return np.concatenate([values, np.zeros_like(values[:1])]).astype(np.float32)
 
 
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:

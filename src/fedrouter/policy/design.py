@@ -33,7 +33,11 @@ class Design:
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
     centroid_firms: NDArray[np.intp]  # [N]
     centroid_regions: NDArray[np.intp]  # [N]
+    centroid_firm_regions: NDArray[np.intp]  # [N]; one index per firm and region.
+    centroid_sizes: NDArray[np.float64]  # [N]
+    centroid_shares: NDArray[np.float32]  # [N]; of the firm's queries in the region.
     centroid_features: NDArray[np.float32]  # [N, F]
+    centroid_mixture_distances: NDArray[np.float32]  # [N]
     block_starts: NDArray[np.intp]  # [G * M + 1]; the first cell of each group and model.
     features: NDArray[np.float32]  # [C, F]; relative to the region's center.
     mixture_distances: NDArray[np.float32]  # [C]; squared distance from the center that features and noise leave.
@@ -90,7 +94,11 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         feature_gains=gains,
         centroid_firms=evidence.firms,
         centroid_regions=regions.labels,
+        centroid_firm_regions=firm_regions,
+        centroid_sizes=evidence.sizes,
+        centroid_shares=(evidence.sizes / np.bincount(firm_regions, evidence.sizes)[firm_regions]).astype(np.float32),
         centroid_features=features,
+        centroid_mixture_distances=distances,
         block_starts=np.searchsorted(blocks[order], np.arange((region_groups.max() + 1) * model_count + 1)),
         features=features[centroids],
         mixture_distances=distances[centroids],

@@ -40,6 +40,7 @@ class Regression(ABC):
         # Variance of a cell's score: per unit of sampling variance, constant, and per unit of mixture distance.
         self.noise_variances = np.array([0.5, 0.05, 0.5 * settings.has_mixture_variance])
         self._leverages: Cells = np.zeros_like(design.counts)
+        self._weights: Cells = np.zeros_like(design.counts)
         self._iteration_index = 0
 
     def fit(self) -> None:
@@ -50,6 +51,10 @@ class Regression(ABC):
             if self._iteration_index > _SCREENING_ITERATION + 1:
                 self.regions.update_outlier_variances()
             self._update_effects(shared_scores)
+
+    def compute_residuals(self) -> tuple[Cells, Cells]:
+        """Return each cell's residual under the fitted model, and its precision."""
+        return self._linearize(self.regions.values + self.slopes.values + self.firms.values)[0], self._weights
 
     @abstractmethod
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
@@ -66,7 +71,7 @@ class Regression(ABC):
     def _update_effects(self, shared_scores: Cells) -> None:
         design, settings = self.design, self.settings
         residuals, sampling_variances = self._linearize(shared_scores + self.firms.values)
-        weights = self._compute_weights(residuals, sampling_variances)
+        weights = self._weights = self._compute_weights(residuals, sampling_variances)
         if settings.has_firm_effects:
             residuals += self.firms.values
             self.firms.update(residuals, weights, self._compute_firm_bases(shared_scores))

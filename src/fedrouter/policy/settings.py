@@ -43,6 +43,8 @@ class PolicySettings:
     slope_floor: float = 0.1
     # Slopes count in full once the data determine this share of their variance.
     full_reliability: float = 0.6
+    # Quadratic terms per slope group. Validation on held-out firms chooses from 0 to this count.
+    max_curvature_count: int = 4
 
     # Regression.
     iteration_count: int = 10
