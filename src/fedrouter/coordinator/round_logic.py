@@ -15,10 +15,12 @@ from fedrouter.formats.admin_messages import Participant, RoundState, Schedule, 
 from fedrouter.formats.federation import MIN_COVERAGE_PERCENT
 from fedrouter.formats.signatures import compute_digest
 
+BUILD_LEASE_MS = 3000
 MAX_BUILD_FAILURE_COUNT = 3
 # A build that takes its coordinator down reports no failure, so the number of takeovers has a limit too.
 MAX_BUILD_CLAIM_COUNT = 20
 SIZE_GROUP_COUNT = 4
+MAX_CLOCK_SKEW_MS = 5000
 
 _TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
     "open": ("sealed", "refused"),
@@ -48,13 +50,24 @@ class RoundProgress:
 
 
 def decide_round_action(progress: RoundProgress | None, schedule: Schedule | None, now_ms: int) -> RoundAction:
-    if progress is not None and progress.state == "open":
-        return RoundAction.WAIT if progress.has_pending_firm and now_ms < progress.deadline_ms else RoundAction.SEAL
-    if progress is not None and progress.state == "sealed":
-        return RoundAction.BUILD if now_ms >= progress.build_lease_ms else RoundAction.WAIT
-    if schedule is not None and (progress is None or now_ms >= progress.opened_ms + 1000 * schedule.interval_seconds):
-        return RoundAction.OPEN
-    return RoundAction.WAIT
+    if progress is None:
+        return RoundAction.WAIT if schedule is None else RoundAction.OPEN
+    if progress.state == "open":
+        is_late = has_elapsed(progress.opened_ms, progress.deadline_ms - progress.opened_ms, now_ms)
+        return RoundAction.SEAL if is_late or not progress.has_pending_firm else RoundAction.WAIT
+    if progress.state == "sealed":
+        return RoundAction.BUILD if has_lease_expired(progress.build_lease_ms, now_ms) else RoundAction.WAIT
+    is_due = schedule is not None and has_elapsed(progress.opened_ms, 1000 * schedule.interval_seconds, now_ms)
+    return RoundAction.OPEN if is_due else RoundAction.WAIT
+
+
+def has_elapsed(start_ms: int, duration_ms: float, now_ms: int) -> bool:
+    """A start that is far in the future comes from a wrong clock. Waiting for it could stop the rounds for years."""
+    return not -max(duration_ms, MAX_CLOCK_SKEW_MS) < now_ms - start_ms < duration_ms
+
+
+def has_lease_expired(lease_end_ms: int, now_ms: int) -> bool:
+    return has_elapsed(lease_end_ms - BUILD_LEASE_MS, BUILD_LEASE_MS, now_ms)
 
 
 def is_unfinished(state: RoundState) -> bool:

@@ -9,8 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.round_logic import RoundAction, decide_round_action, is_unfinished
-from fedrouter.coordinator.store.builds import BUILD_LEASE_MS, claim_build, record_build_failure, renew_build_lease
+from fedrouter.coordinator.round_logic import BUILD_LEASE_MS, RoundAction, decide_round_action, is_unfinished
+from fedrouter.coordinator.store.builds import claim_build, record_build_failure, renew_build_lease
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
 from fedrouter.coordinator.store.rounds import advance_round

@@ -21,6 +21,13 @@ SCHEDULE = Schedule(interval_seconds=10, deadline_seconds=5)
         ("published", False, None, 99_000, RoundAction.WAIT),
         ("published", False, SCHEDULE, 9999, RoundAction.WAIT),
         ("refused", False, SCHEDULE, 10_000, RoundAction.OPEN),
+        # The times were written by a clock that is a little, or far, ahead.
+        ("open", True, None, -1000, RoundAction.WAIT),
+        ("open", True, None, -3_600_000, RoundAction.SEAL),
+        ("sealed", False, None, 8000, RoundAction.WAIT),
+        ("sealed", False, None, -3_600_000, RoundAction.BUILD),
+        ("published", False, SCHEDULE, -1000, RoundAction.WAIT),
+        ("published", False, SCHEDULE, -3_600_000, RoundAction.OPEN),
     ],
 )
 def test_round_action(state, has_pending_firm, schedule, now_ms, expected):

@@ -132,6 +132,14 @@ def test_build_lease_passes_to_another_coordinator_when_it_expires(driver):
     assert "interrupted" in driver.get_round().refusal_reason
 
 
+def test_build_lease_of_a_clock_that_was_an_hour_ahead_has_expired(driver):
+    driver.add_firms(x=100)
+    round_id = driver.seal_full_round()
+    assert driver.run(builds.claim_build, round_id, "first")
+    driver.now_ms -= 3_600_000
+    assert driver.run(builds.claim_build, round_id, "second")
+
+
 def test_build_that_keeps_failing_refuses_the_round(driver):
     driver.add_firms(x=100)
     round_id = driver.seal_full_round()

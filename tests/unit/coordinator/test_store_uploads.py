@@ -196,6 +196,19 @@ def test_admin_request_takes_effect_once(driver):
     ]
 
 
+def test_request_ids_survive_a_clock_step_and_expire_later(driver, round_id, monkeypatch):
+    def count_rounds(request_id):
+        return len(msgspec.json.decode(driver.store.run_once(request_id, rounds.list_rounds, api.Page())))
+
+    assert count_rounds("first") == 1
+    driver.seal_round()
+    driver.now_ms += 10 * 86_400_000
+    driver.open_round()
+    assert (count_rounds("second"), count_rounds("first")) == (2, 1)
+    monkeypatch.setattr("fedrouter.coordinator.store.transactions.MIN_RETAINED_REQUEST_COUNT", 0)
+    assert (count_rounds("third"), count_rounds("first")) == (2, 2)
+
+
 def test_rejected_admin_request_stays_rejected(driver, round_id):
     for _ in range(2):
         assert get_error_code(driver.store.run_once, "request", rounds.open_round, api.NewRound()) == "round_unfinished"

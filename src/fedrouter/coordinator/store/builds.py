@@ -4,7 +4,12 @@ from dataclasses import dataclass
 
 from sqlalchemy import update
 
-from fedrouter.coordinator.round_logic import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT
+from fedrouter.coordinator.round_logic import (
+    BUILD_LEASE_MS,
+    MAX_BUILD_CLAIM_COUNT,
+    MAX_BUILD_FAILURE_COUNT,
+    has_lease_expired,
+)
 from fedrouter.coordinator.store.rounds import change_state, get_manifest, require_round
 from fedrouter.coordinator.store.schema import rounds
 from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
@@ -13,8 +18,6 @@ from fedrouter.coordinator.store.uploads import get_round_models
 from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData
-
-BUILD_LEASE_MS = 3000
 
 
 @dataclass(frozen=True)
@@ -28,7 +31,9 @@ class BuildInput:
 def claim_build(transaction: Transaction, round_id: int, owner: str) -> bool:
     """Take the lease on a sealed round if it is free."""
     row = require_round(transaction, round_id)
-    if row.state != "sealed" or (row.build_owner != owner and transaction.now_ms < row.build_lease_ms):
+    if row.state != "sealed" or (
+        row.build_owner != owner and not has_lease_expired(row.build_lease_ms, transaction.now_ms)
+    ):
         return False
     if row.build_claim_count >= MAX_BUILD_CLAIM_COUNT:
         reason = f"the build was interrupted {row.build_claim_count} times; check the coordinators' memory"

@@ -18,6 +18,8 @@ from fedrouter.formats.admin_messages import Recovery, Request
 from fedrouter.formats.proofs import Receipt, TableProof
 
 Proof = Receipt | TableProof
+# While identifiers are ahead of the clock, each is one above the last, so this many more may have been lost.
+_MAX_LOST_IDENTIFIER_COUNT = 1_000_000
 
 logger = logging.getLogger(__name__)
 
@@ -78,12 +80,13 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
     """Resume after a restore: refuse any unfinished round, and republish above every version that may be lost."""
     alarm = transaction.state.restore_alarm
     latest_round, latest_table = find_round(transaction), find_table_record(transaction)
-    floor = max(
-        transaction.now_ms,
+    highest_identifier = max(
         transaction.state.identifier_floor,
         0 if latest_round is None else latest_round.round_id,
         0 if latest_table is None else latest_table.version,
     )
+    is_ahead_of_clock = highest_identifier > transaction.now_ms
+    floor = highest_identifier + _MAX_LOST_IDENTIFIER_COUNT if is_ahead_of_clock else transaction.now_ms
     transaction.update_state(restore_alarm=None, identifier_floor=floor, recovered_identifier=floor)
     # Each firm may once advance from a ledger that is ahead of the restored sequence number.
     transaction.execute(update(members).values(is_ledger_restored=True))

@@ -29,6 +29,8 @@ SHORT_TIMEOUT_SECONDS = 3.0
 # For transactions that move a table, or a row for every firm.
 LONG_TIMEOUT_SECONDS = 20.0
 REQUEST_RETENTION_MS = 86_400_000
+# Kept whatever their age, because a clock that steps forward makes all requests look old.
+MIN_RETAINED_REQUEST_COUNT = 100
 
 _SELECT_STATE = select(schema.federation.c.state)
 
@@ -151,8 +153,10 @@ class Store:
                     raise
                 except FedRouterError as error:
                     reply = encode_json((error.http_status, error.code, str(error)))
-                now_ms = transaction.now_ms
-                transaction.execute(delete(requests).where(requests.c.created_ms < now_ms - REQUEST_RETENTION_MS))
+                now_ms, created_ms = transaction.now_ms, requests.c.created_ms
+                cutoff_ms = select(created_ms).order_by(created_ms.desc()).offset(MIN_RETAINED_REQUEST_COUNT).limit(1)
+                is_expired = (created_ms < now_ms - REQUEST_RETENTION_MS) & (created_ms < cutoff_ms.scalar_subquery())
+                transaction.execute(delete(requests).where(is_expired))
                 transaction.execute(insert(requests).values(request_id=request_id, created_ms=now_ms, reply=reply))
             return reply
 
