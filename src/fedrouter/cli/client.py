@@ -233,6 +233,23 @@ def _format_release(record: "ReleaseRecord") -> dict[str, Any]:
     return {"time": datetime.fromtimestamp(fields.pop("time_ms") // 1000, UTC).isoformat(), **fields}
 
 
+@app.command("confirm-ledger")
+def confirm_release_ledger(
+    credentials: CredentialsOption, state_directory: StateOption, as_json: JsonOption = False
+) -> None:
+    """After a restore of the coordinator, state that the state directory was neither restored nor lost."""
+    from fedrouter.client.session import open_session
+    from fedrouter.transport import CoordinatorConnection
+
+    with (
+        CoordinatorConnection(load_credentials(credentials)) as connection,
+        open_session(connection, state_directory) as session,
+    ):
+        header = session.store.load_header()
+        session.confirm_ledger(header)
+    print_result({"ledger_sequence": header.sequence}, as_json)
+
+
 @app.command("reset-ledger")
 def reset_release_ledger(
     log: LogArgument,

@@ -12,7 +12,7 @@ from fedrouter.client.ledger import Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import IdentifierKind, LogSource, hash_identifier
 from fedrouter.client.retirement import erase_frozen_sums, find_tagged_queries
-from fedrouter.client.session import LedgerSession, is_ledger_current, open_session
+from fedrouter.client.session import LedgerSession, open_session
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarizer import DEFAULT_SETTINGS, open_source
 from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache_directory
@@ -151,7 +151,8 @@ def reset_ledger(
             ledger = Ledger(LedgerHeader(releases=old_header.releases, erased_hashes=old_header.erased_hashes))
             if old_header.embedding_space in (None, status.embedding_space):
                 ledger = store.load_ledger()
-                is_usable = is_ledger_current(ledger.header, status)
+                session.check_ledger(ledger.header)
+                is_usable = True
         if is_usable and not force:
             raise LedgerError(
                 "the ledger is current, and a reset would withhold every existing row forever; "
@@ -160,7 +161,7 @@ def reset_ledger(
             )
         ledger.bind_identity(credentials.name, status.embedding_space)
         bar_existing_queries(ledger, open_source(log, log_config, store), status.models, settings)
-        last_sequence = max(ledger.header.sequence, status.ledger_sequence, store.get_last_upload_sequence())
+        last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)
         store.save_ledger(ledger, rewrite_blocks=True)
         session.advance_ledger(ledger.header)

@@ -68,8 +68,8 @@ def find_group_copies(
 def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
     """Mark the start of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
 
-    Also mark every copy of a member after the first. The ledger keeps no embedding of a grouped query, so the signatures
-    decide alone.
+    Also mark every copy of a member after the first. The ledger keeps no embedding of a grouped query, so the
+    signatures decide alone.
     """
     roles = np.zeros(len(queries), np.uint8)
     counted_queries = np.empty((len(max_distances), min_size), np.int32)

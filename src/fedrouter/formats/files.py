@@ -36,6 +36,15 @@ def create_private_directory(directory: PathLike) -> Path:
     return path
 
 
+def create_volatile_directory() -> Path:
+    """Return this user's directory in memory-backed storage, which lasts until a reboot and is in no backup."""
+    parent = Path("/dev/shm") if Path("/dev/shm").is_dir() else Path(tempfile.gettempdir())
+    directory = create_private_directory(parent / f"fedrouter-{os.getuid()}")
+    if directory.lstat().st_uid != os.getuid():
+        raise InvalidInputError(f"directory={str(directory)!r} belongs to another user")
+    return directory
+
+
 def write_file_atomically(path: PathLike, content: bytes | memoryview, mode: int = 0o600) -> None:
     """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable."""
     target = parse_path("path", path)

@@ -34,7 +34,10 @@ class OpenRound(msgspec.Struct, frozen=True):
 
 
 class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """Reply to `GET /v1/federation`. `ledger_sequence` and `latest_receipt` are those of the calling firm."""
+    """Reply to `GET /v1/federation`. `ledger_sequence` and `latest_receipt` are those of the calling firm.
+
+    `is_ledger_restored` means that `ledger_sequence` comes from a restored store, and may be too low.
+    """
 
     embedding_space: EmbeddingSpace
     models: tuple[ModelSpec, ...]
@@ -44,6 +47,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     table_version: int | None = None
     ledger_sequence: int = 0
     ledger_digest: str = ""
+    is_ledger_restored: bool = False
     latest_receipt: Receipt | None = None
 
 

@@ -2,14 +2,13 @@
 
 import logging
 import os
-import tempfile
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError, SignatureError
-from fedrouter.formats.files import create_private_directory, write_file_atomically
+from fedrouter.formats.files import create_private_directory, create_volatile_directory, write_file_atomically
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.router.settings import NodeSettings
@@ -50,7 +49,7 @@ class VersionFloor:
 def open_floors(settings: NodeSettings) -> tuple[VersionFloor, VersionFloor]:
     """Return the floor in the data directory, and the second floor, which a restore of that directory spares."""
     public_key, data_directory = settings.credentials.public_key, settings.data_directory.resolve()
-    floor_directory = (settings.floor_directory or _create_default_floor_directory()).resolve()
+    floor_directory = (settings.floor_directory or create_volatile_directory()).resolve()
     if floor_directory.is_relative_to(data_directory):
         raise InvalidInputError(
             f"floor_directory={str(floor_directory)!r} is inside the data directory, so a restore would lower it too"
@@ -60,11 +59,3 @@ def open_floors(settings: NodeSettings) -> tuple[VersionFloor, VersionFloor]:
         VersionFloor(data_directory / "floor.json", public_key),
         VersionFloor(create_private_directory(floor_directory) / f"floor-{node_key}.json", public_key),
     )
-
-
-def _create_default_floor_directory() -> Path:
-    parent = Path("/dev/shm") if Path("/dev/shm").is_dir() else Path(tempfile.gettempdir())
-    directory = create_private_directory(parent / f"fedrouter-{os.getuid()}")
-    if directory.lstat().st_uid != os.getuid():
-        raise InvalidInputError(f"{directory} belongs to another user; set floor_directory")
-    return directory

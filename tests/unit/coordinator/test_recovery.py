@@ -102,6 +102,31 @@ def test_backup_holds_everything_and_starts_frozen(driver, open_driver, tmp_path
     assert copy.list_tables() == [record]
 
 
+def test_recovery_reuses_no_version_after_the_clock_was_ahead(driver, open_driver, tmp_path):
+    driver.add_firms(x=100)
+    driver.now_ms += 3_600_000
+    driver.publish_round()
+    driver.now_ms -= 3_600_000
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    lost_versions = [driver.publish_round().version for _ in range(3)]
+    restored = open_driver(tmp_path / "backup")
+    restored.now_ms = driver.now_ms
+    assert restored.run(recover_store, api.Request()).table_version > max(lost_versions)
+
+
+def test_status_marks_a_restored_ledger_record_until_the_firm_advances(driver):
+    def is_restored(name):
+        return driver.run(uploads.get_federation_status, get_caller(name)).is_ledger_restored
+
+    driver.add_firms(x=100)
+    assert not is_restored("x")
+    driver.run(recover_store, api.Request())
+    driver.add_firms(y=100)
+    assert (is_restored("x"), is_restored("y")) == (True, False)
+    advance_ledger(driver, 0, 1)
+    assert not is_restored("x")
+
+
 def test_restore_fills_an_empty_database(database_url, open_driver, tmp_path):
     initialize_coordinator(tmp_path / "source", MODELS, ["http://127.0.0.1:1"])
     source = open_driver(tmp_path / "source")

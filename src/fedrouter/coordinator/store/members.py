@@ -127,8 +127,7 @@ def remove_member(transaction: Transaction, request: MemberName) -> Member:
 
 def _create_row(role: Role, name: str, token_digest: str, sample_weight: int) -> dict[str, Any]:
     identity = {"role": role, "name": name, "token_digest": token_digest, "sample_weight": sample_weight}
-    # A firm that is enrolled again after a restore may already have a ledger, so its first advance may skip ahead.
-    return {**identity, "state": "active", "ledger_sequence": 0, "ledger_digest": "", "is_ledger_restored": True}
+    return {**identity, "state": "active", "ledger_sequence": 0, "ledger_digest": "", "is_ledger_restored": False}
 
 
 def _invalidate_callers(transaction: Transaction) -> None:

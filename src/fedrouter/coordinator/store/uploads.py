@@ -109,6 +109,8 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         table_version=None if table is None else table.version,
         ledger_sequence=member.ledger_sequence,
         ledger_digest=member.ledger_digest,
+        # Earlier releases also set the column at enrolment.
+        is_ledger_restored=member.is_ledger_restored and state.recovered_identifier > 0,
         latest_receipt=None if upload is None else _create_receipt(upload).sign(transaction.private_key),
     )
 
@@ -120,7 +122,9 @@ def advance_ledger(transaction: Transaction, caller: Caller, request: LedgerAdva
     if (member.ledger_sequence, member.ledger_digest) == (request.new_sequence, request.ledger_digest):
         return
     stored, expected, new = member.ledger_sequence, request.expected_sequence, request.new_sequence
-    if expected < stored or new <= expected or (expected > stored and not member.is_ledger_restored):
+    # A firm that is enrolled again after a restore may already have a ledger, so its first advance may skip ahead.
+    may_skip = member.is_ledger_restored or stored == 0
+    if expected < stored or new <= expected or (expected > stored and not may_skip):
         advice = "; if the coordinator was restored, the operator must run `fedrouter admin recover`"
         raise ConflictError(
             f"firm={caller.name!r} has ledger_sequence={stored} at the coordinator, but the request has "

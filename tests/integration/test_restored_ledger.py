@@ -1,0 +1,71 @@
+"""A coordinator that is restored from a backup has lost its record of each firm's last upload."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fedrouter.client.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
+from fedrouter.client.erasure import reset_ledger
+from fedrouter.client.uploader import upload_log
+from fedrouter.coordinator.backup import back_up_coordinator
+from fedrouter.errors import LedgerError
+from tests.support.client_logs import create_rows
+from tests.support.cluster import run_command
+from tests.support.coordinator import MODELS, run_coordinator
+
+ROWS = create_rows(900, models=MODELS)
+
+
+@pytest.fixture
+def firm(tmp_path):
+    """Credentials for a restored coordinator that has lost the second of two uploads. `old-state` has lost it too."""
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        credentials = coordinator.admin.add_firm("firm", 100)
+        coordinator.admin.add_firm("absent", 1)
+        for row_count in (300, 600):
+            coordinator.admin.open_round()
+            upload_log(ROWS[:row_count], credentials, tmp_path / "state")
+            coordinator.admin.cancel_round()
+            if row_count == 300:
+                back_up_coordinator(coordinator.directory, tmp_path / "backup")
+                shutil.copytree(tmp_path / "state", tmp_path / "old-state")
+    credentials.save(tmp_path / "firm.json")
+    with run_coordinator(tmp_path / "backup") as coordinator:
+        coordinator.admin.recover()
+        coordinator.admin.open_round()
+        yield credentials
+    get_checkpoint_path(credentials).unlink(missing_ok=True)
+
+
+def confirm_ledger(directory, name, expected_status):
+    options = "--credentials", directory / "firm.json", "--state-directory", directory / name
+    run_command("client", "confirm-ledger", *options, expected_status=expected_status)
+
+
+def test_old_ledger_is_refused_and_the_current_one_continues(firm, tmp_path):
+    with pytest.raises(LedgerError, match="this machine has seen ledger_sequence=2"):
+        upload_log(ROWS[:599], firm, tmp_path / "old-state")
+    confirm_ledger(tmp_path, "old-state", expected_status=1)
+    assert upload_log(ROWS, firm, tmp_path / "state").was_sent
+
+
+def test_ledger_needs_a_confirmation_after_a_reboot(firm, tmp_path):
+    get_checkpoint_path(firm).unlink()
+    for name in ("old-state", "state"):
+        with pytest.raises(LedgerError, match="confirm-ledger"):
+            upload_log(ROWS, firm, tmp_path / name)
+    confirm_ledger(tmp_path, "state", expected_status=0)
+    assert upload_log(ROWS, firm, tmp_path / "state").was_sent
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_reset_of_an_old_ledger_releases_only_later_rows(firm, tmp_path, is_rebooted):
+    if is_rebooted:
+        get_checkpoint_path(firm).unlink()
+    reset_ledger(ROWS[:600], firm, tmp_path / "old-state")
+    assert upload_log(ROWS, firm, tmp_path / "old-state").statistics.released_query_count <= 300
+
+
+def test_stored_checkpoint_opens():
+    assert load_checkpoint(Path(__file__).parents[1] / "fixtures/ledger-checkpoint-v1.json") == Checkpoint(3, "ab" * 32)
