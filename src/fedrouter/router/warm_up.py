@@ -46,11 +46,13 @@ def warm_up_kernels() -> None:
     embeddings, queries = np.ones((2, 2), np.float32), np.empty((2, 2), np.uint8)
     parameters, decisions = np.zeros(1, kernels.PARAMETER_DTYPE), np.zeros(2, kernels.DECISION_DTYPE)
     matrix, rows, slopes = np.ones((1, 2), np.int8), np.zeros((2, 5), np.float32), np.zeros((1, 0, 2), np.float32)
-    kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, queries, decisions)
+    curvatures = np.zeros((1, 0, 1), np.float32)
+    kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, curvatures, queries, decisions)
     for is_writeable in (True, False):
         embeddings.flags.writeable = is_writeable
         kernels.quantize_queries(embeddings, queries, decisions)
-    kernels.choose_models(queries, create_matrix_product(matrix)(queries), parameters, rows, slopes, decisions)
+    products = create_matrix_product(matrix)(queries)
+    kernels.choose_models(queries, products, parameters, rows, slopes, curvatures, decisions)
     pack_records(0, 0, parameters, decisions, queries)
     count_decisions(decisions[:0], np.zeros(1, np.int64), np.zeros(1, np.int64))
     parse_floats(PADDING, 0, np.empty(1, np.float32))
