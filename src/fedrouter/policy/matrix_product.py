@@ -1,4 +1,4 @@
-"""The exact int8 product of quantized queries and a table's vectors, through ONNX Runtime."""
+"""The exact int8 product of quantized queries and a matrix, through ONNX Runtime. Clustering uses it."""
 
 from collections.abc import Callable
 from functools import cache

@@ -1,9 +1,8 @@
 """`RoutingTable`: a table with its decision function."""
 
 import math
-from collections.abc import Collection
-from functools import cached_property
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Collection
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -16,21 +15,25 @@ from fedrouter.errors import (
     convert_os_errors,
 )
 from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
-from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table import TableData, TableHeader, decode_table
 from fedrouter.policy import kernels
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
 from fedrouter.policy.decision import check_parameters as check_parameters
-
-if TYPE_CHECKING:
-    from fedrouter.policy.matrix_product import MatrixProduct
+from fedrouter.policy.packing import PackedTable, pack_table
+from fedrouter.policy.prepared import Buffer, PreparedTable, decode_prepared_table, encode_prepared_table
+from fedrouter.policy.region_search import bind_region_search
 
 ALL_MODELS_MASK = 2**64 - 1
-# Below this count of multiplications, the call into ONNX Runtime costs more than it saves.
-_MIN_ONNX_PRODUCT_SIZE = 400_000
-# The products of one chunk stay in the L2 cache between the two kernels.
-_CHUNK_ROW_COUNT = 256
+
+
+class DecisionBuffers(NamedTuple):
+    """The outputs of the kernels. Routing `queries - QUERY_ZERO_POINT` gives the same decisions again."""
+
+    queries: NDArray[np.uint8]
+    features: NDArray[np.float32]
+    decisions: NDArray[Any]  # DECISION_DTYPE
 
 
 def create_status_error(status: int, subject: str = "embedding") -> FedRouterError:
@@ -44,18 +47,16 @@ def create_status_error(status: int, subject: str = "embedding") -> FedRouterErr
 class RoutingTable:
     """An immutable table. Its methods are thread-safe."""
 
+    # Each is set on first use. In Python 3.11, `cached_property` holds a lock that a forked child could inherit.
+    _data: TableData | None = None
+    _packed: PackedTable | None = None
+    _kernels: tuple[Callable[..., None], Callable[..., None]] | None = None
+    _prepared: PreparedTable | None = None
+
     def __init__(self, data: TableData, content: bytes | None = None) -> None:
         """`content` is the encoding that `data` was read from; keeping it preserves the signature on `save`."""
-        self.data = data
-        self.version = data.header.version
-        self.models = tuple(model.name for model in data.header.models)
-        self.embedding_space = data.header.embedding_space
-        self.region_count = len(data.arrays.region_vectors)
-        self.blend_digest = data.header.blend_digest or None
-        self._content = content
-        self._packed = kernels.pack_table(data)
-        self._model_array = np.array(self.models, object)
-        self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
+        self._data, self._content = data, content
+        self._set_header(data.header, len(data.arrays.region_vectors))
 
     def __repr__(self) -> str:
         return f"RoutingTable(version={self.version}, region_count={self.region_count}, models={self.models})"
@@ -67,8 +68,24 @@ class RoutingTable:
     def from_bytes(cls, content: bytes, public_key: str | None = None) -> "RoutingTable":
         return cls(decode_table(content, public_key)[0], content)
 
+    @classmethod
+    def from_prepared(cls, buffer: Buffer) -> "RoutingTable":
+        """Return a table that routes directly from the result of `to_prepared_bytes`, such as a mapped file."""
+        table, prepared = cls.__new__(cls), decode_prepared_table(buffer)
+        table._prepared, table._packed, table._content = prepared, prepared.packed, None
+        table._set_header(prepared.header, len(prepared.packed.min_region_scores))
+        return table
+
+    @property
+    def data(self) -> TableData:
+        self._data = self._data or decode_table(self.to_bytes())[0]
+        return self._data
+
     def to_bytes(self) -> bytes:
-        return self._content or self.data.to_bytes()
+        return self._prepared.read_content() if self._prepared else self._content or self.data.to_bytes()
+
+    def to_prepared_bytes(self) -> bytes:
+        return encode_prepared_table(self.header, self._pack_table(), self.to_bytes())
 
     @convert_os_errors()
     def save(self, path: PathLike) -> None:
@@ -88,15 +105,11 @@ class RoutingTable:
 
         With `explore`, choose the eligible model with the highest upper bound instead.
         """
-        cost_weight, min_quality, max_cost, mask, explore = self.parse_parameters(
-            cost_weight, min_quality, max_cost, allowed_models, explore
+        parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        _, decisions = self.decide(
+            self.convert_embeddings(embedding, axis_count=1)[None], np.array([parameters], kernels.PARAMETER_DTYPE)
         )
-        signed_mask = mask - (mask >> 63 << 64)  # Numba takes a Python integer as int64.
-        array = self.convert_embeddings(embedding, axis_count=1)
-        array = array if array.flags.writeable else array.copy()
-        status, flags, region, ranking, quality, cost = kernels.decide_query(
-            array, cost_weight, min_quality, max_cost, signed_mask, explore, *self._packed
-        )
+        status, flags, region, ranking, quality, cost = decisions.item()
         if status:
             raise create_status_error(status)
         model, *fallback_models = self.get_ranked_models(ranking)
@@ -123,26 +136,27 @@ class RoutingTable:
         return self.create_batch_decision(decisions)
 
     def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
-        """Return quantized queries (uint8) and DECISION_DTYPE records, for callers that validate their own input.
+        """Return quantized queries (uint8) and DECISION_DTYPE records. `parameters` has 1 record or one per row."""
+        buffers = self.allocate_buffers(len(embeddings))
+        self.decide_into(
+            np.ascontiguousarray(embeddings, np.float32), np.ascontiguousarray(parameters), len(embeddings), buffers
+        )
+        return buffers.queries, buffers.decisions
 
-        `embeddings` is C-contiguous [n, dimension]. `parameters` has 1 or n PARAMETER_DTYPE records. Routing
-        `queries - QUERY_ZERO_POINT` gives the same decisions again, so the queries suffice for a replay.
-        """
-        row_count = len(embeddings)
-        queries, decisions = np.empty(embeddings.shape, np.uint8), np.empty(row_count, kernels.DECISION_DTYPE)
-        matrix, rows, slopes, curvatures = self._packed
-        if row_count * matrix.size < _MIN_ONNX_PRODUCT_SIZE:
-            # A read-only array has another Numba type, whose compilation would stall this call for seconds.
-            embeddings = embeddings if embeddings.flags.writeable else embeddings.copy()
-            kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, curvatures, queries, decisions)
-            return queries, decisions
-        kernels.quantize_queries(embeddings, queries, decisions)
-        for start in range(0, row_count, _CHUNK_ROW_COUNT):
-            chunk = slice(start, start + _CHUNK_ROW_COUNT)
-            chunk_queries, chunk_parameters = queries[chunk], parameters if len(parameters) == 1 else parameters[chunk]
-            products = self._matrix_product(chunk_queries)
-            kernels.choose_models(chunk_queries, products, chunk_parameters, rows, slopes, curvatures, decisions[chunk])
-        return queries, decisions
+    def allocate_buffers(self, row_count: int) -> DecisionBuffers:
+        return DecisionBuffers(
+            np.empty((row_count, self.embedding_space.dimension), np.uint8),
+            np.empty((row_count, self._pack_table().feature_means.shape[1]), np.float32),
+            np.empty(row_count, kernels.DECISION_DTYPE),
+        )
+
+    def decide_into(
+        self, embeddings: NDArray[np.float32], parameters: NDArray[Any], row_count: int, buffers: DecisionBuffers
+    ) -> None:
+        """Like `decide` for the first `row_count` rows. The caller guarantees dtypes, axis counts and C order."""
+        (search_regions, choose_models), (queries, features, decisions) = self._kernels or self._bind_kernels(), buffers
+        search_regions(embeddings, row_count, queries, features, decisions)
+        choose_models(features, parameters, row_count, decisions)
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
         """Return the bit mask of `allowed_models`. Names outside the pool, such as retired models, are ignored."""
@@ -187,13 +201,6 @@ class RoutingTable:
             )
         return array
 
-    @cached_property
-    def _matrix_product(self) -> "MatrixProduct":
-        # Importing ONNX Runtime is slow, and single queries do not need it.
-        from fedrouter.policy.matrix_product import create_matrix_product
-
-        return create_matrix_product(self._packed.matrix)
-
     def parse_parameters(
         self,
         cost_weight: float,
@@ -212,6 +219,23 @@ class RoutingTable:
             ) from None
         check_parameters(*limits)
         return *limits, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
+
+    def _set_header(self, header: TableHeader, region_count: int) -> None:
+        self.header, self.version, self.region_count = header, header.version, region_count
+        self.models = tuple(model.name for model in header.models)
+        self.embedding_space = header.embedding_space
+        self.blend_digest = header.blend_digest or None
+        self._model_array = np.array(self.models, object)
+        self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
+
+    def _pack_table(self) -> PackedTable:
+        self._packed = self._packed or pack_table(self.data)
+        return self._packed
+
+    def _bind_kernels(self) -> tuple[Callable[..., None], Callable[..., None]]:
+        packed = self._pack_table()
+        self._kernels = bind_region_search(packed), kernels.bind_model_choice(packed, len(self.models))
+        return self._kernels
 
 
 def load_table(path: PathLike, public_key: str | None = None) -> RoutingTable:

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
-from fedrouter.policy.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, STATUS_OK
+from fedrouter.policy.compilation import define_kernel
+from fedrouter.policy.kernels import DECISION_DTYPE, FLAG_EXPLORED, FLAG_UNFAMILIAR, STATUS_OK
 
 Array = NDArray[Any]
 
@@ -67,9 +67,9 @@ def get_model_count(counters: Array, model: str) -> int:
     return int(counters[:, _FIRST_MODEL_SLOT + 1 :: 2][counters[:, _FIRST_MODEL_SLOT::2] == _hash_name(model)].sum())
 
 
-@njit(cache=True, error_model="numpy")
-def count_decisions(decisions: Array, model_indices: Array, row: Array) -> None:
-    for decision in decisions:
+@define_kernel((np.int64, 1), (np.int64, 1), (DECISION_DTYPE, 1), int)
+def load_decision_counting(row: Array, model_indices: Array, decisions: Array, row_count: int) -> None:
+    for decision in decisions[:row_count]:
         if decision.status == STATUS_OK:
             row[DECISION_COUNT] += 1
             row[UNFAMILIAR_COUNT] += decision.flags & FLAG_UNFAMILIAR != 0

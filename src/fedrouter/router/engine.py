@@ -1,8 +1,10 @@
 """Makes one process's decisions: from the node's active table, under its controls, recorded and counted."""
 
+import functools
 import logging
 import struct
 import time
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -11,9 +13,9 @@ from numpy.typing import NDArray
 from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.policy import kernels
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
-from fedrouter.policy.table import RoutingTable, create_status_error
+from fedrouter.policy.table import DecisionBuffers, RoutingTable, create_status_error
 from fedrouter.router.audit.writer import AuditWriter
-from fedrouter.router.counters import AUDIT_FAILURE_COUNT, Array, assign_model_counters, count_decisions
+from fedrouter.router.counters import AUDIT_FAILURE_COUNT, Array, assign_model_counters, load_decision_counting
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.messages import TableInfo
 from fedrouter.router.options import RouteOptions
@@ -24,6 +26,7 @@ from fedrouter.router.table_loader import TableLoader
 _PARAMETER_STRUCT = struct.Struct("<dddQQ")
 _DECISION_STRUCT = struct.Struct("<BBHIff")
 _MAX_CACHE_SIZE = 4096
+_INITIAL_BUFFER_ROW_COUNT = 128
 _LOAD_RETRY_SECONDS = 0.25
 
 _logger = logging.getLogger(__name__)
@@ -31,6 +34,9 @@ _logger = logging.getLogger(__name__)
 
 class DecisionEngine:
     """Not thread-safe. Pass the other methods the table that `get_table` returned last."""
+
+    _buffers: DecisionBuffers
+    _count_decisions: Callable[[Array, int], None]
 
     def __init__(self, settings: NodeSettings, state: SharedState, loader: TableLoader, counters: Array) -> None:
         self._settings = settings
@@ -41,7 +47,6 @@ class DecisionEngine:
         self._exploration = ExplorationSchedule(settings.exploration_rate) if settings.exploration_rate else None
         self._table: RoutingTable | None = None
         self._load_retry_time = 0.0
-        self._model_indices = np.empty(0, np.int64)
         self._node_mask = 0
         self._models_by_ranking: dict[int, tuple[str, list[str]]] = {}
 
@@ -67,7 +72,7 @@ class DecisionEngine:
         table = self.get_table()
         allowed_models = tuple(name for index, name in enumerate(table.models) if self._node_mask >> index & 1)
         return TableInfo(
-            table.version, table.embedding_space, table.data.header.models, allowed_models, table.region_count,
+            table.version, table.embedding_space, table.header.models, allowed_models, table.region_count,
             table.blend_digest,
         )  # fmt: skip
 
@@ -86,6 +91,24 @@ class DecisionEngine:
             )
         return _PARAMETER_STRUCT.pack(*limits, allowed_mask & self._node_mask, 0)
 
+    def decide_rows(
+        self, table: RoutingTable, embeddings: NDArray[np.float32], parameters: Array, row_count: int
+    ) -> tuple[Array, int]:
+        """Decide, record and count the first `row_count` rows, each with its own PARAMETER_DTYPE record.
+
+        Both arrays are C-contiguous. Return DECISION_DTYPE records, valid until the next call, of which the first
+        `row_count` are filled, and the sequence number of the first.
+        """
+        buffers = self._buffers
+        if row_count > len(buffers.decisions):
+            buffers = self._buffers = table.allocate_buffers(row_count)
+        if self._exploration is not None:
+            parameters = self._exploration.mark_rows(parameters, row_count)
+        table.decide_into(embeddings, parameters, row_count, buffers)
+        return buffers.decisions, self._record_decisions(
+            table, parameters, buffers.decisions, buffers.queries, row_count
+        )
+
     def route_queries(
         self, table: RoutingTable, embeddings: NDArray[np.float32], packed_parameters: bytearray
     ) -> list[Decision | FedRouterError]:
@@ -93,13 +116,13 @@ class DecisionEngine:
 
         Decisions share their `fallback_models` lists, so a caller must not change them.
         """
-        parameters = self._mark_exploration(packed_parameters, len(embeddings))
-        queries, decisions = table.decide(embeddings, parameters)
-        sequence = self._record_decisions(table, parameters, decisions, queries)
+        parameters = np.frombuffer(packed_parameters, kernels.PARAMETER_DTYPE)
+        decisions, sequence = self.decide_rows(table, embeddings, parameters, len(embeddings))
         stream_id, version, blend_digest = self.audit_writer.stream_id, table.version, table.blend_digest
         models_by_ranking = self._models_by_ranking
         results: list[Decision | FedRouterError] = []
-        for status, flags, region, ranking, quality, cost in _DECISION_STRUCT.iter_unpack(decisions.tobytes()):
+        content = decisions[: len(embeddings)].tobytes()
+        for status, flags, region, ranking, quality, cost in _DECISION_STRUCT.iter_unpack(content):
             if status:
                 results.append(create_status_error(status))
             else:
@@ -115,17 +138,21 @@ class DecisionEngine:
 
     def route_batch(self, table: RoutingTable, embeddings: NDArray[np.float32], options: RouteOptions) -> BatchDecision:
         """Route the rows of one request. One invalid row fails the batch, and then nothing is recorded."""
-        parameters = self._mark_exploration(bytearray(self.pack_parameters(table, options)), len(embeddings))
+        parameters = np.frombuffer(self.pack_parameters(table, options), kernels.PARAMETER_DTYPE)
+        if self._exploration is not None:
+            parameters = self._exploration.mark_rows(parameters, len(embeddings))
         queries, decisions = table.decide(embeddings, parameters)
         batch = table.create_batch_decision(decisions)
         if not batch.models:
             return batch
-        first_sequence = self._record_decisions(table, parameters, decisions, queries)
+        first_sequence = self._record_decisions(table, parameters, decisions, queries, len(decisions))
         return msgspec.structs.replace(batch, first_decision_id=f"{self.audit_writer.stream_id}-{first_sequence}")
 
     def _switch_table(self, table: RoutingTable) -> RoutingTable:
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
-        self._model_indices = assign_model_counters(self._counters, table.models)
+        model_indices = assign_model_counters(self._counters, table.models)
+        self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)
+        self._buffers = table.allocate_buffers(_INITIAL_BUFFER_ROW_COUNT)
         self._models_by_ranking = {}
         unknown_models = sorted(set(self._settings.allowed_models or ()) - set(table.models))
         if unknown_models:
@@ -133,21 +160,16 @@ class DecisionEngine:
         self._table = table
         return table
 
-    def _mark_exploration(self, packed_parameters: bytearray, row_count: int) -> Array:
-        parameters = np.frombuffer(packed_parameters, kernels.PARAMETER_DTYPE)
-        if self._exploration is not None and (rows := self._exploration.select_rows(row_count)):
-            parameters = parameters.repeat(row_count // len(parameters))
-            parameters["explore"][rows] = 1
-        return parameters
-
-    def _record_decisions(self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array) -> int:
+    def _record_decisions(
+        self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array, row_count: int
+    ) -> int:
         """Return the sequence number of the first decision."""
         first_sequence = self.audit_writer.next_sequence
-        if not self.audit_writer.append_records(table, parameters, decisions, queries):
-            self._counters[AUDIT_FAILURE_COUNT] += len(decisions)
+        if not self.audit_writer.append_records(table, parameters, decisions, queries, row_count):
+            self._counters[AUDIT_FAILURE_COUNT] += row_count
             if self._settings.on_audit_failure == "block":
                 raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
-        count_decisions(decisions, self._model_indices, self._counters)
+        self._count_decisions(decisions, row_count)
         return first_sequence
 
     def _cache_ranking(self, table: RoutingTable, ranking: int) -> tuple[str, list[str]]:

@@ -3,6 +3,10 @@
 import math
 import random
 
+import numpy as np
+
+from fedrouter.policy.compilation import Array
+
 
 class ExplorationSchedule:
     """Selects one random query from each block of `1 / rate` queries, except the first block.
@@ -16,6 +20,13 @@ class ExplorationSchedule:
         self._random = random.Random()
         self._query_count = 0
         self._next_index = self._draw_index(block_index=1)
+
+    def mark_rows(self, parameters: Array, row_count: int) -> Array:
+        """Return PARAMETER_DTYPE records for the next `row_count` queries, without changing `parameters`."""
+        if rows := self.select_rows(row_count):
+            parameters = np.broadcast_to(parameters[:row_count], row_count).copy()
+            parameters["explore"][rows] = 1
+        return parameters
 
     def select_rows(self, row_count: int) -> list[int]:
         """Return the rows that explore among the next `row_count` queries."""

@@ -10,10 +10,10 @@ from numba.core.caching import Cache
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.runtime.nrt import rtsys
 
-from fedrouter.policy import kernels
-from fedrouter.policy.matrix_product import create_matrix_product
-from fedrouter.router.audit.records import pack_records
-from fedrouter.router.counters import count_decisions
+from fedrouter.policy.kernels import load_model_choice
+from fedrouter.policy.region_search import load_region_search
+from fedrouter.router.audit.records import load_record_packing
+from fedrouter.router.counters import load_decision_counting
 from fedrouter.router.float_parsing import PADDING, parse_floats
 
 
@@ -43,16 +43,6 @@ def _defer_compiler_imports() -> Iterator[None]:
 
 @_defer_compiler_imports()
 def warm_up_kernels() -> None:
-    embeddings, queries = np.ones((2, 2), np.float32), np.empty((2, 2), np.uint8)
-    parameters, decisions = np.zeros(1, kernels.PARAMETER_DTYPE), np.zeros(2, kernels.DECISION_DTYPE)
-    matrix, rows, slopes = np.ones((1, 2), np.int8), np.zeros((2, 5), np.float32), np.zeros((1, 0, 2), np.float32)
-    curvatures = np.zeros((1, 0, 1), np.float32)
-    kernels.decide_queries(embeddings, parameters, matrix, rows, slopes, curvatures, queries, decisions)
-    for is_writeable in (True, False):
-        embeddings.flags.writeable = is_writeable
-        kernels.quantize_queries(embeddings, queries, decisions)
-    products = create_matrix_product(matrix)(queries)
-    kernels.choose_models(queries, products, parameters, rows, slopes, curvatures, decisions)
-    pack_records(0, 0, parameters, decisions, queries)
-    count_decisions(decisions[:0], np.zeros(1, np.int64), np.zeros(1, np.int64))
+    for load_kernel in (load_region_search, load_model_choice, load_record_packing, load_decision_counting):
+        load_kernel()
     parse_floats(PADDING, 0, np.empty(1, np.float32))

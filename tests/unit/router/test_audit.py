@@ -15,7 +15,7 @@ from fedrouter.policy.table import RoutingTable
 from fedrouter.router.audit import writer
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
-from fedrouter.router.audit.records import get_record_dtype, pack_records
+from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, list_segments
 from fedrouter.router.table_loader import load_served_table
@@ -40,7 +40,7 @@ def get_gaps(report):
     return [(gap.first_sequence, gap.count, gap.cause) for gap in report.gaps]
 
 
-def fail_packing(*arguments):
+def fail_writing(*arguments):
     raise OSError(errno.ENOSPC, "No space left on device")
 
 
@@ -109,7 +109,9 @@ def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_
         batch = router.route_batch(embeddings)
     queries, decisions = publisher.tables[5].decide(embeddings, parameters)
     decisions["ranking"][3] ^= 1
-    content = bytearray(pack_records(0, 1, parameters, decisions, queries).tobytes())
+    records = np.zeros((10, RECORD_SIZE // 4), np.uint32)
+    load_record_packing()(records, 0, 1, parameters, decisions, queries, 0, 10)
+    content = bytearray(records.tobytes())
     content[7 * RECORD_SIZE + 200] ^= 1
     path = list_segments(directory)[0].get_path(directory)
     path.write_bytes(path.read_bytes()[:HEADER_SIZE] + content)
@@ -144,7 +146,7 @@ def test_full_disk_drops_or_blocks_and_leaves_a_gap(open_router, replay, monkeyp
     router, embeddings = open_router(on_audit_failure=policy), create_embeddings(4)
     router.route_batch(embeddings)
     with monkeypatch.context() as patch:
-        patch.setattr(writer, "pack_records", fail_packing)
+        patch.setattr(writer, "_write_content", fail_writing)
         if policy == "block":
             with pytest.raises(RetryLaterError, match="audit log"):
                 router.route_batch(embeddings)

@@ -10,8 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, NotFoundError
+from fedrouter.policy.compilation import Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
-from fedrouter.router.audit.records import Array, check_records, get_record_dtype
+from fedrouter.router.audit.records import check_records, get_record_dtype
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, list_segments, read_header
 
 _DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})")

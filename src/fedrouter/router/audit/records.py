@@ -5,11 +5,9 @@ from typing import Any
 
 import numpy as np
 from numba import njit
-from numpy.typing import NDArray
 
+from fedrouter.policy.compilation import Array, compile_inline, define_kernel
 from fedrouter.policy.kernels import DECISION_DTYPE, PARAMETER_DTYPE
-
-Array = NDArray[Any]
 
 # Offsets in 32-bit words.
 _TIME_OFFSET = 2
@@ -33,34 +31,40 @@ def get_record_dtype(dimension: int) -> np.dtype[np.void]:
     )
 
 
-@njit(cache=True, error_model="numpy", inline="always")
-def _compute_checksum(words: Array, row: int) -> Any:
+@compile_inline
+def _compute_checksum(words: Array) -> Any:
     """Odd multipliers detect any change of one word, and the start value rejects a record of zeros."""
     total = np.uint32(0x9E3779B9)
-    for index in range(1, words.shape[1]):
-        total = np.uint32(total + np.uint32(words[row, index] * np.uint32(np.uint32(index) * 0x3C6EF372 + 1)))
+    for index in range(1, len(words)):
+        total = np.uint32(total + np.uint32(words[index] * np.uint32(np.uint32(index) * 0x3C6EF372 + 1)))
     return total
 
 
-@njit(cache=True, error_model="numpy")
-def pack_records(first_sequence: int, time_ms: int, parameters: Array, decisions: Array, queries: Array) -> Array:
-    """Return one record per query, as uint32 words. `parameters` has 1 row or one per query."""
-    row_count, dimension = queries.shape
-    words = np.zeros((row_count, _QUERY_OFFSET + (dimension + 3) // 4), np.uint32)
-    record_bytes = words.view(np.uint8)
-    parameter_words = parameters.view(np.uint32).reshape(len(parameters), _DECISION_OFFSET - _PARAMETER_OFFSET)
-    decision_words = decisions.view(np.uint32).reshape(row_count, _QUERY_OFFSET - _DECISION_OFFSET)
-    for row in range(row_count):
-        words[row, 1] = first_sequence + row
-        words[row, _TIME_OFFSET], words[row, _TIME_OFFSET + 1] = time_ms, time_ms >> 32
-        for index in range(_DECISION_OFFSET - _PARAMETER_OFFSET):
-            words[row, _PARAMETER_OFFSET + index] = parameter_words[min(row, len(parameters) - 1), index]
-        for index in range(_QUERY_OFFSET - _DECISION_OFFSET):
-            words[row, _DECISION_OFFSET + index] = decision_words[row, index]
-        for column in range(dimension):
-            record_bytes[row, 4 * _QUERY_OFFSET + column] = queries[row, column]
-        words[row, 0] = _compute_checksum(words, row)
-    return words
+@compile_inline
+def _copy_values(source: Array, target: Array) -> None:
+    for index in range(len(source)):
+        target[index] = source[index]
+
+
+@define_kernel((np.uint32, 2), int, int, (PARAMETER_DTYPE, 1), (DECISION_DTYPE, 1), (np.uint8, 2), int, int)
+def load_record_packing(
+    records: Array, first_sequence: int, time_ms: int, parameters: Array, decisions: Array, queries: Array, start: int,
+    end: int,
+) -> None:  # fmt: skip
+    """Fill `records`, as words with zeroed padding, from the rows `start` to `end`. Row 0 has `first_sequence`."""
+    parameter_words, decision_words = parameters.view(np.uint32), decisions.view(np.uint32)
+    parameter_size, decision_size = _DECISION_OFFSET - _PARAMETER_OFFSET, _QUERY_OFFSET - _DECISION_OFFSET
+    for row in range(start, end):
+        words, parameter_row = records[np.uint64(row - start)], min(row, len(parameters) - 1)
+        words[1], words[_TIME_OFFSET], words[_TIME_OFFSET + 1] = first_sequence + row, time_ms, time_ms >> 32
+        for index in range(parameter_size):
+            words[_PARAMETER_OFFSET + index] = parameter_words[np.uint64(parameter_size * parameter_row + index)]
+        for index in range(decision_size):
+            words[_DECISION_OFFSET + index] = decision_words[np.uint64(decision_size * row + index)]
+        _copy_values(queries[np.uint64(row)], words[_QUERY_OFFSET:].view(np.uint8))
+    # A separate pass reads no word while its store is in flight.
+    for index in range(end - start):
+        records[index, 0] = _compute_checksum(records[index])
 
 
 @njit(cache=True, error_model="numpy")
@@ -69,5 +73,5 @@ def check_records(first_sequence: int, words: Array) -> Array:
     is_intact = np.empty(len(words), np.bool_)
     for row in range(len(words)):
         has_sequence = words[row, 1] == (first_sequence + row) & 0xFFFFFFFF
-        is_intact[row] = has_sequence and words[row, 0] == _compute_checksum(words, row)
+        is_intact[row] = has_sequence and words[row, 0] == _compute_checksum(words[row])
     return is_intact

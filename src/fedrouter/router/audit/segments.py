@@ -54,8 +54,11 @@ class Segment(NamedTuple):
     first_sequence: int
     table_version: int
 
+    def get_name(self) -> str:
+        return f"{self.stream_id}-{self.first_sequence}-{self.table_version}.audit"
+
     def get_path(self, data_directory: Path) -> Path:
-        return data_directory / "audit" / f"{self.stream_id}-{self.first_sequence}-{self.table_version}.audit"
+        return data_directory / "audit" / self.get_name()
 
 
 def read_header(file: FileIO) -> SegmentHeader:

@@ -9,16 +9,21 @@ import secrets
 import time
 from io import FileIO
 
+import numpy as np
+
 from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.files import sync_directory
+from fedrouter.policy.compilation import Array
 from fedrouter.policy.table import RoutingTable
-from fedrouter.router.audit.records import Array, pack_records
+from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
-from fedrouter.router.locks import open_private_file
 from fedrouter.router.settings import NodeSettings
 
 _SEGMENTS_PER_LOG = 64
 _MAX_SEGMENT_SIZE = 256 << 20
 _RETRY_SECONDS = 0.25
+# The records of one system call stay in the L2 cache until the operating system has copied them.
+_WRITE_RECORD_COUNT = 512
 
 _logger = logging.getLogger(__name__)
 
@@ -29,16 +34,21 @@ class AuditWriter:
     def __init__(self, settings: NodeSettings) -> None:
         self.stream_id = f"{get_time_ms():012x}{secrets.token_hex(4)}"
         self.next_sequence = 0
-        self._settings = settings
+        self._directory = os.fspath(settings.data_directory / "audit")
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
         self._table: RoutingTable | None = None
         self._size = 0
         self._retry_time: float | None = None
+        self._pack_records = load_record_packing()
+        self._records = np.zeros((0, 0), np.uint32)
+        self._record_bytes, self._record_size = memoryview(b""), 0
 
-    def append_records(self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array) -> bool:
-        """Record decisions from `next_sequence` on, and return whether that succeeded.
+    def append_records(
+        self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array, row_count: int
+    ) -> bool:
+        """Record the first `row_count` decisions from `next_sequence` on, and return whether that succeeded.
 
         Sequence numbers are used up in either case, so a failure leaves a visible gap.
         """
@@ -49,10 +59,11 @@ class AuditWriter:
             if table is not self._table or self._size >= self._max_segment_size:
                 self._open_segment(table)
             assert self._file is not None
-            records = pack_records(first_sequence, get_time_ms(), parameters, decisions, queries)
-            if self._file.write(records.data) != records.nbytes:
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-            self._size += records.nbytes
+            time_ms = get_time_ms()
+            for start in range(0, row_count, _WRITE_RECORD_COUNT):
+                end = min(start + _WRITE_RECORD_COUNT, row_count)
+                self._pack_records(self._records, first_sequence, time_ms, parameters, decisions, queries, start, end)
+                self._size += _write_content(self._file, self._record_bytes[: (end - start) * self._record_size])
             self._retry_time = None
             return True
         except OSError as error:
@@ -63,10 +74,13 @@ class AuditWriter:
             self._update_header(SegmentState.OPEN)
             return False
         finally:
-            self.next_sequence = first_sequence + len(decisions)
+            self.next_sequence = first_sequence + row_count
 
     def close(self) -> None:
         self._update_header(SegmentState.CLOSED)
+        if self._file is not None:
+            with contextlib.suppress(OSError):
+                os.fsync(self._file.fileno())
         self.abandon_segment()
 
     def abandon_segment(self) -> None:
@@ -77,21 +91,33 @@ class AuditWriter:
         self._file = self._table = None
 
     def _open_segment(self, table: RoutingTable) -> None:
-        sequence = self.next_sequence
+        sequence, dimension = self.next_sequence, table.embedding_space.dimension
         header = SegmentHeader(
-            SegmentState.OPEN, table.embedding_space.dimension, table.version, sequence, sequence,
-            table.blend_digest or "",
-        )  # fmt: skip
-        path = Segment(self.stream_id, sequence, table.version).get_path(self._settings.data_directory)
-        path.parent.mkdir(mode=0o700, exist_ok=True)
-        file, content = open_private_file(path), header.to_bytes()
+            SegmentState.OPEN, dimension, table.version, sequence, sequence, table.blend_digest or ""
+        )
+        if self._header is None or dimension != self._header.dimension:
+            self._record_size = get_record_dtype(dimension).itemsize
+            self._records = np.zeros((_WRITE_RECORD_COUNT, self._record_size // 4), np.uint32)
+            self._record_bytes = self._records.data.cast("B")
+        path = f"{self._directory}/{Segment(self.stream_id, sequence, table.version).get_name()}"
+        try:
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        except FileNotFoundError:
+            os.makedirs(self._directory, 0o700, exist_ok=True)
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        file = FileIO(descriptor, "w")
         try:
             fcntl.flock(file, fcntl.LOCK_EX)
-            if file.write(content) != len(content):
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            _write_content(file, header.to_bytes())
+            if self._header is None:
+                # Otherwise a power loss could erase a whole stream without a gap. A later segment needs no wait,
+                # because its predecessor shows that it is missing.
+                os.fsync(descriptor)
+                sync_directory(self._directory)
+                sync_directory(os.path.dirname(self._directory))
         except OSError:
             file.close()
-            path.unlink()
+            os.unlink(path)
             raise
         self._update_header(SegmentState.ROTATED)
         self.abandon_segment()
@@ -103,3 +129,9 @@ class AuditWriter:
             header = self._header._replace(state=state, end_sequence=self.next_sequence)
             with contextlib.suppress(OSError):
                 os.pwrite(self._file.fileno(), header.to_bytes(), 0)
+
+
+def _write_content(file: FileIO, content: bytes | memoryview) -> int:
+    if file.write(content) != len(content):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    return len(content)
