@@ -1,14 +1,19 @@
 """Open-loop load through `AsyncRouterClient` on running nodes, which may be on other machines and may fail.
 
-Run one copy on each load machine, with the same --start-time, then combine their files with --report.
+Run one copy on each load machine, with the same --start-time, then combine their files with --report. Arrivals are a
+Poisson process, latency counts from the scheduled time, and every answer is checked. It needs Linux.
 """
 
 import argparse
 import asyncio
-import concurrent.futures
-import functools
+import ctypes
 import gc
+import itertools
+import multiprocessing
+import os
+import struct
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -18,61 +23,123 @@ import fedrouter
 from benchmarks.routing.traffic import Traffic, sample_embeddings
 from fedrouter.simulation.world import create_world
 
-WARM_UP_SECONDS = 5
-FAILED, WRONG = -1.0, -2.0
+# A histogram has one row per second. Its columns are these upper limits, 1% apart, then the failed and wrong calls.
+BIN_SECONDS = np.geomspace(1e-5, 100, 1620)
+FAILED, WRONG = -2, -1
+_CLOCK_REALTIME, _TFD_TIMER_ABSTIME = 0, 1
 
 
-async def generate_load(arguments, seed):
-    """Return rows of (scheduled time, latency or FAILED or WRONG), in seconds."""
-    table = fedrouter.load_table(arguments.table)
-    embeddings = sample_embeddings(create_world(seed=101), 8192, seed)
-    traffic = Traffic(embeddings, "raw" if arguments.batch_size > 1 else "base64", arguments.batch_size)
-    answers, rows = traffic.compute_answers(table.data), traffic.embeddings.reshape(traffic.request_count, -1, 256)
-    request_rate = arguments.rate / arguments.processes / arguments.batch_size
-    rng, duration = np.random.default_rng(seed), WARM_UP_SECONDS + arguments.seconds
-    times = np.sort(rng.uniform(0, duration, round(request_rate * duration)))
-    latencies, cost_weights, tasks = np.full(len(times), FAILED), traffic.cost_weights.tolist(), set()
-    client = fedrouter.AsyncRouterClient(arguments.urls, arguments.token, ca_certificate_path=arguments.ca_certificate)
-    gc.freeze()
+@dataclass
+class Load:
+    """`rate` is in decisions per second, over one process for each of `cpus`. The nodes may serve later versions of
+    the table if those give the same decisions."""
 
-    async def send_request(index, scheduled_time):
-        row = index % len(rows)
-        try:
-            if arguments.batch_size > 1:
-                reply = await client.route_batch(rows[row], cost_weights[row])
-                answer = tuple(reply.models)
-            else:
-                reply = await client.route(rows[row, 0], cost_weights[row])
-                answer = reply.model, reply.region
-        except fedrouter.FedRouterError:
-            return
-        is_right = (reply.table_version, answer) == (table.version, answers[row])
-        latencies[index] = time.time() - scheduled_time if is_right else WRONG
+    urls: list
+    token: str
+    ca_certificate: Path
+    table: Path
+    cpus: list
+    rate: float
+    seconds: int
+    batch_size: int = 1
+    seed: int = 0
 
-    async with client:
-        for index, scheduled_time in enumerate((arguments.start_time + times).tolist()):
-            # uvloop's timers have a resolution of 1 ms, and a late start counts as latency.
-            while (delay := scheduled_time - time.time()) > 0:
-                await asyncio.sleep(delay - 0.001 if delay > 0.002 else 0)
-            task = asyncio.create_task(send_request(index, scheduled_time))
-            tasks.add(task)
-            task.add_done_callback(tasks.discard)
-        await asyncio.gather(*tasks)
-    return np.column_stack([times - WARM_UP_SECONDS, latencies]).astype(np.float32)[times >= WARM_UP_SECONDS]
+    def __post_init__(self):
+        table = fedrouter.load_table(self.table)
+        embeddings = sample_embeddings(create_world(seed=101), 8192, self.seed)
+        traffic = Traffic(embeddings, "raw" if self.batch_size > 1 else "base64", self.batch_size)
+        self.rows = traffic.embeddings.reshape(traffic.request_count, self.batch_size, -1).squeeze()
+        self.cost_weights, self.answers = traffic.cost_weights.tolist(), traffic.compute_answers(table.data)
+        self.min_version = table.version
+
+    def start_processes(self, pool, start_time):
+        """Return the pending results of `measure_calls`."""
+        return pool.starmap_async(self.run_process, [(cpu, start_time) for cpu in self.cpus], 1)
+
+    def run_process(self, cpu, start_time):
+        os.sched_setaffinity(0, [cpu])
+        return uvloop.run(self.measure_calls(np.random.default_rng([self.seed, cpu]), start_time))
+
+    async def measure_calls(self, rng, start_time):
+        """Return the histogram and the CPU seconds."""
+        call_count = round(self.rate / len(self.cpus) / self.batch_size * self.seconds)
+        offsets = np.sort(rng.uniform(0, self.seconds, call_count))
+        times, latencies = memoryview(start_time + offsets), memoryview(np.full(call_count, float(FAILED)))
+        queries = list(zip(self.rows, self.cost_weights, self.answers, strict=True))
+        rng.shuffle(queries)
+        client = fedrouter.AsyncRouterClient(self.urls, self.token, ca_certificate_path=self.ca_certificate)
+        route, tasks = client.route_batch if self.batch_size > 1 else client.route, {}
+
+        async def send_request(index):
+            row, cost_weight, expected_answer = queries[index % len(queries)]
+            try:
+                reply = await route(row, cost_weight)
+            except fedrouter.FedRouterError:
+                return
+            finally:
+                del tasks[index]
+            answer = tuple(reply.models) if self.batch_size > 1 else (reply.model, reply.region)
+            is_right = answer == expected_answer and reply.table_version >= self.min_version
+            latencies[index] = time.time() - times[index] if is_right else WRONG
+
+        def start_request(index):
+            tasks[index] = create_task(send_request(index))
+
+        create_task = asyncio.get_running_loop().create_task
+        gc.freeze()
+        if time.time() > start_time:
+            raise RuntimeError(f"start_time={start_time} passed {time.time() - start_time:.1f} s ago")
+        start_cpu_seconds = time.process_time()
+        async with client:
+            await call_at_times(times, start_request)
+            await asyncio.gather(*tasks.values())
+        cpu_seconds, values = time.process_time() - start_cpu_seconds, np.asarray(latencies)
+        histogram = np.zeros((self.seconds, len(BIN_SECONDS) + 2), np.int32)
+        columns = np.where(values < 0, values, np.searchsorted(BIN_SECONDS, values)).astype(int)
+        np.add.at(histogram, (offsets.astype(int), columns), 1)
+        return histogram, cpu_seconds
 
 
-def run_generator(arguments, seed):
-    return uvloop.run(generate_load(arguments, seed))
+async def call_at_times(times, callback):
+    """Call `callback(index)` at each Unix time. The loop's own timers would be up to 1 ms late, so use a timerfd."""
+    loop, libc, index = asyncio.get_running_loop(), ctypes.CDLL(None), 0
+    descriptor, end_event = libc.timerfd_create(_CLOCK_REALTIME, 0), asyncio.Event()
+
+    def run_due_callbacks():
+        nonlocal index
+        now = time.time()
+        while index < len(times) and times[index] <= now:
+            callback(index)
+            index += 1
+        if index == len(times):
+            loop.remove_reader(descriptor)
+            end_event.set()
+        else:
+            timer = struct.pack("4q", 0, 0, int(times[index]), int(times[index] % 1 * 1e9))
+            libc.timerfd_settime(descriptor, _TFD_TIMER_ABSTIME, timer, None)
+
+    loop.add_reader(descriptor, run_due_callbacks)
+    run_due_callbacks()
+    await end_event.wait()
+    os.close(descriptor)
 
 
-def print_report(samples, batch_size, interval_seconds=5):
-    times, latencies = samples.T
-    print(f"failed_count={(latencies == FAILED).sum()} wrong_count={(latencies == WRONG).sum()}")
-    for start in range(0, round(times.max()), interval_seconds):
-        values = latencies[(times >= start) & (times < start + interval_seconds) & (latencies >= 0)]
-        percentiles = 1000 * np.percentile(values, [50, 99, 99.9, 100])
-        rate = batch_size * len(values) / interval_seconds
-        print(f"from {start:3} s: {rate:.0f} decisions/s, p50, p99, p99.9 and max {percentiles.round(2).tolist()} ms")
+def merge_results(results):
+    """Return the sum of the histograms, and print the processes' CPU time per call."""
+    histogram, cpu_seconds = map(sum, zip(*results, strict=True))
+    print(f"{1e6 * cpu_seconds / histogram.sum():.0f} us of CPU time per call, the generator's included")
+    return histogram
+
+
+def print_interval(name, histogram, batch_size):
+    counts = histogram.sum(axis=0)
+    cumulative_counts = counts[:FAILED].cumsum()
+    indices = np.searchsorted(cumulative_counts, cumulative_counts[-1] * np.array([0.5, 0.99, 0.999, 1]))
+    print(
+        f"{name:10} {batch_size * cumulative_counts[-1] / len(histogram):7.0f}/s",
+        "p50 {:.2f} p99 {:.2f} p99.9 {:.1f} max {:.1f} ms,".format(*1000 * BIN_SECONDS[indices]),
+        f"{counts[FAILED]} failed, {counts[WRONG]} wrong",
+    )
 
 
 def main():
@@ -81,24 +148,26 @@ def main():
     parser.add_argument("--token")
     parser.add_argument("--ca-certificate", type=Path)
     parser.add_argument("--table", type=Path, help="the table that the nodes serve")
+    parser.add_argument("--cpus", nargs="+", type=int, default=[0], help="one process runs on each")
     parser.add_argument("--rate", type=float, default=5000, help="decisions per second from this machine")
+    parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--batch-size", type=int, default=1)
-    parser.add_argument("--processes", type=int, default=1)
-    parser.add_argument("--seconds", type=int, default=20, help="a multiple of 5")
-    parser.add_argument("--start-time", type=float, default=time.time() + 10, help="Unix time")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--output", type=Path, help="also save the samples to this .npy file")
+    parser.add_argument("--start-time", type=float, default=time.time() + 10, help="Unix time")
+    parser.add_argument("--output", type=Path, help="also save the histogram to this .npy file")
     parser.add_argument("--report", nargs="+", type=Path, help="only summarize these saved files")
+    parser.add_argument("--split", nargs="+", type=int, default=[1], help="the seconds at which intervals begin")
     arguments = parser.parse_args()
     if arguments.report:
-        samples = np.concatenate([np.load(path) for path in arguments.report])
+        histogram = sum(map(np.load, arguments.report))
     else:
-        seeds = range(arguments.seed * arguments.processes, (arguments.seed + 1) * arguments.processes)
-        with concurrent.futures.ProcessPoolExecutor(arguments.processes) as executor:
-            samples = np.concatenate(list(executor.map(functools.partial(run_generator, arguments), seeds)))
+        load = Load(**{name: getattr(arguments, name) for name in Load.__dataclass_fields__})
+        with multiprocessing.Pool(len(load.cpus)) as pool:
+            histogram = merge_results(load.start_processes(pool, arguments.start_time).get())
         if arguments.output:
-            np.save(arguments.output, samples)
-    print_report(samples, arguments.batch_size)
+            np.save(arguments.output, histogram)
+    for start, end in itertools.pairwise([0, *arguments.split, len(histogram)]):
+        print_interval(f"{start} to {end} s", histogram[start:end], arguments.batch_size)
 
 
 if __name__ == "__main__":
