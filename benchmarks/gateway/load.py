@@ -5,6 +5,7 @@ import selectors
 import socket
 import statistics
 import time
+from typing import NamedTuple
 
 import httptools
 
@@ -15,16 +16,22 @@ def encode_request(path, token, fields):
     return f"{head}content-type: application/json\r\ncontent-length: {len(body)}\r\n\r\n".encode() + body
 
 
+class Call(NamedTuple):
+    port: int
+    request: bytes
+    expected_parts: list[bytes]
+
+
 class Connection:
-    def __init__(self, port, request, expected_parts):
-        self.socket = socket.create_connection(("127.0.0.1", port))
+    def __init__(self, call):
+        self.socket = socket.create_connection(("127.0.0.1", call.port))
         self.socket.setsockopt(socket.SOL_SOCKET, socket.TCP_NODELAY, 1)
-        self._request, self._expected_parts = request, expected_parts
+        self._call = call
         self._parser = httptools.HttpResponseParser(self)
 
     def send_request(self):
         self._chunks, self._is_complete = [], False
-        self.socket.sendall(self._request)
+        self.socket.sendall(self._call.request)
 
     def receive_data(self):
         """Return whether the reply is complete."""
@@ -33,7 +40,7 @@ class Connection:
         self._parser.feed_data(data)
         if self._is_complete:
             body = b"".join(self._chunks)
-            if self._parser.get_status_code() != 200 or not all(part in body for part in self._expected_parts):
+            if self._parser.get_status_code() != 200 or not all(part in body for part in self._call.expected_parts):
                 raise AssertionError(f"wrong reply: status={self._parser.get_status_code()} body={body[:500]}")
         return self._is_complete
 
@@ -44,28 +51,48 @@ class Connection:
         self._is_complete = True
 
 
-def measure_latency(target, rate, seconds):
-    """Return p50 and p99 in ms from the scheduled send time to the last byte, at `rate` requests per second."""
-    connection, latencies, start_time = Connection(*target), [], time.perf_counter()
-    with connection.socket:
-        for index in range(round(rate * seconds)):
-            scheduled_time = start_time + index / rate
-            while time.perf_counter() < scheduled_time:
-                pass
-            connection.send_request()
-            while not connection.receive_data():
-                pass
-            latencies.append(1000 * (time.perf_counter() - scheduled_time))
-            if index and time.perf_counter() > start_time + 2 * seconds:
-                break  # The server is saturated, which the latencies so far show.
+def measure_latency(calls, rate, seconds):
+    """Return p50 and p99 in ms from the scheduled send time to the last byte, in an open loop at `rate` per second.
+
+    One request is the sequence `calls`. It takes new connections if earlier requests occupy all others. The
+    generator polls without sleeping, so that its own wake-up is not measured.
+    """
+    request_count, sent_count, latencies = round(rate * seconds), 0, []
+    with selectors.DefaultSelector() as selector:
+
+        def open_connections():
+            connections = [Connection(call) for call in calls]
+            for index, connection in enumerate(connections):
+                selector.register(connection.socket, selectors.EVENT_READ, (connections, index))
+            return connections
+
+        idle_connections, scheduled_times, start_time = [open_connections()], {}, time.perf_counter() + 0.05
+        while len(latencies) < request_count:
+            scheduled_time = start_time + sent_count / rate
+            if sent_count < request_count and time.perf_counter() >= scheduled_time:
+                connections = idle_connections.pop() if idle_connections else open_connections()
+                connections[0].send_request()
+                scheduled_times[connections[0]], sent_count = scheduled_time, sent_count + 1
+            elif time.perf_counter() > scheduled_time + 60:
+                raise TimeoutError("no reply for 60 s")
+            for key, _ in selector.select(0):
+                connections, index = key.data
+                if connections[index].receive_data():
+                    if index + 1 < len(connections):
+                        connections[index + 1].send_request()
+                    else:
+                        latencies.append(1000 * (time.perf_counter() - scheduled_times[connections[0]]))
+                        idle_connections.append(connections)
+        for key in list(selector.get_map().values()):
+            key.fileobj.close()
     percentiles = statistics.quantiles(latencies, n=100, method="inclusive")
     return percentiles[49], percentiles[98]
 
 
-def measure_throughput(target, seconds, connection_count=16):
+def measure_throughput(call, seconds, connection_count=16):
     """Return requests per second in a closed loop. Requests in progress at the deadline finish and count."""
     with selectors.DefaultSelector() as selector:
-        connections = [Connection(*target) for _ in range(connection_count)]
+        connections = [Connection(call) for _ in range(connection_count)]
         start_time, reply_count = time.perf_counter(), 0
         for connection in connections:
             selector.register(connection.socket, selectors.EVENT_READ, connection)

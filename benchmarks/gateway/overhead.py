@@ -1,6 +1,9 @@
 """Requests per core and added latency of the gateway and of LiteLLM's proxy, in turns against one mock upstream.
 
-Usage: python -m benchmarks.gateway.overhead [--litellm PROGRAM]. It needs Linux and 5 cores.
+Usage: python -m benchmarks.gateway.overhead [--litellm PROGRAM ...]. It needs Linux, nginx and 3 cores.
+
+The added latency is the difference to `direct`: a caller that makes the embedding call and the chat call itself.
+nginx makes two such calls and nothing else, so it shows what any proxy costs on the machine.
 """
 
 import argparse
@@ -10,16 +13,20 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from collections import defaultdict
 from pathlib import Path
+from types import SimpleNamespace
 
 import httpx
 
-from benchmarks.gateway.load import encode_request, measure_latency, measure_throughput
+from benchmarks.gateway.load import Call, encode_request, measure_latency, measure_throughput
 from benchmarks.gateway.upstream import LAST_WORD
 from benchmarks.pinning import pin_cpus
+from fedrouter.cluster.ports import allocate_port
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.simulation.world import create_world
+from tests.support.cluster import wait_until
 from tests.support.gateway import (
     create_model_list,
     format_toml,
@@ -31,11 +38,46 @@ from tests.support.gateway import (
 
 FIRM_COUNT = 40
 _SENTENCE = "The tenant shall keep the premises in good repair, and pay the rent on the first day of each month.\n"
-# Name -> prompt bytes, whether the answer streams, and requests per second for the latency.
-WORKLOADS = {"1 KB": (1_000, False, 30), "300 KB": (300_000, False, 20), "stream": (1_000, True, 10)}
+# Name -> message count, bytes per message, and whether the answer streams.
+WORKLOADS = {"1 KB": (1, 1_000, False), "300 KB": (1, 300_000, False), "stream": (1, 1_000, True)}
+WORKLOADS["100 x 1 KB"] = 100, 1_000, False
+_NGINX_CONFIG = """
+daemon off; master_process off; pid nginx.pid; error_log stderr; events {{}}
+http {{
+    access_log off;
+    client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+    client_body_buffer_size 1m; keepalive_requests 1000000;
+    proxy_http_version 1.1; proxy_set_header Connection ""; proxy_buffering off; proxy_buffer_size 64k;
+    proxy_buffers 8 64k;
+    upstream mock {{ server 127.0.0.1:{upstream_port}; keepalive 64; keepalive_requests 1000000; }}
+    server {{
+        listen 127.0.0.1:{port};
+        location /v1/chat {{ auth_request /empty; proxy_pass http://mock; }}
+        location /empty {{ proxy_method POST; proxy_set_body "{{}}"; proxy_pass http://mock; }}
+    }}
+}}
+"""
 
 
-def start_servers(stack, directory, litellm_program, cpus):
+def start_nginx(stack, directory, upstream_port):
+    port = allocate_port(directory)
+    (directory / "nginx.conf").write_text(_NGINX_CONFIG.format(upstream_port=upstream_port, port=port))
+    process = stack.enter_context(subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]))
+    stack.callback(process.terminate)
+    wait_until((directory / "nginx.pid").exists)
+    return SimpleNamespace(url=f"http://127.0.0.1:{port}", token="key")
+
+
+def start_idle_polling(stack, cpus):
+    """Keep `cpus` from halting, as the kernel's idle=poll does, with loops that any other process preempts at once."""
+    for cpu in cpus:
+        process = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
+        stack.callback(process.terminate)
+        os.sched_setaffinity(process.pid, [cpu])
+        os.sched_setscheduler(process.pid, os.SCHED_IDLE, os.sched_param(0))
+
+
+def start_servers(stack, directory, arguments, cpus):
     """Return the upstream's port, and each proxy by name. Every proxy runs on the last of `cpus`."""
     with pin_cpus(cpus[1:-1]):
         command = [sys.executable, "-m", "benchmarks.gateway.upstream"]
@@ -52,42 +94,56 @@ def start_servers(stack, directory, litellm_program, cpus):
     plugin_settings = {"credentials_path": str(federation.credentials_path), "embedder": embedder}
     plugin_settings |= {"models": world.models, "cost_weight": 10.0}
     with pin_cpus(cpus[-1:]):
-        proxies = {"gateway": stack.enter_context(run_gateway(directory / "gateway", federation, config_text))}
-        for name in ("litellm", "litellm-rust", "litellm+plugin") if litellm_program else ():
-            settings = plugin_settings if name == "litellm+plugin" else {}
+        proxies = {"nginx": start_nginx(stack, directory, port)}
+        for source in (None, *arguments.other_source):
+            name = f"gateway[{source.resolve().parent.name}]" if source else "gateway"
+            environment = {"PYTHONPATH": str(source)} if source else None
+            gateway = run_gateway(directory / name, federation, config_text, environment=environment)
+            proxies[name] = stack.enter_context(gateway)
+        variants = [(program.parents[1].name, program, {}) for program in arguments.litellm]
+        variants += [(f"{name}+plugin", program, plugin_settings) for name, program, _ in variants[:1]]
+        for name, program, settings in variants:
             (directory / name).mkdir()
             write_litellm_config(directory / name, create_model_list(world.models, base_url), **settings)
-            proxy = run_litellm_proxy(litellm_program, directory / name, use_rust=name == "litellm-rust")
-            proxies[name] = stack.enter_context(proxy)
+            proxies[name] = stack.enter_context(run_litellm_proxy(program, directory / name))
     return port, proxies
 
 
-def create_targets(upstream_port, proxies, prompt_size, is_stream):
-    """Return (port, request, expected parts of the reply) by name."""
-    prompt = (_SENTENCE * (prompt_size // len(_SENTENCE) + 1))[:prompt_size]
-    fields = {"model": "auto", "messages": [{"role": "user", "content": prompt}], "stream": is_stream}
+def create_targets(upstream_port, proxies, message_count, message_size, is_stream):
+    """Return by name the calls that make up one request."""
+    text = (_SENTENCE * (message_size // len(_SENTENCE) + 1))[:message_size]
+    messages = [{"role": ("user", "assistant")[index % 2], "content": text} for index in reversed(range(message_count))]
+    fields = {"model": "auto", "messages": messages, "stream": is_stream}
     parts = [LAST_WORD.encode(), *[b"data: [DONE]"] * is_stream]
     targets = {
-        "direct": (upstream_port, encode_request("/v1/chat/completions", "key", fields), parts),
-        "embedding": (upstream_port, encode_request("/v1/embeddings", "key", {"input": [prompt[:8000]]}), [b"data"]),
+        "direct": [
+            Call(upstream_port, encode_request("/v1/embeddings", "key", {"input": [text[:8000]]}), [b"data"]),
+            Call(upstream_port, encode_request("/v1/chat/completions", "key", fields), parts),
+        ]
     }
     for name, proxy in proxies.items():
         request = encode_request("/v1/chat/completions", proxy.token, fields)
-        targets[name] = httpx.URL(proxy.url).port, request, [*parts, *[b'"decision_id"'] * (name == "gateway")]
+        expected_parts = [*parts, *[b'"decision_id"'] * name.startswith("gateway")]
+        targets[name] = [Call(httpx.URL(proxy.url).port, request, expected_parts)]
     return targets
 
 
 def measure_workload(targets, rate, seconds, repeat_count):
     samples = defaultdict(lambda: defaultdict(list))
-    for target in targets.values():
-        measure_throughput(target, 0.5, 8)
+    for calls in targets.values():
+        measure_throughput(calls[-1], 1, 8)
     for _ in range(repeat_count):
-        for name, target in targets.items():
-            p50_ms, p99_ms = measure_latency(target, rate, seconds)
-            samples[name]["p50"].append(p50_ms)
-            samples[name]["p99"].append(p99_ms)
-            if name != "embedding":
-                samples[name]["req/s"].append(measure_throughput(target, 0.5 if name == "direct" else seconds))
+        for name, calls in targets.items():
+            figures = samples[name]
+            figures["req/s"].append(measure_throughput(calls[-1], seconds / 2))
+            time.sleep(0.5)  # LiteLLM writes its logs after the replies.
+            # No proxy is timed above a third of its capacity, where it would mostly show its queue.
+            figures["rate"].append(min(rate, figures["req/s"][-1] / 3))
+            p50_ms, p99_ms = measure_latency(calls, figures["rate"][-1], seconds)
+            figures["p50"].append(p50_ms)
+            figures["p99"].append(p99_ms)
+            if name != "direct":
+                figures["added"].append(p50_ms - samples["direct"]["p50"][-1])
     return samples
 
 
@@ -98,26 +154,30 @@ def format_samples(values):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--litellm", help="The `litellm` command of an environment with litellm[proxy] and fedrouter.")
-    parser.add_argument("--seconds", type=float, default=2.0)
+    litellm_help = "The `litellm` command of an environment with litellm[proxy]. The first also needs fedrouter."
+    parser.add_argument("--litellm", type=Path, nargs="*", default=[], help=litellm_help)
+    parser.add_argument("--other-source", type=Path, nargs="*", default=[], help="src/ of other gateways to compare.")
+    parser.add_argument("--workloads", nargs="*", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--seconds", type=float, default=3.0)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--rate", type=float, help="Requests per second for the latency; by default 10 to 30.")
-    parser.add_argument("--single-cpu", action="store_true", help="Run everything on one CPU, which then never idles.")
+    parser.add_argument("--rate", type=float, default=30.0, help="Requests per second for the latency.")
+    parser.add_argument("--idle-poll", action="store_true", help="Exclude the time that a halted CPU needs to wake.")
     arguments = parser.parse_args()
     cpus = sorted(os.sched_getaffinity(0))[-5:]
-    cpus = cpus[-1:] * 5 if arguments.single_cpu else cpus
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        upstream_port, proxies = start_servers(stack, Path(directory), arguments.litellm, cpus)
+        upstream_port, proxies = start_servers(stack, Path(directory), arguments, cpus)
         stack.enter_context(pin_cpus(cpus[:1]))
+        if arguments.idle_poll:
+            start_idle_polling(stack, cpus[1:])
         print("median (range); latency in ms")
-        for workload, (prompt_size, is_stream, rate) in WORKLOADS.items():
-            targets = create_targets(upstream_port, proxies, prompt_size, is_stream)
-            samples = measure_workload(targets, arguments.rate or rate, arguments.seconds, arguments.repeats)
-            for name, figures in samples.items():
-                print(workload, name, *(f"{key}={format_samples(values)}" for key, values in figures.items()))
-            p50_rows = zip(*(samples[name]["p50"] for name in ("gateway", "direct", "embedding")), strict=True)
-            added_ms = [gateway - direct - embedding for gateway, direct, embedding in p50_rows]
-            print(workload, f"added beyond embedding={format_samples(added_ms)}", flush=True)
+        for workload in arguments.workloads:
+            targets = create_targets(upstream_port, proxies, *WORKLOADS[workload])
+            for name, figures in measure_workload(
+                targets, arguments.rate, arguments.seconds, arguments.repeats
+            ).items():
+                print(
+                    workload, name, *(f"{key}={format_samples(values)}" for key, values in figures.items()), flush=True
+                )
 
 
 if __name__ == "__main__":

@@ -32,6 +32,8 @@ async def handle_request(embedding_replies, request):
     body = await request.content.read()
     if request.path.endswith("/embeddings"):
         return web.Response(body=next(embedding_replies), content_type="application/json")
+    if request.path == "/empty":  # nginx reuses the connection of a subrequest only if its reply has no body.
+        return web.Response(status=204)
     if not msgspec.json.decode(body, type=_Request).stream:
         return web.Response(body=_COMPLETION, content_type="application/json")
     response = web.StreamResponse(headers={"content-type": "text/event-stream"})

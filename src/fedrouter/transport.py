@@ -12,6 +12,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from types import TracebackType
 from typing import Self, TypeVar
 
@@ -41,6 +42,25 @@ def is_loopback_host(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def create_client_tls_context(is_used: bool, ca_certificate: Path | str | None) -> ssl.SSLContext:
+    """Return a context that trusts the system's CAs and `ca_certificate`, which is a PEM file or PEM text.
+
+    Loading certificates is slow, so a context for plain HTTP, with `is_used` false, trusts nothing.
+    """
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if is_used:
+        context.load_default_certs()
+        try:
+            if isinstance(ca_certificate, Path):
+                context.load_verify_locations(ca_certificate)
+            elif ca_certificate:
+                context.load_verify_locations(cadata=ca_certificate)
+        except (OSError, TypeError) as error:
+            source = f"={str(ca_certificate)!r}" if isinstance(ca_certificate, Path) else " in the credentials"
+            raise InvalidInputError(f"ca_certificate{source} is not a PEM certificate: {error}") from error
+    return context
 
 
 def parse_coordinator_url(text: str) -> str:
@@ -123,14 +143,8 @@ class CoordinatorConnection:
         self._retry_seconds = retry_seconds
         self._urls = list(dict.fromkeys(map(parse_coordinator_url, credentials.coordinator_urls)))
         self._current_url = random.choice(self._urls)
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if any(url.startswith("https") for url in self._urls):
-            context.load_default_certs()
-            if credentials.ca_certificate:
-                try:
-                    context.load_verify_locations(cadata=credentials.ca_certificate)
-                except (ssl.SSLError, TypeError) as error:
-                    raise InvalidInputError("ca_certificate in the credentials is not a PEM certificate") from error
+        is_tls = any(url.startswith("https") for url in self._urls)
+        context = create_client_tls_context(is_tls, credentials.ca_certificate)
         # Plain HTTP is for loopback only, so it must not reach a proxy named by the environment.
         self._client = httpx.Client(
             headers={"authorization": f"Bearer {credentials.token}"}, verify=context, mounts={"http://": None}

@@ -117,23 +117,29 @@ plugin = RoutingPlugin(router, embedder, {{name: f"openai/{{name}}" for name in 
 """
 
 
-def write_litellm_config(directory, model_list, **plugin_settings):
+def write_litellm_config(directory, model_list, fallbacks=(), **plugin_settings):
     """Write config.yaml, with the plug-in if `plugin_settings` has the fields of _PLUGIN_MODULE."""
-    config = {"model_list": model_list, "general_settings": {"master_key": LITELLM_KEY}}
+    # These are the settings of LiteLLM's page "Production Best Practices" that apply without a database or Redis.
+    config = {
+        "model_list": model_list,
+        "general_settings": {"master_key": LITELLM_KEY, "disable_error_logs": True, "trusted_proxy_ranges": []},
+        "litellm_settings": {"set_verbose": False, "json_logs": True, "request_timeout": 600},
+        "router_settings": {"routing_strategy": "simple-shuffle"},
+    }
     if plugin_settings:
         (directory / "routing.py").write_text(_PLUGIN_MODULE.format(**plugin_settings))
-        config["router_settings"] = {"plugins": ["routing.plugin"], "num_retries": 2}
-        config["litellm_settings"] = {"callbacks": ["routing.plugin"]}
+        config["router_settings"] |= {"plugins": ["routing.plugin"], "num_retries": 2, "fallbacks": list(fallbacks)}
+        config["litellm_settings"] |= {"callbacks": ["routing.plugin"]}
     (directory / "config.yaml").write_text(json.dumps(config))
 
 
 @contextlib.contextmanager
-def run_litellm_proxy(program, directory, use_rust=False):
+def run_litellm_proxy(program, directory):
     """Run `program`, the `litellm` command of an environment with `litellm[proxy]`, on the config in `directory`."""
     port = allocate_port(directory)
     command = [Path(program).absolute(), "--config=config.yaml", "--host=127.0.0.1", f"--port={port}"]
     environment = os.environ | {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_MODE": "PRODUCTION"}
-    environment |= {"LITELLM_RUST_FIRST": "1"} if use_rust else {}
+    environment |= {"LITELLM_LOG": "ERROR", "PYTHON_GC_THRESHOLD": "100000,50,50"}
     log_path, url = directory / "litellm.log", f"http://127.0.0.1:{port}"
 
     def is_listening():

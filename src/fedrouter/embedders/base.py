@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fedrouter.embedders.messages import TEXT_RULE_NAME
 from fedrouter.embedders.settings import EmbedderSettings
-from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidInputError
+from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.signatures import compute_digest
 
@@ -64,7 +64,7 @@ class Embedder(abc.ABC):
         matrix = np.empty((len(vectors), dimension), np.float32)
         for row, vector in enumerate(vectors):
             if len(vector) < dimension:
-                raise EmbeddingSpaceError(f"the embedder returned dimension={len(vector)}, expected >= {dimension}")
+                raise EmbedderError(f"the embedder returned dimension={len(vector)}, expected >= {dimension}")
             matrix[row] = vector[:dimension]
         norms = np.sqrt(np.einsum("ij,ij->i", matrix, matrix))[:, None]
         if not (np.isfinite(norms) & (norms > 0)).all():

@@ -1,14 +1,12 @@
 """An embedder behind an OpenAI-compatible embeddings endpoint."""
 
 import asyncio
-import os
-import ssl
+import contextlib
 import time
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-import aiohttp
 import httpx
 import msgspec
 import numpy as np
@@ -16,68 +14,56 @@ from numpy.typing import NDArray
 from yarl import URL
 
 from fedrouter.embedders.base import Embedder, EmbedderError
+from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.embedders.settings import EmbedderSettings
-from fedrouter.errors import InvalidInputError, RetryLaterError
+from fedrouter.errors import RetryLaterError
+from fedrouter.http_client import HttpClient, TransferError, encode_headers
+from fedrouter.transport import create_client_tls_context, is_loopback_host
 
 # The OpenAI API takes 2,048 inputs and 300,000 tokens per call, and self-hosted servers often only 32 inputs.
 MAX_INPUT_COUNT = 32
 MAX_REQUEST_BYTES = 280_000
 CONCURRENT_REQUEST_COUNT = 8
 RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0, 15.0)
+# A rate limit per minute asks for a longer wait than the delays above.
+MAX_RETRY_AFTER_SECONDS = 60
 # A live query waits for the async form, so it retries only briefly.
 ASYNC_RETRY_DELAYS_SECONDS = (0.05,)
-# Below the 5 s after which uvicorn, and so vLLM, closes an idle connection.
-KEEPALIVE_SECONDS = 4.0
 
 
 class _Embedding(msgspec.Struct):
-    index: int
     embedding: bytes | list[float]  # msgspec decodes base64 to bytes.
+    index: int = 0  # Servers that generate JSON from protocol buffers omit a zero.
 
 
 class _Reply(msgspec.Struct):
     data: list[_Embedding]
 
 
+_decode_reply_body = msgspec.json.Decoder(_Reply).decode
+
+
 class EndpointEmbedder(Embedder):
     def __init__(self, settings: EmbedderSettings, base_url: str) -> None:
         super().__init__(settings, settings.dimension or 0)
-        try:
-            url = httpx.URL(base_url)
-            self._url = url.copy_with(path=url.path.rstrip("/") + "/embeddings")
-        except httpx.InvalidURL as error:
-            raise InvalidInputError(f"the embedder's base_url is invalid: {error}") from error
-        if url.scheme not in ("http", "https"):
-            raise InvalidInputError("the embedder's base_url must start with http:// or https://")
-        self._name = f"the embeddings endpoint at {url.host}"
+        url = create_service_url(base_url, "/embeddings", settings.allow_plain_http)
+        headers, proxy = create_request_headers(settings.api_key_variable), _get_environment_proxy(url)
+        context = create_client_tls_context(url.scheme == "https", settings.ca_certificate)
+        self._url, self._name = str(url), f"the embeddings endpoint at {url.host}"
         self._model = settings.deployment or settings.model
-        headers = {"content-type": "application/json"}
-        if variable := settings.api_key_variable:
-            if not os.environ.get(variable):
-                raise InvalidInputError(f"the environment variable named by api_key_variable={variable!r} is not set")
-            headers["authorization"] = f"Bearer {os.environ[variable].strip()}"
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if url.scheme == "https":
-            context.load_default_certs()
-            if settings.ca_certificate:
-                context.load_verify_locations(settings.ca_certificate)
-        # Query text in plain HTTP must not reach a proxy named by the environment.
-        uses_proxy = url.scheme == "https" and not urllib.request.proxy_bypass(url.host)
-        self._proxy = urllib.request.getproxies().get("https") if uses_proxy else None
+        self._header_lines, self._timeout_seconds = encode_headers(headers), settings.timeout_seconds
         self._client = httpx.Client(
-            timeout=settings.timeout_seconds, headers=headers, verify=context, proxy=self._proxy, trust_env=False
-        )
-        self._headers, self._tls_context, self._timeout_seconds = headers, context, settings.timeout_seconds
-        self._async_url = URL(str(self._url), encoded=True)
-        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
+            timeout=settings.timeout_seconds, headers=headers, verify=context, trust_env=False,
+            proxy=None if proxy is None else str(proxy),
+        )  # fmt: skip
+        self._async_client = HttpClient(url, context, proxy)
 
     def close(self) -> None:
         self._client.close()
 
     async def close_async(self) -> None:
         self.close()
-        if session := self._sessions.pop(asyncio.get_running_loop(), None):
-            await session.close()
+        await self._async_client.close()
 
     def _compute_vectors(self, texts: list[str]) -> list[NDArray[np.float32]]:
         executor = ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT, "embedder")
@@ -92,10 +78,13 @@ class EndpointEmbedder(Embedder):
         return [vector for inputs in _split_requests(texts) for vector in await self._send_request_async(inputs)]
 
     def _send_request(self, texts: list[str]) -> list[NDArray[np.float32]]:
+        retry_after_seconds = 0
         for delay_seconds in (0, *RETRY_DELAYS_SECONDS):
-            time.sleep(delay_seconds)
+            time.sleep(max(delay_seconds, min(retry_after_seconds, MAX_RETRY_AFTER_SECONDS)))
             try:
                 response = self._client.post(self._url, content=self._encode_request(texts))
+                retry_after = response.headers.get("retry-after", "")
+                retry_after_seconds = int(retry_after) if retry_after.isdecimal() else 0
                 return self._decode_reply(response.status_code, response.content, len(texts))
             except (httpx.RequestError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
@@ -106,30 +95,18 @@ class EndpointEmbedder(Embedder):
             if delay_seconds:
                 await asyncio.sleep(delay_seconds)
             try:
-                async with self._get_session().post(
-                    self._async_url, data=self._encode_request(texts), proxy=self._proxy, allow_redirects=False
-                ) as response:
-                    return self._decode_reply(response.status, await response.read(), len(texts))
-            except (aiohttp.ClientError, TimeoutError, RetryLaterError) as error:
+                request = self._async_client.post(
+                    self._header_lines, self._encode_request(texts), self._timeout_seconds
+                )
+                with contextlib.closing(await request) as reply:
+                    return self._decode_reply(reply.status, await reply.read_body(), len(texts))
+            except (TransferError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
         raise failure
 
-    def _get_session(self) -> aiohttp.ClientSession:
-        """Return the running loop's session. aiohttp needs less CPU per call than HTTPX; see journal/gateway.md."""
-        loop = asyncio.get_running_loop()
-        if loop not in self._sessions:
-            self._sessions = {other: session for other, session in self._sessions.items() if not other.is_closed()}
-            self._sessions[loop] = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._tls_context, keepalive_timeout=KEEPALIVE_SECONDS),
-                headers=self._headers,
-                timeout=aiohttp.ClientTimeout(self._timeout_seconds),
-                cookie_jar=aiohttp.DummyCookieJar(),
-            )
-        return self._sessions[loop]
-
     def _describe_failure(self, error: Exception) -> RetryLaterError:
         """Return an exception without the request, which an HTTPX exception references."""
-        has_safe_message = isinstance(error, RetryLaterError | httpx.ConnectError | aiohttp.ClientConnectorError)
+        has_safe_message = isinstance(error, RetryLaterError | httpx.ConnectError | TransferError)
         cause = str(error) if has_safe_message else type(error).__name__
         return RetryLaterError(f"{self._name} is unavailable: {cause}", "embedder_unavailable")
 
@@ -147,12 +124,20 @@ class EndpointEmbedder(Embedder):
                 "check base_url, model, the API key, and that max_bytes fits the model's input limit"
             )
         try:
-            entries = sorted(msgspec.json.decode(body, type=_Reply).data, key=lambda entry: entry.index)
+            entries = sorted(_decode_reply_body(body).data, key=lambda entry: entry.index)
             if [entry.index for entry in entries] == list(range(text_count)):
                 return [_decode_vector(entry.embedding) for entry in entries]
         except (msgspec.DecodeError, ValueError):
             pass
         raise EmbedderError(f"{self._name} did not return one embedding for each of {text_count} inputs")
+
+
+def _get_environment_proxy(url: URL) -> URL | None:
+    """Query text in plain HTTP must not reach a proxy named by the environment, and no proxy reaches loopback."""
+    host, proxy = url.host or "", urllib.request.getproxies().get("https")
+    if not proxy or url.scheme == "http" or is_loopback_host(host) or urllib.request.proxy_bypass(host):
+        return None
+    return parse_http_url(proxy if "://" in proxy else f"http://{proxy}", "HTTPS_PROXY")
 
 
 def _decode_vector(embedding: bytes | list[float]) -> NDArray[np.float32]:

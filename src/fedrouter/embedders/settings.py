@@ -22,6 +22,7 @@ class EmbedderSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     api_key_variable: str | None = None
     deployment: str | None = None
     ca_certificate: Path | None = None
+    allow_plain_http: bool = False
     timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=3600)] = 30.0
     # For a local model.
     directory: Path | None = None

@@ -25,7 +25,7 @@ from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.files import PathLike, create_private_directory, parse_path
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
 from fedrouter.policy.table import RoutingTable
-from fedrouter.router.counters import create_counters
+from fedrouter.router.counters import Array, create_counters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback import FeedbackLog
 from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, create_feedback
@@ -46,11 +46,12 @@ from fedrouter.router.warm_up import warm_up_kernels
 class _NodeMember:
     """What one process holds of a node."""
 
-    def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
+    def __init__(self, settings: NodeSettings, loader: TableLoader, counters: Array | None) -> None:
         self._pid = os.getpid()
         self._state = SharedState(settings.data_directory)
         self.follower = TableFollower(settings, self._state, loader.prepare_table)
-        self.engine = DecisionEngine(settings, self._state, loader, create_counters(1)[0])
+        counters = create_counters(1)[0] if counters is None else counters
+        self.engine = DecisionEngine(settings, self._state, loader, counters)
         threading.Thread(target=self.follower.run, name="fedrouter-sync", daemon=True).start()
 
     def close(self) -> None:
@@ -70,7 +71,8 @@ class Router:
 
     It is thread-safe and survives `fork`. All processes that use one `data_directory` form one node, with one
     version floor. The constructor waits up to `timeout_seconds` for a table, then raises RetryLaterError; with 0
-    it does not wait. The other keywords match the options of `fedrouter router serve`.
+    it does not wait. The other keywords match the options of `fedrouter router serve`, except `counters`: a server
+    that reports metrics passes one row of `create_counters`.
     """
 
     def __init__(
@@ -87,6 +89,7 @@ class Router:
         blend_path: PathLike | None = None,
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
         on_audit_failure: AuditFailurePolicy = "drop",
+        counters: Array | None = None,
     ) -> None:
         check_type("timeout_seconds", timeout_seconds, Real)
         if math.isnan(timeout_seconds):
@@ -106,7 +109,7 @@ class Router:
             audit_size_mib=audit_size_mib,
             on_audit_failure=on_audit_failure,
         )
-        self._loader = TableLoader(self._settings)
+        self._loader, self._counters = TableLoader(self._settings), counters
         self._feedback_log = FeedbackLog(self._settings)
         self._mutex = threading.Lock()
         self._is_closed = False
@@ -127,6 +130,11 @@ class Router:
         """The table in force. Routing with it directly bypasses the node's controls and audit log."""
         with self._mutex:
             return (self._member or self._join_node()).engine.get_table()
+
+    @property
+    def allowed_models(self) -> Collection[str] | None:
+        """The node's own restriction, or None if it has none."""
+        return self._settings.allowed_models
 
     def route(
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
@@ -175,7 +183,7 @@ class Router:
     def _join_node(self) -> _NodeMember:
         if self._is_closed:
             raise FedRouterError("the Router is closed", "closed")
-        self._member = _NodeMember(self._settings, self._loader)
+        self._member = _NodeMember(self._settings, self._loader, self._counters)
         # Also runs when the Router is collected or the interpreter exits.
         self._finalizer = weakref.finalize(self, self._member.close)
         return self._member

@@ -15,9 +15,8 @@ from fedrouter.embedders import EmbedderSettings, extract_query_text
 from fedrouter.errors import FedRouterError, NotFoundError
 from fedrouter.integrations.context_size import estimate_token_count
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
-from fedrouter.integrations.gateway.completions import create_json_response
+from fedrouter.integrations.gateway.errors import encode_error
 from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
-from fedrouter.integrations.gateway.upstream import encode_error
 from fedrouter.router.request_decoding import decode_json
 from fedrouter.simulation.world import Queries, World
 
@@ -75,7 +74,7 @@ async def _convert_errors(
     try:
         return await handler(request)
     except FedRouterError as error:
-        return create_json_response(encode_error(error.http_status, error.code, str(error)), error.http_status)
+        return _create_json_response(encode_error(error.http_status, error.code, str(error)), error.http_status)
 
 
 async def _create_embeddings(world: World, request: web.Request) -> web.Response:
@@ -88,7 +87,7 @@ async def _create_embeddings(world: World, request: web.Request) -> web.Response
         entries.append({"object": "embedding", "index": index, "embedding": embedding})
     usage = dict.fromkeys(("prompt_tokens", "total_tokens"), estimate_token_count(texts))
     reply = {"object": "list", "model": fields.model, "data": entries, "usage": usage}
-    return create_json_response(msgspec.json.encode(reply))
+    return _create_json_response(msgspec.json.encode(reply))
 
 
 async def _complete_chat(world: World, request: web.Request) -> web.StreamResponse:
@@ -116,7 +115,7 @@ async def _complete_chat(world: World, request: web.Request) -> web.StreamRespon
     if not fields.stream:
         choice = {"index": 0, "message": {"role": "assistant", "content": "".join(tokens)}, "finish_reason": "stop"}
         reply = {**header, "object": "chat.completion", "choices": [choice], "usage": usage, "simulation": outcome}
-        return create_json_response(msgspec.json.encode(reply))
+        return _create_json_response(msgspec.json.encode(reply))
     deltas = [{"role": "assistant", "content": ""}, *({"content": token} for token in tokens)]
     chunks: list[dict[str, Any]] = [{"choices": [{"index": 0, "delta": delta}]} for delta in deltas]
     chunks.append({"choices": [{"index": 0, "delta": {}, "finish_reason": "stop"}], "simulation": outcome})
@@ -128,3 +127,7 @@ async def _complete_chat(world: World, request: web.Request) -> web.StreamRespon
         await response.write(encode_event(msgspec.json.encode({**header, "object": "chat.completion.chunk", **chunk})))
     await response.write_eof(encode_event(DONE_DATA))
     return response
+
+
+def _create_json_response(body: bytes, status: int = 200) -> web.Response:
+    return web.Response(body=body, status=status, content_type="application/json")

@@ -90,7 +90,7 @@ def test_unreachable_and_stalled_upstreams(start_gateway, upstream, services):
             assert (completion.model, completion.fedrouter["model"]) == ("provider/large", healthy_model)
             assert completion.fedrouter["failed_models"] == [unreachable_model, stalled_model]
             # A model in its cooldown is still tried when it is the only eligible one.
-            with pytest.raises(openai.InternalServerError, match="ClientConnectorError"):
+            with pytest.raises(openai.InternalServerError, match="cannot connect"):
                 create_completion(gateway, model=unreachable_model)
             upstream.reset()
             decision = create_completion(

@@ -8,7 +8,7 @@ import pytest
 from fedrouter.embedders import EmbedderSettings, create_embedder, endpoint, extract_query_text
 from fedrouter.embedders.base import EmbedderError
 from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache
-from fedrouter.errors import EmbeddingSpaceError, RetryLaterError
+from fedrouter.errors import RetryLaterError
 from tests.support.logs import MARKER, assert_no_marker, compute_mock_vector, serve_embeddings
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
@@ -81,7 +81,7 @@ def test_identity_covers_model_dimension_and_truncation_but_not_the_address():
     with serve_embeddings() as server:
         changes = [{}, {"model": "other"}, {"dimension": 6}, {"max_bytes": 100}, {"base_url": f"{server.url}/x"}]
         names = [create_endpoint_embedder(server, **entry).embedding_space.name for entry in changes]
-        with pytest.raises(EmbeddingSpaceError, match="dimension=12"):
+        with pytest.raises(EmbedderError, match="dimension=12"):
             create_endpoint_embedder(server, dimension=16).embed_texts(["x"])
     assert len(set(names[:4])) == 4
     assert names[4] == names[0]

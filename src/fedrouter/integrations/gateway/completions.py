@@ -1,50 +1,60 @@
 """`POST /v1/chat/completions`: route, call an upstream, fall back, and forward the reply."""
 
-import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 
-import aiohttp
 import msgspec
-from aiohttp import web
 
-from fedrouter.errors import NoEligibleModelError, NotFoundError
+from fedrouter.errors import FedRouterError, NoEligibleModelError, NotFoundError
+from fedrouter.http_client import TransferError, encode_headers
 from fedrouter.integrations.gateway.chat_request import ChatRequest, decode_chat_request
-from fedrouter.integrations.gateway.event_stream import encode_event, has_done_event
+from fedrouter.integrations.gateway.errors import encode_error
+from fedrouter.integrations.gateway.event_stream import EventReader, encode_event, has_done_event
+from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
-from fedrouter.integrations.gateway.upstream import TRANSPORT_ERRORS, Upstream, UpstreamError, encode_error
+from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
 from fedrouter.integrations.text_router import FIELD_NAME, DecisionReport, PreparedQuery, TextRouter
+from fedrouter.router.http.connection import HttpConnection
+from fedrouter.router.http.messages import RequestHead, convert_exception, encode_reply
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
-_STREAM_HEADERS = {"content-type": "text/event-stream", "cache-control": "no-cache", "x-accel-buffering": "no"}
-_DRAIN_TIMEOUT_SECONDS = 0.25
+_STREAM_HEAD_START = (
+    b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncache-control: no-cache\r\nx-accel-buffering: no\r\n"
+)
+# After [DONE], the upstream connection is reused if its reply ends within this time.
+_DISCARD_TIMEOUT_SECONDS = 0.25
 
 _logger = logging.getLogger(__name__)
 
 
-def create_json_response(body: bytes, status: int = 200, headers: Mapping[str, str] | None = None) -> web.Response:
-    return web.Response(body=body, status=status, headers=headers, content_type="application/json")
-
-
 class CompletionService:
     def __init__(
-        self, router: TextRouter, upstreams: Mapping[str, Upstream], session: aiohttp.ClientSession, max_attempts: int
+        self, router: TextRouter, upstreams: Mapping[str, Upstream], metrics: GatewayMetrics, max_attempts: int
     ) -> None:
-        self._router, self._upstreams, self._session, self._max_attempts = router, upstreams, session, max_attempts
+        self._router, self._upstreams, self._metrics, self._max_attempts = router, upstreams, metrics, max_attempts
         self._context_tokens_by_model = {name: upstream.settings.context_tokens for name, upstream in upstreams.items()}
 
-    async def complete_chat(self, request: web.BaseRequest, body: bytes) -> web.StreamResponse:
-        chat = decode_chat_request(body)
-        query = await self._router.prepare_query(
-            chat.messages, self._get_candidates(chat.model), chat.options, chat.extra_token_count
-        )
+    async def complete_chat(self, connection: HttpConnection, head: RequestHead, body: bytes) -> bytes:
+        """Write the reply, or return it. See `HttpConnection.reply_from_task`."""
+        start_time, chat = time.monotonic(), decode_chat_request(body)
+        try:
+            query = await self._router.prepare_query(
+                chat.messages, self._get_candidates(chat.model), chat.options, chat.extra_token_count
+            )
+        except FedRouterError as error:
+            if error.code.startswith("embedder_"):
+                self._metrics.count_embedder_failure()
+                _logger.warning("embedder failed", extra={"cause": str(error)})
+            raise
         failed_models: list[str] = []
         decision = self._route_query(query, failed_models)
+        self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
         while True:
             try:
-                return await self._forward_request(request, chat, decision)
+                await self._forward_request(connection, head, chat, decision)
+                return b""
             except UpstreamError as error:
                 _log_failure("upstream failed", decision, str(error))
                 failed_models.append(decision.model)
@@ -52,7 +62,8 @@ class CompletionService:
                     with contextlib.suppress(NoEligibleModelError):
                         decision = self._route_query(query, failed_models)
                         continue
-                return create_json_response(error.body, error.status, {**error.headers, **decision.create_headers()})
+                header_lines = error.header_lines + encode_headers(decision.create_headers())
+                return encode_reply(error.status, error.body, headers=header_lines)
 
     def _get_candidates(self, model: str) -> Mapping[str, int | None]:
         if model == AUTO_MODEL:
@@ -69,42 +80,65 @@ class CompletionService:
         return self._router.route_query(query, failed_models, unreachable_models)
 
     async def _forward_request(
-        self, request: web.BaseRequest, chat: ChatRequest, decision: DecisionReport
-    ) -> web.StreamResponse:
+        self, connection: HttpConnection, head: RequestHead, chat: ChatRequest, decision: DecisionReport
+    ) -> None:
         """Raise UpstreamError only before the first byte is sent to the caller."""
-        async with self._upstreams[decision.model].send_request(self._session, chat.document, chat.is_stream) as reply:
-            headers = reply.headers | decision.create_headers()
+        start_time, outcome = time.monotonic(), Outcome.CANCELLED
+        try:
+            reply = await self._upstreams[decision.model].send_request(chat.document, chat.is_stream)
+            header_lines = reply.header_lines + encode_headers(decision.create_headers())
             content = msgspec.json.encode({**reply.document, FIELD_NAME: decision})
-            if reply.remaining_events is None:
-                return create_json_response(content, headers=headers)
-            response = web.StreamResponse(headers=headers | _STREAM_HEADERS)
-            with contextlib.suppress(ConnectionError):  # The caller has disconnected.
-                await response.prepare(request)
-                await _forward_events(response, encode_event(content), reply.remaining_events, decision)
-            return response
+            if reply.event_reader is None:
+                connection.write(encode_reply(200, content, headers=header_lines))
+                outcome = Outcome.SUCCESS
+                return
+            with contextlib.closing(reply.event_reader.reply):
+                stream = _StreamWriter(connection, header_lines, head.is_keep_alive)
+                outcome = await _forward_events(stream, encode_event(content), reply.event_reader, decision)
+        except UpstreamError:
+            outcome = Outcome.FAILURE
+            raise
+        finally:
+            self._metrics.count_upstream_call(decision.model, outcome, time.monotonic() - start_time)
+
+
+class _StreamWriter:
+    """Writes the body of a reply as it arrives. The head goes out with the first part."""
+
+    def __init__(self, connection: HttpConnection, header_lines: bytes, is_keep_alive: bool) -> None:
+        self.connection = connection
+        # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes.
+        self._is_chunked = is_keep_alive
+        self._head = _STREAM_HEAD_START + header_lines + b"transfer-encoding: chunked\r\n" * is_keep_alive + b"\r\n"
+
+    def write(self, content: bytes, is_last: bool = False) -> None:
+        """`content` must not be empty."""
+        if self._is_chunked:
+            content = b"%x\r\n%b\r\n%b" % (len(content), content, b"0\r\n\r\n" if is_last else b"")
+        self.connection.write(self._head + content)
+        self._head = b""
 
 
 async def _forward_events(
-    response: web.StreamResponse, first_event: bytes, event_blocks: AsyncIterator[bytes], decision: DecisionReport
-) -> None:
-    # The first block holds the events that arrived together with `first_event`, so it needs no wait.
-    events = first_event + await anext(event_blocks)
-    while not has_done_event(events):
-        await response.write(events)
-        try:
-            events = await anext(event_blocks)
-        except (StopAsyncIteration, *TRANSPORT_ERRORS) as error:
-            # The `openai` client takes a stream that merely ends for a complete answer.
-            _log_failure("upstream stream ended early", decision, type(error).__name__)
-            message = f"the stream of model={decision.model} ended without [DONE], so the answer is incomplete"
-            await response.write_eof(encode_event(encode_error(502, "upstream_interrupted", message)))
-            return
-    await response.write_eof(events)
-    # The upstream connection is reused only if its reply has been read to the end.
-    with contextlib.suppress(*TRANSPORT_ERRORS):
-        async with asyncio.timeout(_DRAIN_TIMEOUT_SECONDS):
-            async for _ in event_blocks:
-                pass
+    stream: _StreamWriter, first_event: bytes, reader: EventReader, decision: DecisionReport
+) -> Outcome:
+    events, cause = first_event + reader.unread_events, "the reply ended"
+    try:
+        while events:
+            if has_done_event(events):
+                stream.write(events, is_last=True)
+                reader.reply.discard_rest(_DISCARD_TIMEOUT_SECONDS)
+                return Outcome.SUCCESS
+            stream.write(events)
+            await stream.connection.drain()
+            events = await reader.read_events()
+    except Exception as error:  # The reply has begun, so every error must become an event.
+        cause = str(error if isinstance(error, TransferError) else convert_exception(error))
+    # The `openai` client takes a stream that merely ends for a complete answer.
+    _log_failure("upstream stream ended early", decision, cause)
+    message = f"the stream of model={decision.model} ended without [DONE], so the answer is incomplete"
+    stream.write(encode_event(encode_error(502, "upstream_interrupted", message)), is_last=True)
+    return Outcome.INTERRUPTED
 
 
 def _log_failure(event: str, decision: DecisionReport, cause: str) -> None:

@@ -1,8 +1,8 @@
-"""Finds the boundaries of server-sent events, without I/O. Events travel in blocks of one or more."""
+"""Finds the boundaries of server-sent events. Events travel in blocks of one or more."""
 
 import re
 
-from fedrouter.errors import InputTooLargeError
+from fedrouter.http_client import HttpReply, TransferError
 
 MAX_EVENT_SIZE = 64 << 20
 DONE_DATA = b"[DONE]"
@@ -19,6 +19,8 @@ class EventBuffer:
 
     def take_complete_events(self, chunk: bytes) -> bytes:
         """Return the events that `chunk` completes, each with its blank line."""
+        if not self._buffer and chunk.endswith(b"\n\n"):
+            return chunk
         search_start = max(0, len(self._buffer) - 2)
         self._buffer += chunk
         end = 0
@@ -29,12 +31,38 @@ class EventBuffer:
         events = bytes(self._buffer[:end])
         del self._buffer[:end]
         if len(self._buffer) > MAX_EVENT_SIZE:
-            raise InputTooLargeError(f"an upstream event exceeds {MAX_EVENT_SIZE} bytes")
+            raise TransferError(f"an upstream event exceeds {MAX_EVENT_SIZE} bytes")
         return events
 
     def take_final_event(self) -> bytes:
         """At the end of the stream, return a final `[DONE]` that lacks its blank line."""
-        return encode_event(DONE_DATA) if _DATA_FIELD.findall(self._buffer) == [DONE_DATA] else b""
+        is_done = _DATA_FIELD.findall(self._buffer) == [DONE_DATA]
+        self._buffer.clear()
+        return encode_event(DONE_DATA) if is_done else b""
+
+
+class EventReader:
+    """Reads the events of one reply. Its methods raise TransferError."""
+
+    def __init__(self, reply: HttpReply) -> None:
+        self.reply = reply
+        self.unread_events = b""
+        self._buffer = EventBuffer()
+
+    async def read_events(self) -> bytes:
+        """Return at least one event, or b"" at the end of the reply."""
+        while chunk := await self.reply.read_chunk():
+            if events := self._buffer.take_complete_events(chunk):
+                return events
+        return self._buffer.take_final_event()
+
+    async def read_first_data(self) -> bytes:
+        """Return the data of the first event that has any, or b"". Events that came with it are `unread_events`."""
+        while events := await self.read_events():
+            data, self.unread_events = split_first_event(events)
+            if data:
+                return data
+        return b""
 
 
 def split_first_event(events: bytes) -> tuple[bytes, bytes]:
@@ -48,7 +76,7 @@ def split_first_event(events: bytes) -> tuple[bytes, bytes]:
 
 
 def has_done_event(events: bytes) -> bool:
-    return DONE_DATA in events and DONE_DATA in _DATA_FIELD.findall(events)
+    return DONE_DATA in events and (events.endswith(b"\ndata: [DONE]\n\n") or DONE_DATA in _DATA_FIELD.findall(events))
 
 
 def encode_event(data: bytes) -> bytes:

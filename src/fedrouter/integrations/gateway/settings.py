@@ -1,16 +1,11 @@
 """The gateway config: one TOML file. docs/gateway.md describes each setting."""
 
-import functools
-import os
-import ssl
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from yarl import URL
 
 from fedrouter.embedders.settings import EmbedderSettings
-from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import ModelName
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.settings_files import load_settings_file
@@ -21,7 +16,6 @@ from fedrouter.router.settings import (
     AuditFailurePolicy,
     get_default_name,
 )
-from fedrouter.transport import is_loopback_host
 
 AUTO_MODEL = "auto"
 
@@ -37,31 +31,6 @@ class UpstreamSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     ca_certificate: Path | None = None
     proxy: str | None = None
     allow_plain_http: bool = False
-
-    def __post_init__(self) -> None:
-        url = _parse_url(self.base_url, "base_url")
-        if url.user is not None:
-            raise ValueError("base_url contains a user name; use api_key_variable")
-        is_local = is_loopback_host(url.host or "") and self.proxy is None
-        if url.scheme == "http" and not is_local and not self.allow_plain_http:
-            raise ValueError(f"base_url with host={url.host} needs https://, or allow_plain_http = true")
-        if self.proxy is not None:
-            _parse_url(self.proxy, "proxy")
-
-    def read_api_key(self) -> str | None:
-        if self.api_key_variable is None:
-            return None
-        api_key = os.environ.get(self.api_key_variable, "").strip()
-        if not api_key or not api_key.isascii() or not api_key.isprintable():
-            raise InvalidInputError(
-                f"the environment variable named by api_key_variable={self.api_key_variable!r} "
-                "is not set to one line of printable ASCII"
-            )
-        return api_key
-
-    def create_tls_context(self) -> ssl.SSLContext | None:
-        """Return None if only the system's CAs are trusted."""
-        return None if self.ca_certificate is None else _load_tls_context(self.ca_certificate)
 
 
 class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -91,21 +60,3 @@ class GatewayConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
 
 def load_gateway_config(path: PathLike) -> GatewayConfig:
     return load_settings_file(path, GatewayConfig, "gateway config", "expected [embedder] and [upstreams.NAME]")
-
-
-def _parse_url(text: str, setting_name: str) -> URL:
-    url = URL(text)
-    if url.scheme not in ("http", "https") or not url.host:
-        raise ValueError(f"{setting_name} must start with https:// or http:// and name a host")
-    return url
-
-
-@functools.cache
-def _load_tls_context(ca_path: Path) -> ssl.SSLContext:
-    """Upstreams share connections only if they share the context."""
-    context = ssl.create_default_context()
-    try:
-        context.load_verify_locations(ca_path)
-    except OSError as error:
-        raise InvalidInputError(f"cannot load ca_certificate={str(ca_path)!r}: {error}") from error
-    return context

@@ -1,0 +1,41 @@
+"""Checks the settings of an OpenAI-compatible service that receives query text: an embedder or a gateway's upstream."""
+
+import os
+
+from yarl import URL
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.transport import is_loopback_host
+
+
+def parse_http_url(text: str, setting_name: str) -> URL:
+    try:
+        url = URL(text)
+        if url.scheme in ("http", "https") and url.host and url.port:
+            return url
+    except ValueError:
+        pass
+    raise InvalidInputError(f"{setting_name} must start with https:// or http:// and name a host")
+
+
+def create_service_url(base_url: str, path: str, allow_plain_http: bool, has_proxy: bool = False) -> URL:
+    """Return the URL of `path` under `base_url`. Text travels in plain HTTP on loopback only, unless allowed."""
+    url = parse_http_url(base_url, "base_url")
+    if url.user is not None:
+        raise InvalidInputError("base_url contains a user name; use api_key_variable")
+    if url.scheme == "http" and not allow_plain_http and (has_proxy or not is_loopback_host(url.host or "")):
+        raise InvalidInputError(f"base_url with host={url.host} needs https://, or allow_plain_http = true")
+    return url.with_path(url.path.rstrip("/") + path, keep_query=True)
+
+
+def create_request_headers(api_key_variable: str | None) -> dict[str, str]:
+    headers = {"content-type": "application/json"}
+    if api_key_variable:
+        api_key = os.environ.get(api_key_variable, "").strip()
+        if not api_key or not api_key.isascii() or not api_key.isprintable():
+            raise InvalidInputError(
+                f"the environment variable named by api_key_variable={api_key_variable!r} "
+                "is not set to one line of printable ASCII"
+            )
+        headers["authorization"] = f"Bearer {api_key}"
+    return headers

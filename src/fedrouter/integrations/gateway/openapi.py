@@ -1,0 +1,76 @@
+"""The OpenAPI description of the gateway. The operations that a routing node has too come from its description."""
+
+from functools import cache
+from typing import Any, Literal
+
+import msgspec
+
+from fedrouter.integrations.gateway.errors import OpenAiErrorReply
+from fedrouter.integrations.text_router import DecisionReport
+from fedrouter.router import openapi
+from fedrouter.router.messages import Feedback, FeedbackReceipt
+from fedrouter.router.openapi import Schema
+from fedrouter.router.options import RouteOptions
+
+_SHARED_PATHS = ("/v1/feedback", "/healthz", "/readyz", "/metrics", "/openapi.json")
+_REFERENCE_TEMPLATE = "#/components/schemas/{name}"
+
+
+class Model(msgspec.Struct):
+    id: str
+    created: int
+    object: Literal["model"] = "model"
+    owned_by: str = "fedrouter"
+
+
+class ModelList(msgspec.Struct):
+    data: list[Model]
+    object: Literal["list"] = "list"
+
+
+class ChatCompletionRequest(msgspec.Struct):
+    """A request of the OpenAI API. Every other field is forwarded unchanged."""
+
+    model: str
+    messages: list[dict[str, Any]]
+    stream: bool | None = None
+    fedrouter: RouteOptions | None = None
+
+
+class ChatCompletion(msgspec.Struct):
+    """The upstream's reply, or the first chunk of its stream, with one more field."""
+
+    fedrouter: DecisionReport
+
+
+@cache
+def create_openapi_document() -> Schema:
+    node_document = openapi.create_openapi_document()
+    message_types = (ChatCompletionRequest, ChatCompletion, ModelList, Feedback, FeedbackReceipt, OpenAiErrorReply)
+    _, schemas = msgspec.json.schema_components(message_types, ref_template=_REFERENCE_TEMPLATE)
+    schemas["ErrorReply"] = schemas.pop(OpenAiErrorReply.__name__)
+    chat = _describe_operation("create_chat_completion", "Choose a model and forward the request.", ChatCompletion)
+    chat["requestBody"] = {"required": True, "content": _describe_content(ChatCompletionRequest.__name__)}
+    chat["responses"]["200"]["content"]["text/event-stream"] = {}
+    model = _describe_operation("get_model", "Describe one model.", Model)
+    model["parameters"] = [{"name": "model", "in": "path", "required": True, "schema": {"type": "string"}}]
+    return node_document | {
+        "info": {"title": "fedrouter gateway", "version": "1"},
+        "paths": {
+            "/v1/chat/completions": {"post": chat},
+            "/v1/models": {"get": _describe_operation("list_models", "List the values of `model`.", ModelList)},
+            "/v1/models/{model}": {"get": model},
+            **{path: node_document["paths"][path] for path in _SHARED_PATHS},
+        },
+        "components": node_document["components"] | {"schemas": schemas},
+    }
+
+
+def _describe_operation(name: str, summary: str, reply_type: type) -> Schema:
+    success = {"description": "Success.", "content": _describe_content(reply_type.__name__)}
+    error = {"description": "An error of the gateway or the last upstream.", "content": _describe_content("ErrorReply")}
+    return {"operationId": name, "summary": summary, "responses": {"200": success, "default": error}}
+
+
+def _describe_content(schema_name: str) -> Schema:
+    return {"application/json": {"schema": {"$ref": _REFERENCE_TEMPLATE.format(name=schema_name)}}}
