@@ -8,7 +8,7 @@ import argparse
 import numpy as np
 
 from fedrouter.cli.output import format_value
-from fedrouter.client.encoding import RowEncoder, compute_origin
+from fedrouter.client.encoding import compute_origin, compute_signatures
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.query_index import QueryIndex
 from fedrouter.simulation.world import create_world
@@ -22,8 +22,8 @@ def measure_family(family, row_count, seed):
     embeddings = np.unique(embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True), axis=0)
     rng = np.random.default_rng(seed)
     rng.shuffle(embeddings)
-    encoder = RowEncoder(compute_origin([embeddings]), len(embeddings), None)
-    signatures = encoder.encode_rows([embeddings]).signatures.copy()
+    origin = compute_origin([embeddings])
+    signatures = compute_signatures(embeddings, origin)
     for scenario in ("copy appended", "log replaced", "same query_id"):
         id_hashes = rng.integers(1, 2**63, len(embeddings), np.uint64) * np.uint64(scenario == "same query_id")
         result = {"family": family, "scenario": scenario}
@@ -36,7 +36,7 @@ def measure_family(family, row_count, seed):
             query_count, probes = ledger.signatures.count, embeddings[:PROBE_COUNT]
             index = QueryIndex(ledger, len(embeddings), np.full(query_count, scenario == "log replaced"))
             noise = rng.normal(0, np.sqrt((1 / cosine**2 - 1) / probes.shape[1]), probes.shape).astype(np.float32)
-            queries = index.identify_rows(encoder.encode_rows([probes + noise]).signatures, id_hashes[: len(probes)])
+            queries = index.identify_rows(compute_signatures(probes + noise, origin), id_hashes[: len(probes)])
             result["merged"] = f"{1 - query_count / len(embeddings):.2%}"
             result[f"cosine {cosine}"] = f"{np.mean(queries < query_count):.2%}"
         yield result

@@ -6,27 +6,39 @@ So clusters merge but never split, and a new topic gets a new cluster, within a 
 """
 
 from concurrent.futures import Executor
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.encoding import MAX_CENTER_COUNT, CenterAssigner, EncodedRows, sum_embeddings
+from fedrouter.client.encoding import Assignment, CenterAssigner
+from fedrouter.client.encoding_kernels import MAX_CENTER_COUNT
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.policy.clustering import compute_squared_norms, find_nearest_centers, fit_clusters
+from fedrouter.client.topic_probe import OutlierClusters, cluster_outliers, has_new_topic
+from fedrouter.policy.clustering import compute_squared_norms, fit_clusters
 
 # The norm of a mean of unit vectors is their mean cosine to it. Above this, too many members fail the 0.99 rule.
 _MAX_CENTER_NORM = 0.9885
 _SPARE_CENTER_FRACTION = 0.25
 _SAMPLE_ROWS_PER_CENTER = 24
 _MIN_ROWS_PER_SEED = 4
-_PROBE_CENTER_COUNT = 16
 _LLOYD_ITERATION_COUNT = 2
+# After this many fits in a pass, a doubled mass only updates the centers. More fits stall the other threads and lower
+# the inertia of 2 million rows by under 0.01%. A new topic always causes a fit.
+_MAX_ROUTINE_FIT_COUNT = 2
 # After a firm's first window, a cluster may start below the floor, and its rows wait until it fills. Merging such
 # clusters at once raised the regret after ten rounds by a sixth. See journal/streaming-clusters.md.
 _MIN_LATER_MASS = 2
 # A window also counts as the first if almost no earlier evidence is left, as after a reset.
 _MAX_FIRST_WINDOW_OLD_SHARE = 0.1
+
+
+class Proposal(NamedTuple):
+    """A window's assignment, which is valid as long as its assigner is the current one."""
+
+    assignment: Assignment
+    outliers: OutlierClusters
 
 
 class ClusterSet:
@@ -36,25 +48,36 @@ class ClusterSet:
         self._ledger, self._settings, self._executor = ledger, settings, executor
         self._masses: Array = ledger.cluster_masses.values.copy()
         self._sums: Array = ledger.cluster_centers.values * self._masses[:, None]
-        self._assigner: CenterAssigner | None = None
+        # Any thread may use this to prepare a proposal.
+        self.assigner: CenterAssigner | None = None
+        self._fit_count = 0
         self._rng = np.random.default_rng(ledger.queries.count)
 
-    def assign_queries(self, rows: EncodedRows, indices: NDArray[np.intp]) -> Array:
+    def assign_queries(self, embeddings: Array, indices: NDArray[np.intp], proposal: Proposal | None) -> Array:
         """Add the queries at `indices` to their clusters, and return the permanent cluster IDs."""
-        total_mass = self._masses.sum() + len(indices)
+        old_mass = self._masses.sum()
+        total_mass, target_count = old_mass + len(indices), self._get_target_count(old_mass)
         if not len(self._masses):
-            labels = self._fit_clusters(rows, indices, None)
+            labels = self._fit_clusters(embeddings, indices, None)
         else:
-            self._assigner = self._assigner or self._create_assigner(self._sums / self._masses[:, None], len(indices))
-            labels, distances = self._assigner.assign_rows(rows, indices)
+            centers = self._sums / self._masses[:, None]
+            self.assigner = self.assigner or self._create_assigner(centers, len(indices))
+            if not proposal or proposal.assignment.assigner is not self.assigner:
+                proposal = create_proposal(
+                    embeddings, indices, self.assigner.assign_rows(embeddings, indices, self._executor)
+                )
+            _, labels, distances, _ = proposal.assignment
+            has_doubled = total_mass >= 2 * self._ledger.header.cluster_mass_at_fit
             if (
-                total_mass >= 2 * self._ledger.header.cluster_mass_at_fit
-                or self._get_target_count(total_mass) > 1.05 * self._get_target_count(self._masses.sum())
-                or self._has_new_topic(rows, indices, distances)
+                (has_doubled and self._fit_count < _MAX_ROUTINE_FIT_COUNT)
+                or self._get_target_count(total_mass) > 1.05 * target_count
+                or has_new_topic(proposal.outliers, centers, self._masses, has_room=len(centers) < target_count)
             ):
-                labels = self._fit_clusters(rows, indices, distances)
+                labels = self._fit_clusters(embeddings, indices, distances)
             else:
-                self._sums, self._masses = self._add_rows(rows, indices, labels, len(self._masses))
+                self._sums, self._masses = self._add_totals(proposal.assignment)
+                if has_doubled:
+                    self.assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
         # Any ID that maps to a cluster's index identifies it.
         return np.unique(self._ledger.cluster_indices.values, return_index=True)[1][labels]
 
@@ -75,7 +98,8 @@ class ClusterSet:
         cluster_mass = max(settings.queries_per_centroid, 1.5 * settings.min_centroid_size)
         return int(np.clip(total_mass // cluster_mass, 1, settings.max_centroid_count))
 
-    def _fit_clusters(self, rows: EncodedRows, indices: NDArray[np.intp], distances: Array | None) -> Array:
+    def _fit_clusters(self, embeddings: Array, indices: NDArray[np.intp], distances: Array | None) -> Array:
+        self._fit_count += 1
         old_count, total_mass = len(self._masses), self._masses.sum() + len(indices)
         target_count = self._get_target_count(total_mass)
         is_first_window = self._masses.sum() < _MAX_FIRST_WINDOW_OLD_SHARE * total_mass
@@ -90,62 +114,49 @@ class ClusterSet:
             if seed_count:
                 priorities = distances if is_for_outliers else self._draw_priorities(distances, len(indices))
                 assert priorities is not None
-                centers = np.concatenate([centers, self._create_seeds(rows, indices, priorities, seed_count)[0]])
-                labels, distances, sums, masses = self._run_lloyd(rows, indices, centers)
+                centers = np.concatenate([centers, self._create_seeds(embeddings, indices, priorities, seed_count)])
+                labels, distances, sums, masses = self._run_lloyd(embeddings, indices, centers)
                 centers = sums / masses[:, None]
         # A merged cluster takes the lowest index of its parts, so the earlier clusters stay in front.
         targets = _find_merge_targets(sums, masses, target_count, min_mass)
         centers = _sum_by_target(sums, targets) / _sum_by_target(masses, targets)[:, None]
         self._commit_merge(self._sums, self._masses, targets[:old_count])
-        labels, _, sums, masses = self._run_lloyd(rows, indices, centers)
+        labels, _, sums, masses = self._run_lloyd(embeddings, indices, centers)
         targets = _find_merge_targets(sums, masses, target_count, min_mass)
         self._commit_merge(sums, masses, targets)
-        self._assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
+        self.assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
         return np.asarray(targets[labels])
 
     def _draw_priorities(self, distances: Array | None, row_count: int) -> Array:
         """The largest of these are a sample in proportion to the squared distance, as in k-means++."""
         return (1.0 if distances is None else distances) / self._rng.standard_exponential(row_count)
 
-    def _run_lloyd(self, rows: EncodedRows, indices: Array, centers: Array) -> tuple[Array, Array, Array, Array]:
+    def _run_lloyd(self, embeddings: Array, indices: Array, centers: Array) -> tuple[Array, Array, Array, Array]:
         """Return labels, squared distances, sums and masses, without the new centers that attracted no row."""
         for _ in range(_LLOYD_ITERATION_COUNT):
-            labels, distances = self._create_assigner(centers, len(indices)).assign_rows(rows, indices)
-            sums, masses = self._add_rows(rows, indices, labels, len(centers))
+            assignment = self._create_assigner(centers, len(indices)).assign_rows(embeddings, indices, self._executor)
+            sums, masses = self._add_totals(assignment)
             is_used = masses > 0
             centers = sums[is_used] / masses[is_used, None]
-        return (np.cumsum(is_used) - 1)[labels], distances, sums[is_used], masses[is_used]
+        return (np.cumsum(is_used) - 1)[assignment.labels], assignment.distances, sums[is_used], masses[is_used]
 
-    def _add_rows(self, rows: EncodedRows, indices: Array, labels: Array, center_count: int) -> tuple[Array, Array]:
-        sums = sum_embeddings(rows, indices, labels, center_count, self._executor)
-        masses = np.bincount(labels, minlength=center_count).astype(np.float64)
+    def _add_totals(self, assignment: Assignment) -> tuple[Array, Array]:
+        """Return the sums and masses with the assigned rows. The leading centers are the current clusters."""
+        sums, masses = assignment.compute_totals()
         sums[: len(self._sums)] += self._sums
         masses[: len(self._masses)] += self._masses
         return sums, masses
 
-    def _create_seeds(
-        self, rows: EncodedRows, indices: Array, priorities: Array, seed_count: int
-    ) -> tuple[Array, Array]:
-        """Cluster the rows of the highest priority. Return the centers and their row counts."""
+    def _create_seeds(self, embeddings: Array, indices: Array, priorities: Array, seed_count: int) -> Array:
+        """Return the centers of clusters among the rows of the highest priority."""
         sample_size = min(_SAMPLE_ROWS_PER_CENTER * seed_count, len(indices))
         sample = indices[np.sort(np.argpartition(-priorities, sample_size - 1)[:sample_size])]
-        points = rows.embeddings[sample] * np.float32(1 / FIXED_POINT_SCALE)
+        points = embeddings[sample] * np.float32(1 / FIXED_POINT_SCALE)
         seed = int(self._rng.integers(2**32))
-        centers, labels = fit_clusters(points, seed_count, iteration_count=2, seed=seed)
-        return centers, np.bincount(labels)
-
-    def _has_new_topic(self, rows: EncodedRows, indices: Array, distances: Array) -> bool:
-        """Return whether a cluster of outlying rows would remove more inertia than the cheapest merge adds."""
-        seeds, row_counts = self._create_seeds(rows, indices, distances, _PROBE_CENTER_COUNT)
-        centers = (self._sums / self._masses[:, None]).astype(np.float32)
-        # The mean of any rows removes about one row's squared distance by chance.
-        gains = row_counts * find_nearest_centers(seeds, centers)[1] - distances.max()
-        has_room = len(centers) < self._get_target_count(self._masses.sum())
-        price = 0.0 if has_room else _compute_merge_costs(centers, self._masses).min()
-        return bool(((gains > price) & (row_counts > _MIN_LATER_MASS)).any())
+        return fit_clusters(points, seed_count, iteration_count=2, seed=seed).centers
 
     def _create_assigner(self, centers: Array, row_count: int) -> CenterAssigner:
-        return CenterAssigner(centers, self._ledger.origin.values, row_count, self._executor)
+        return CenterAssigner(centers, self._ledger.origin.values, row_count)
 
     def _commit_merge(self, sums: Array, masses: Array, targets: Array) -> None:
         """Adopt the merged clusters. The leading entries of the arguments are the current clusters."""
@@ -153,6 +164,11 @@ class ClusterSet:
         old_indices = targets[cluster_indices.values]
         cluster_indices.replace(np.concatenate([old_indices, np.setdiff1d(targets, old_indices)]))
         self._sums, self._masses = _sum_by_target(sums, targets), _sum_by_target(masses, targets)
+
+
+def create_proposal(embeddings: Array, indices: NDArray[np.intp], assignment: Assignment) -> Proposal:
+    """`assignment` is that of `embeddings[indices]`."""
+    return Proposal(assignment, cluster_outliers(embeddings, indices, assignment.distances))
 
 
 def _sum_by_target(values: Array, targets: Array) -> Array:

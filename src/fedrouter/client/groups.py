@@ -55,6 +55,22 @@ def freeze_waiting_queries(ledger: Ledger, min_size: int) -> None:
     freeze_groups(ledger, ledger.cluster_indices.values, no_embeddings, no_rows, no_rows, min_size, is_final=True)
 
 
+def sum_groups(ledger: Ledger, group_indices: Array, labels: Array) -> Array:
+    """Return, per cluster index in `labels`, the exact fixed-point embedding sum of the groups at `group_indices`."""
+    sums = np.zeros((ledger.cluster_masses.count, ledger.group_means.buffer.shape[1]), np.int64)
+    _add_groups(sums, ledger.groups.values, ledger.group_means.values, group_indices, labels)
+    return sums
+
+
+@njit(cache=True, nogil=True)
+def _add_groups(sums: Array, groups: Array, means: Array, indices: Array, labels: Array) -> None:
+    for position in range(len(indices)):
+        label, index = np.uint64(labels[position]), np.uint64(indices[position])
+        size = groups[index].size
+        for column in range(means.shape[1]):
+            sums[label, column] += np.int64(size) * means[index, column]
+
+
 @njit(cache=True, nogil=True)
 def _gather_rows(embeddings: Array, waiting_embeddings: Array, sources: Array, output: Array) -> None:
     for position in range(len(sources)):

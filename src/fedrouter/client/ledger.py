@@ -9,6 +9,7 @@ An evaluation is a pair of a distinct query and a model. Rows that repeat the pa
 """
 
 import secrets
+from collections.abc import Callable
 from typing import Any, Literal
 
 import msgspec
@@ -101,6 +102,8 @@ class GrowableArray:
     def __init__(self, dtype: DTypeLike, row_shape: tuple[int, ...] = ()) -> None:
         self.buffer: Array = np.empty((0, *row_shape), dtype)
         self.count = 0
+        # Called by `mark_settled` with `values`.
+        self.on_settled: Callable[[Array], None] | None = None
 
     @property
     def values(self) -> Array:
@@ -119,6 +122,11 @@ class GrowableArray:
         self.reserve(count)
         self.count += count
         return self.buffer[self.count - count : self.count]
+
+    def mark_settled(self) -> None:
+        """Hint that `values` will probably not change again before the ledger is saved."""
+        if self.on_settled:
+            self.on_settled(self.values)
 
     def replace(self, values: Array) -> None:
         self.buffer, self.count = np.ascontiguousarray(values, self.buffer.dtype), len(values)
@@ -148,12 +156,14 @@ class Ledger:
         self.cluster_masses = GrowableArray("<f8")
         # The fixed point that is subtracted from embeddings before their signatures are computed.
         self.origin = GrowableArray("<i2")
-        self._create_vector_arrays(self.header.embedding_space.dimension if self.header.embedding_space else 0)
+        self.group_means = GrowableArray("<i2")
+        self.waiting_embeddings = GrowableArray("<i2")
+        self.cluster_centers = GrowableArray("<f4")
+        self._set_dimension(self.header.embedding_space.dimension if self.header.embedding_space else 0)
 
-    def _create_vector_arrays(self, dimension: int) -> None:
-        self.group_means = GrowableArray("<i2", (dimension,))
-        self.waiting_embeddings = GrowableArray("<i2", (dimension,))
-        self.cluster_centers = GrowableArray("<f4", (dimension,))
+    def _set_dimension(self, dimension: int) -> None:
+        for array in (self.group_means, self.waiting_embeddings, self.cluster_centers):
+            array.replace(np.empty((0, dimension)))
 
     def get_arrays(self) -> dict[str, GrowableArray]:
         return {name: value for name, value in vars(self).items() if isinstance(value, GrowableArray)}
@@ -163,7 +173,7 @@ class Ledger:
         header = self.header
         if header.embedding_space is None:
             header.firm_id, header.embedding_space = firm_id, embedding_space
-            self._create_vector_arrays(embedding_space.dimension)
+            self._set_dimension(embedding_space.dimension)
         if header.firm_id != firm_id:
             raise LedgerError(
                 f"the ledger belongs to firm_id={header.firm_id!r}, not {firm_id!r}; "

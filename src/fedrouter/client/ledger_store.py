@@ -14,6 +14,7 @@ import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -28,7 +29,7 @@ from fedrouter.formats.proofs import Receipt
 
 BLOCK_SIZE = 2 << 20
 _CHECKSUM_SIZE = 16
-_IO_THREAD_COUNT = 8
+_IO_THREAD_COUNT, _EARLY_WRITE_THREAD_COUNT = 8, 2
 RESET_ADVICE = "restore the latest state directory, or run `fedrouter client reset-ledger`"
 
 
@@ -39,6 +40,13 @@ class _Manifest(msgspec.Struct):
 
 
 _FORMAT = ContainerFormat("ledger", b"FRLEDGER", 1, _Manifest, LedgerError)
+
+
+def _split_blocks(values: Array) -> tuple[Array, Array]:
+    """Return the full blocks [n, BLOCK_SIZE] of an array, and its remaining bytes."""
+    content = get_bytes(values)
+    tail_offset = len(content) - len(content) % BLOCK_SIZE
+    return content[:tail_offset].reshape(-1, BLOCK_SIZE), content[tail_offset:]
 
 
 class LedgerStore:
@@ -83,32 +91,55 @@ class LedgerStore:
             list(executor.map(lambda block: self._read_block(*block), blocks))
         return ledger
 
+    @contextmanager
+    def update_ledger(self) -> Iterator[Ledger]:
+        """Yield the stored ledger, and commit it unless the body raises. Settled blocks are written meanwhile."""
+        ledger, stored_names, futures = self.load_ledger(), self._list_block_files(), []
+        block_counts = {name: array.values.nbytes // BLOCK_SIZE for name, array in ledger.get_arrays().items()}
+
+        def write_settled_blocks(name: str, values: Array) -> None:
+            blocks = _split_blocks(values)[0]
+            if len(blocks) > block_counts[name]:
+                create_private_directory(self._block_directory)
+            # With a copy, a block matches its name even if the array changes after all.
+            for block in blocks[block_counts[name] :]:
+                futures.append(executor.submit(lambda block: self._write_block(block.copy(), stored_names), block))
+            block_counts[name] = len(blocks)
+
+        try:
+            with ThreadPoolExecutor(_EARLY_WRITE_THREAD_COUNT, "ledger-writer") as executor:
+                for name, array in ledger.get_arrays().items():
+                    array.on_settled = partial(write_settled_blocks, name)
+                yield ledger
+                executor.shutdown(cancel_futures=True)
+            for future in futures:
+                if not future.cancelled():
+                    future.result()
+        except BaseException:
+            self._delete_block_files(self._list_block_files() - stored_names)
+            raise
+        finally:
+            for array in ledger.get_arrays().values():
+                array.on_settled = None
+        self.save_ledger(ledger)
+
     def save_ledger(self, ledger: Ledger, *, rewrite_blocks: bool = False) -> None:
         """Commit `ledger`. `rewrite_blocks` distrusts the existing blocks, which no load has verified."""
-        stored_digests = {path.name for path in create_private_directory(self._block_directory).iterdir()}
-        reusable_digests = set() if rewrite_blocks else stored_digests
-
-        def write_block(block: Array) -> str:
-            digest = xxhash.xxh3_128_hexdigest(block.data)
-            if digest not in reusable_digests:
-                write_file_atomically(self._block_directory / digest, block.data)
-            return digest
-
+        create_private_directory(self._block_directory)
+        stored_digests = self._list_block_files()
+        write_block = partial(self._write_block, reusable_digests=set() if rewrite_blocks else stored_digests)
         tails, pending_digests = {}, {}
         with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
             for name, array in ledger.get_arrays().items():
-                content = get_bytes(array.values)
-                tail_offset = len(content) - len(content) % BLOCK_SIZE
-                tails[name] = content[tail_offset:]
-                pending_digests[name] = executor.map(write_block, content[:tail_offset].reshape(-1, BLOCK_SIZE))
+                blocks, tails[name] = _split_blocks(array.values)
+                pending_digests[name] = executor.map(write_block, blocks)
         block_digests = {name: list(digests) for name, digests in pending_digests.items()}
         if stored_digests:
             # A killed run may have renamed a reused block without syncing the directory.
             sync_directory(self._block_directory)
         manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests), tails)
         write_file_atomically(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
-        for name in stored_digests.difference(*block_digests.values()):
-            os.unlink(self._block_directory / name)
+        self._delete_block_files(stored_digests.difference(*block_digests.values()))
         for path in self.directory.glob(".ledger.*.tmp"):
             path.unlink()
 
@@ -149,6 +180,19 @@ class LedgerStore:
         if xxhash.xxh3_128_digest(manifest) != content[-_CHECKSUM_SIZE:]:
             raise self._create_error("is damaged: its checksum does not match")
         return _FORMAT.decode(manifest)
+
+    def _list_block_files(self) -> set[str]:
+        return set(os.listdir(self._block_directory)) if self._block_directory.exists() else set()
+
+    def _delete_block_files(self, names: set[str]) -> None:
+        for name in names:
+            os.unlink(self._block_directory / name)
+
+    def _write_block(self, block: Array, reusable_digests: set[str]) -> str:
+        digest = xxhash.xxh3_128_hexdigest(block.data)
+        if digest not in reusable_digests:
+            write_file_atomically(self._block_directory / digest, block.data)
+        return digest
 
     def _read_block(self, digest: str, block: Array) -> None:
         try:

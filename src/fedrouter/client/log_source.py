@@ -2,9 +2,9 @@
 
 import re
 import unicodedata
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-from typing import Literal, Protocol, runtime_checkable
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, Literal, Protocol, Self, runtime_checkable
 
 import numpy as np
 import xxhash
@@ -31,6 +31,26 @@ def hash_identifier(kind: IdentifierKind, value: str) -> int:
 
 
 @dataclass(frozen=True, repr=False)
+class DeferredEmbeddings:
+    """The ascending `rows` of a matrix that is still in its file. Their values have not been validated.
+
+    The thread that encodes them reads them, one tile at a time, so the floats never leave its cache.
+    """
+
+    rows: NDArray[np.intp]
+    # Yields the given rows as consecutive tiles. A tile is valid until the next one is read.
+    read_tiles: Callable[[NDArray[np.intp]], Iterator[NDArray[np.float32]]]
+    # Returns the error for a row, given its values, which are not finite or all zero.
+    create_error: Callable[[int, NDArray[np.float32]], Exception]
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, selection: slice | NDArray[Any]) -> Self:
+        return replace(self, rows=self.rows[selection])
+
+
+@dataclass(frozen=True, repr=False)
 class LogBatch:
     """Consecutive usable rows of a log. Each hash is from `hash_identifier`, or 0 for a row without the value."""
 
@@ -42,6 +62,8 @@ class LogBatch:
     timestamps_ms: NDArray[np.int64] | None = None  # [n]; Unix time, or UNKNOWN_TIMESTAMP.
     client_hashes: NDArray[np.uint64] | None = None  # [n]
     matter_hashes: NDArray[np.uint64] | None = None  # [n]
+    # Only from `read_segments`. It replaces `embeddings`, which then has no columns.
+    deferred_embeddings: DeferredEmbeddings | None = None
 
 
 class LogSource(Protocol):
@@ -60,14 +82,17 @@ class LogSource(Protocol):
 class SegmentedLogSource(LogSource, Protocol):
     """A log made of segments, such as files or row groups, so that a later round reads only those that changed."""
 
-    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Sequence[bytes]:
+    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterable[bytes]:
         """Return one fingerprint per segment, in log order. Equal fingerprints imply equal usable rows."""
         ...
 
     def read_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int]
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int]
     ) -> Iterator[tuple[int, LogBatch]]:
-        """Yield (segment index, batch) for the ascending `segment_indices` of the latest `list_segments` call."""
+        """Yield (segment index, batch) for `segment_indices` of the latest `list_segments` call, in log order.
+
+        Testing an index may wait for its fingerprint, so test each one only when its turn comes.
+        """
         ...
 
 

@@ -79,16 +79,21 @@ def _scan_signatures(known: Array, signatures: Array) -> tuple[Array, Array, Arr
     return nearest, distances, is_copy
 
 
-@njit(cache=True, inline="always")
+@njit(cache=True)
+def count_bits(word: np.uint64) -> int:
+    """LLVM compiles these steps to a popcount instruction, but not a loop over bits."""
+    word -= (word >> np.uint64(1)) & _BIT_MASK
+    word = (word & _PAIR_MASK) + ((word >> np.uint64(2)) & _PAIR_MASK)
+    word = (word + (word >> np.uint64(4))) & _NIBBLE_MASK
+    return int(np.int64((word * _BYTE_MASK) >> np.uint64(56)))
+
+
+@njit(cache=True, forceinline=True)
 def compute_distance(known: Array, query: int, signatures: Array, row: int) -> int:
-    """Return the Hamming distance. LLVM compiles these steps to a popcount instruction, but not a loop over bits."""
+    """Return the Hamming distance."""
     distance = 0
     for index in range(SIGNATURE_WORD_COUNT):
-        word = known[query, index] ^ signatures[row, index]
-        word -= (word >> np.uint64(1)) & _BIT_MASK
-        word = (word & _PAIR_MASK) + ((word >> np.uint64(2)) & _PAIR_MASK)
-        word = (word + (word >> np.uint64(4))) & _NIBBLE_MASK
-        distance += int(np.int64((word * _BYTE_MASK) >> np.uint64(56)))
+        distance += count_bits(known[query, index] ^ signatures[row, index])
     return distance
 
 

@@ -31,7 +31,7 @@ _BUCKET_SIZE = 8
 # A blocked Bloom filter of 512 KiB: a key's leading bits select a word, and its next 18 bits three bits in it.
 _FILTER_INDEX_BIT_COUNT = 16
 _MAX_FILTERED_WINDOW_COUNT = 8
-_PREFETCH_ROW_COUNT = 64
+_BLOCK_ROW_COUNT = 64
 
 
 class QueryIndex:
@@ -45,9 +45,10 @@ class QueryIndex:
         self._is_missing = is_missing
         self._missing_queries: MissingQueries | None = None
 
-    def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64]) -> NDArray[np.int32]:
+    def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64] | None) -> NDArray[np.int32]:
         """Return each row's query index. A new query gets the next index, and its signature is appended."""
         known = self._ledger.signatures
+        id_hashes = np.zeros(len(signatures), np.uint64) if id_hashes is None else id_hashes
         if known.count + len(signatures) > MAX_QUERY_COUNT:
             raise InputTooLargeError(f"the ledger has query_count={known.count}, expected <= {MAX_QUERY_COUNT}")
         keys_per_row = SIGNATURE_WORD_COUNT + bool(id_hashes.any())
@@ -102,7 +103,8 @@ class QueryIndex:
 
 def _allocate_table(bucket_count: int) -> NDArray[np.uint64]:
     """Return empty buckets that are aligned to cache lines."""
-    slots = np.zeros((bucket_count + 1) * _BUCKET_SIZE, np.uint64)
+    # With `np.zeros`, a page that is read before it is written takes two faults.
+    slots = np.full((bucket_count + 1) * _BUCKET_SIZE, 0, np.uint64)
     return slots[-slots.ctypes.data // slots.itemsize % _BUCKET_SIZE :][: bucket_count * _BUCKET_SIZE]
 
 
@@ -119,19 +121,21 @@ def _compute_slot(table_size: int, key: np.uint64) -> np.int64:
 @njit(cache=True, inline="always")
 def _find_free_slot(table: Array, key: np.uint64) -> int:
     """Return the slot for a new `key`, or NO_INDEX if the table has it. A bucket is scanned without a branch."""
-    start = _compute_slot(len(table), key)
+    start = np.uint64(_compute_slot(len(table), key))
     while True:
         used_count = match_count = 0
         for offset in range(_BUCKET_SIZE):
-            entry = table[np.uint64(start + offset)]
+            entry = table[start + np.uint64(offset)]
             used_count += entry != 0
             match_count += (entry & _KEY_MASK) == key
         if match_count or used_count < _BUCKET_SIZE:
-            return NO_INDEX if match_count else int(start + used_count)
-        start = start + _BUCKET_SIZE if start + _BUCKET_SIZE < len(table) else np.int64(0)
+            break
+        start += np.uint64(_BUCKET_SIZE)
+        start = start if start < np.uint64(len(table)) else np.uint64(0)
+    return NO_INDEX if match_count else int(np.int64(start) + used_count)
 
 
-@njit(cache=True, inline="always")
+@njit(cache=True, forceinline=True)
 def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     """Return the number of entries added: 0 if the entry exists or its chain is full."""
     entry, slot, chain_length = key | np.uint64(query + 1), _find_free_slot(table, key), 0
@@ -189,7 +193,7 @@ def _insert_known_queries(table: Array, signatures: Array, query_ids: Array, key
     return count
 
 
-@njit(cache=True, inline="always")
+@njit(cache=True, forceinline=True)
 def _find_query(table: Array, known: Array, signatures: Array, id_hash: np.uint64, row: int) -> int:
     """Return the oldest query that matches the row, or NO_INDEX."""
     match = oldest = MAX_QUERY_COUNT
@@ -218,6 +222,27 @@ def _find_query(table: Array, known: Array, signatures: Array, id_hash: np.uint6
     return int(oldest) if full_chain_count == SIGNATURE_WORD_COUNT else NO_INDEX
 
 
+@njit(cache=True)
+def _insert_unseen_rows(table: Array, keys: Array, slots: Array, start: int, end: int, query: int) -> int:
+    """Insert rows as new queries, from `query` on, until one has a known key. Return that row, or `end`."""
+    row = start
+    while row < end:
+        index = 0
+        while index < keys.shape[1]:
+            key = keys[np.uint64(row), index]
+            slots[index] = slot = _find_free_slot(table, key)
+            if slot == NO_INDEX:
+                break
+            table[np.uint64(slot)] = key | np.uint64(query + row - start + 1)
+            index += 1
+        if index < keys.shape[1]:
+            for earlier_index in range(index):
+                table[slots[earlier_index]] = 0
+            break
+        row += 1
+    return row
+
+
 @njit(cache=True, nogil=True)
 def _identify_rows(
     table: Array,
@@ -232,81 +257,43 @@ def _identify_rows(
 
     Returns the new query count, the number of entries added, and a value that keeps the prefetch loop alive.
     """
-    added_count, prefetched, table_size = 0, np.uint64(0), len(table)
-    for row in range(len(signatures)):
-        if row % _PREFETCH_ROW_COUNT == 0:
-            # Independent loads overlap their cache misses, which the branching lookups below would take in turn.
-            for ahead in range(row, min(row + _PREFETCH_ROW_COUNT, len(signatures))):
-                for index in range(SIGNATURE_WORD_COUNT if query_indices[ahead] == NO_INDEX else 0):
-                    prefetched ^= table[_compute_slot(table_size, _compute_key(signatures[ahead, index], index))]
-                prefetched ^= table[_compute_slot(table_size, _compute_key(id_hashes[ahead], SIGNATURE_WORD_COUNT))]
-        if query_indices[row] == NO_INDEX:
-            query_indices[row] = _find_query(table, known, signatures, id_hashes[row], row)
-        if not is_inserting:
-            continue
-        if query_indices[row] == NO_INDEX:
+    added_count, checksum = 0, np.uint64(0)
+    keys = np.empty((_BLOCK_ROW_COUNT, SIGNATURE_WORD_COUNT + id_hashes.any()), np.uint64)
+    slots, flat_keys = np.empty(keys.size, np.int64), keys.reshape(-1)
+    for start in range(0, len(signatures), _BLOCK_ROW_COUNT):
+        size, is_regular = min(_BLOCK_ROW_COUNT, len(signatures) - start), is_inserting
+        for offset in range(size):
+            row = start + offset
             for index in range(SIGNATURE_WORD_COUNT):
-                known[known_count, index] = signatures[row, index]
-                added_count += _insert_entry(table, _compute_key(signatures[row, index], index), known_count)
-            query_indices[row] = known_count
-            known_count += 1
-        if id_hashes[row] != 0:
-            added_count += _insert_entry(table, _compute_key(id_hashes[row], SIGNATURE_WORD_COUNT), query_indices[row])
-    return known_count, added_count, prefetched
-
-
-def find_present_queries(ledger: Ledger) -> NDArray[np.bool_]:
-    """Return which queries have a row in `ledger.rows`."""
-    is_present = np.zeros(ledger.queries.count, np.bool_)
-    _mark_queries(ledger.rows.values, ledger.evaluations.values, is_present)
-    return is_present
-
-
-@njit(cache=True, nogil=True)
-def _mark_queries(rows: Array, evaluations: Array, is_present: Array) -> None:
-    for row in rows:
-        is_present[evaluations[row.evaluation].query] = True
-
-
-def register_rows(
-    ledger: Ledger, query_indices: Array, model_indices: Array, times_ms: Array
-) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
-    """Append the new queries and evaluations. Return each row's evaluation, and whether it introduced its query."""
-    queries, evaluations = ledger.queries, ledger.evaluations
-    queries.reserve(len(query_indices))
-    evaluations.reserve(len(query_indices))
-    evaluation_indices, is_new = np.empty(len(query_indices), np.int32), np.empty(len(query_indices), np.bool_)
-    queries.count, evaluations.count = _register_rows(
-        (queries.buffer, queries.count, evaluations.buffer, evaluations.count),
-        (query_indices, model_indices, times_ms),
-        (evaluation_indices, is_new),
-    )
-    return evaluation_indices, is_new
-
-
-@njit(cache=True, nogil=True)
-def _register_rows(
-    state: tuple[Array, int, Array, int], rows: tuple[Array, Array, Array], outputs: tuple[Array, Array]
-) -> tuple[int, int]:
-    queries, query_count, evaluations, evaluation_count = state
-    query_indices, model_indices, times_ms = rows
-    evaluation_indices, is_new = outputs
-    for row in range(len(query_indices)):
-        query = queries[query_indices[row]]
-        is_new[row] = query_indices[row] == query_count
-        if is_new[row]:
-            query.cluster = query.group = query.last_evaluation = NO_INDEX
-            query.time_seconds, query.is_barred = min(times_ms[row] // 1000, 2**32 - 1), False
-            query_count += 1
-        index = query.last_evaluation
-        while index != NO_INDEX and evaluations[index].model != model_indices[row]:
-            index = evaluations[index].previous
-        if index == NO_INDEX:
-            index, evaluation = evaluation_count, evaluations[evaluation_count]
-            evaluation.query, evaluation.model = query_indices[row], model_indices[row]
-            evaluation.time_ms, evaluation.previous, evaluation.cell = times_ms[row], query.last_evaluation, NO_INDEX
-            evaluation.quality = evaluation.cost = evaluation.row_count = 0
-            query.last_evaluation = index
-            evaluation_count += 1
-        evaluation_indices[row] = index
-    return query_count, evaluation_count
+                keys[offset, index] = _compute_key(signatures[row, index], index)
+            if keys.shape[1] > SIGNATURE_WORD_COUNT:
+                keys[offset, SIGNATURE_WORD_COUNT] = _compute_key(id_hashes[row], SIGNATURE_WORD_COUNT)
+                is_regular &= id_hashes[row] != 0
+            is_regular &= query_indices[row] == NO_INDEX
+        for position in range(size * keys.shape[1]):
+            slots[position] = _compute_slot(len(table), flat_keys[position])
+        # These loads overlap their cache misses, which the branching lookups would take in turn. Doubling the
+        # checksum keeps LLVM from using gather instructions, which overlap fewer.
+        for position in range(size * keys.shape[1]):
+            checksum = (checksum + checksum) ^ table[np.uint64(slots[position])]
+        offset = 0
+        while offset < size:
+            end = _insert_unseen_rows(table, keys, slots, offset, size, known_count) if is_regular else offset
+            for row in range(start + offset, start + end):
+                for index in range(SIGNATURE_WORD_COUNT):
+                    known[known_count, index] = signatures[row, index]
+                query_indices[row], known_count = known_count, known_count + 1
+            added_count += (end - offset) * keys.shape[1]
+            row, offset = start + end, end + 1
+            if end == size:
+                break
+            if query_indices[row] == NO_INDEX:
+                query_indices[row] = _find_query(table, known, signatures, id_hashes[row], row)
+            if is_inserting and query_indices[row] == NO_INDEX:
+                for index in range(SIGNATURE_WORD_COUNT):
+                    known[known_count, index] = signatures[row, index]
+                    added_count += _insert_entry(table, keys[end, index], known_count)
+                query_indices[row], known_count = known_count, known_count + 1
+            if is_inserting and id_hashes[row] != 0:
+                added_count += _insert_entry(table, keys[end, SIGNATURE_WORD_COUNT], query_indices[row])
+    return known_count, added_count, checksum

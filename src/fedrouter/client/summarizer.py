@@ -10,9 +10,8 @@ import numpy as np
 
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
 from fedrouter.client.clusters import ClusterSet
-from fedrouter.client.encoding import add_rows
 from fedrouter.client.floor_increase import merge_released_sums, merge_small_sums
-from fedrouter.client.groups import freeze_waiting_queries
+from fedrouter.client.groups import freeze_waiting_queries, sum_groups
 from fedrouter.client.ingestion import ingest_log
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger, LedgerHeader
 from fedrouter.client.ledger_store import LedgerStore
@@ -66,11 +65,10 @@ def summarize_log(
     store = LedgerStore(parse_path("state_directory", state_directory))
     with store.hold_lock():
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
-        ledger = store.load_ledger()
-        summary = summarize_with_ledger(
-            ledger, source, firm_id=firm_id, models=models, embedding_space=embedding_space, settings=settings
-        )
-        store.save_ledger(ledger)
+        with store.update_ledger() as ledger:
+            summary = summarize_with_ledger(
+                ledger, source, firm_id=firm_id, models=models, embedding_space=embedding_space, settings=settings
+            )
     return summary
 
 
@@ -215,10 +213,9 @@ def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str]
     cluster_indices, cluster_count = ledger.cluster_indices.values, ledger.cluster_masses.count
     live_groups = np.flatnonzero(evidence.is_group_live)
     group_labels = cluster_indices[groups["cluster"]]
-    labels, group_sizes = group_labels[live_groups], groups["size"][live_groups]
-    sizes = np.bincount(labels, group_sizes, cluster_count)
-    sums = np.zeros((cluster_count, header.embedding_space.dimension), np.int64)
-    add_rows(sums, ledger.group_means.values, live_groups, labels, group_sizes)
+    labels = group_labels[live_groups]
+    sizes = np.bincount(labels, groups["size"][live_groups], cluster_count)
+    sums = sum_groups(ledger, live_groups, labels)
     is_released = (sizes >= settings.min_centroid_size) & sums.any(axis=1)
     centroids = (sums[is_released] / (FIXED_POINT_SCALE * sizes[is_released, None])).astype(np.float32)
     shape = (cluster_count, len(header.models))

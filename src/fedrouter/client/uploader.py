@@ -185,18 +185,17 @@ def _prepare_upload(
     if prepared := load_pending_upload(session, header, source, settings):
         _check_approval(Summary.from_bytes(prepared.content), approved_digest)
     else:
-        ledger = session.store.load_ledger()
-        summary, statistics = create_round_summary(session, ledger, source, settings)
-        _check_approval(summary, approved_digest)
-        prepared = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
-        header = ledger.header
-        header.append_release(
-            "upload",
-            round_id=prepared.round_id,
-            upload_digest=prepared.digest,
-            exclusion_digest=_compute_exclusion_digest(source),
-        )
-        session.store.save_ledger(ledger)
+        with session.store.update_ledger() as ledger:
+            summary, statistics = create_round_summary(session, ledger, source, settings)
+            _check_approval(summary, approved_digest)
+            prepared = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
+            header = ledger.header
+            header.append_release(
+                "upload",
+                round_id=prepared.round_id,
+                upload_digest=prepared.digest,
+                exclusion_digest=_compute_exclusion_digest(source),
+            )
         session.store.save_upload(prepared.sequence, prepared.content)
     session.advance_ledger(header)
     return prepared

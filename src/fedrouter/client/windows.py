@@ -1,76 +1,69 @@
-"""Cuts a log's batches into encoded windows of a fixed size, so that no result depends on the reader's batches."""
+"""Cuts a log's batches into windows of a fixed size, so that no result depends on the reader's batches."""
 
-import itertools
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Executor
-from dataclasses import fields
 from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.client.encoding import EncodedRows, RowEncoder, compute_origin
-from fedrouter.client.ledger import Array, Ledger
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogBatch
+from fedrouter.client.ledger import Array
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DeferredEmbeddings, LogBatch
 
 # 32,768 rows at dimension 256.
 _WINDOW_VALUE_COUNT = 1 << 23
+# The int32 sums of this many fixed-point embeddings cannot overflow.
 _MIN_WINDOW_ROW_COUNT, _MAX_WINDOW_ROW_COUNT = 8192, 32768
+
+EmbeddingPart = Array | DeferredEmbeddings
 
 
 class Window(NamedTuple):
-    """Consecutive rows. `columns` holds the other fields of LogBatch, with a default for each missing value."""
+    """Consecutive rows, with the fields of LogBatch. Identifier hashes are None if no batch has them."""
 
-    rows: EncodedRows
-    columns: dict[str, Array]
-
-
-def read_windows(
-    ledger: Ledger, batches: Iterable[LogBatch], buffer_count: int, executor: Executor | None
-) -> Iterator[Window]:
-    """Yield windows. The `buffer_count` latest ones are valid, including the one being read."""
-    dimension = ledger.group_means.buffer.shape[1]
-    row_count = min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
-    encoders = itertools.cycle(RowEncoder(ledger.origin.values, row_count, executor) for _ in range(buffer_count))
-    parts = _split_batches(batches, row_count)
-    for first_part in parts:
-        columns: dict[str, list[Array]] = {}
-        # An exhausted iterator drops its list, so the first batch is freed as early as the others.
-        embeddings: Iterable[Array] = _read_window(itertools.chain(iter([first_part]), parts), columns)
-        del first_part
-        if not ledger.origin.count:
-            embeddings = list(embeddings)
-            ledger.origin.replace(compute_origin(embeddings))
-        rows = next(encoders).encode_rows(embeddings)
-        del embeddings
-        yield Window(rows, {name: np.concatenate(values) for name, values in columns.items()})
+    embedding_parts: list[EmbeddingPart]
+    model_indices: Array
+    quality: Array
+    cost: Array
+    timestamps_ms: Array
+    query_id_hashes: Array | None
+    client_hashes: Array | None
+    matter_hashes: Array | None
 
 
-class _Part(NamedTuple):
-    batch: LogBatch
-    rows: slice
-    is_last: bool
+def get_window_row_count(dimension: int) -> int:
+    return min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
 
 
-def _split_batches(batches: Iterable[LogBatch], window_row_count: int) -> Iterator[_Part]:
-    free_count = window_row_count
+def read_windows(batches: Iterable[LogBatch], row_count: int) -> Iterator[Window]:
+    """Yield windows of `row_count` rows, and a shorter last one."""
+    parts: list[tuple[LogBatch, slice]] = []
+    free_count = row_count
     for batch in batches:
         start = 0
         while start < len(batch.quality):
             end = min(start + free_count, len(batch.quality))
-            free_count -= end - start
-            yield _Part(batch, slice(start, end), is_last=free_count == 0)
-            free_count, start = free_count or window_row_count, end
+            parts.append((batch, slice(start, end)))
+            free_count, start = free_count - (end - start), end
+            if free_count == 0:
+                yield _create_window(parts)
+                parts, free_count = [], row_count
+    if parts:
+        yield _create_window(parts)
 
 
-def _read_window(parts: Iterator[_Part], columns: dict[str, list[Array]]) -> Iterator[Array]:
-    """Yield the embeddings of one window's parts, and append their other fields to `columns`."""
-    for batch, rows, is_last in parts:
-        for name in (field.name for field in fields(LogBatch) if field.name != "embeddings"):
-            default = np.int64(UNKNOWN_TIMESTAMP) if name == "timestamps_ms" else np.uint64(0)
-            values = getattr(batch, name)
-            columns.setdefault(name, []).append(
-                np.full(rows.stop - rows.start, default) if values is None else values[rows]
-            )
-        yield batch.embeddings[rows]
-        if is_last:
-            return
+def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
+    def join_column(name: str, dtype: type[np.generic], default: int = 0) -> Array:
+        columns = ((getattr(batch, name), rows) for batch, rows in parts)
+        arrays = [np.full(r.stop - r.start, default, dtype) if c is None else c[r] for c, r in columns]
+        return np.concatenate(arrays, dtype=dtype)
+
+    def join_hashes(name: str) -> Array | None:
+        return None if all(getattr(batch, name) is None for batch, _ in parts) else join_column(name, np.uint64)
+
+    return Window(
+        [(batch.deferred_embeddings or batch.embeddings)[rows] for batch, rows in parts],
+        join_column("model_indices", np.int32),
+        join_column("quality", np.float32),
+        join_column("cost", np.float64),
+        join_column("timestamps_ms", np.int64, UNKNOWN_TIMESTAMP),
+        *map(join_hashes, ("query_id_hashes", "client_hashes", "matter_hashes")),
+    )

@@ -3,7 +3,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedrouter.client.logs import open_log, parquet_pages
+from fedrouter.client.logs import open_log, parquet_pages, parquet_reader
 from fedrouter.errors import FedRouterError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.logs import MODELS, create_frame, read_log
@@ -11,7 +11,8 @@ from tests.support.logs import MODELS, create_frame, read_log
 
 @pytest.fixture(autouse=True)
 def use_small_runs(monkeypatch):
-    monkeypatch.setattr(parquet_pages, "TARGET_VALUE_COUNT", 3000)
+    monkeypatch.setattr(parquet_pages, "RUN_VALUE_COUNT", 1000)
+    monkeypatch.setattr(parquet_reader, "BATCH_VALUE_COUNT", 3000)
 
 
 def write_frame(frame, path, list_type=None, **options):
@@ -39,7 +40,7 @@ def write_frame(frame, path, list_type=None, **options):
 def test_writer_options_give_the_same_rows(tmp_path, options, is_decoded_by_page):
     frame = create_frame(2000, dimension=7)
     path = write_frame(frame, tmp_path / "log.parquet", **options)
-    assert bool(parquet_pages.plan_page_runs(path, pq.read_metadata(path), 0, 0)) == is_decoded_by_page
+    assert bool(parquet_pages.plan_column(path, pq.read_metadata(path), 0, 0)) == is_decoded_by_page
     rows, problems = read_log(path, dimension=7)
     assert problems == {}
     np.testing.assert_array_equal(rows.embeddings, np.stack(frame.embedding))
@@ -85,12 +86,12 @@ def test_damaged_file_raises_only_product_errors(tmp_path):
 def test_fingerprint_changes_only_for_a_changed_row_group(tmp_path):
     frame, space = create_frame(900), EmbeddingSpace(dimension=8)
     path = write_frame(frame[:600], tmp_path / "log.parquet", row_group_size=300)
-    old = open_log(path).list_segments(MODELS, space)
+    old = list(open_log(path).list_segments(MODELS, space))
     frame.loc[10, "quality"] = 0.123
     log = open_log(write_frame(frame, path, row_group_size=300))
-    new = log.list_segments(MODELS, space)
+    new = list(log.list_segments(MODELS, space))
     assert (new[0] != old[0], new[1] == old[1], len(set(new))) == (True, True, 3)
     batches = list(log.read_segments(MODELS, space, [2]))
     assert {index for index, _ in batches} == {2}
     np.testing.assert_array_equal(np.concatenate([batch.cost for _, batch in batches]), frame.cost[600:])
-    assert log.list_segments(MODELS[:2], space)[1] != new[1]
+    assert list(log.list_segments(MODELS[:2], space))[1] != new[1]

@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from pathlib import Path
@@ -28,12 +28,16 @@ class Segment(NamedTuple):
 
 @dataclass(frozen=True, repr=False)
 class RawBatch:
-    """Consecutive rows of one file: an Arrow array for each field that the file has."""
+    """Consecutive rows of one file: an Arrow array for each field that the file has.
+
+    With `read_embeddings`, the embedding cells are null, and that function yields the values of the given rows.
+    """
 
     segment: Segment
     row_numbers: NDArray[np.int64]
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)
+    read_embeddings: Callable[[NDArray[np.intp]], Iterator[NDArray[np.float32]]] | None = None
 
     @property
     def path(self) -> Path:
@@ -54,11 +58,13 @@ def normalize_name(name: str) -> str:
 class FieldRequest:
     """The fields to read, each with its candidate columns in order of preference.
 
-    A candidate `a.b` is the column of that name or else the key `b` inside the column `a`.
+    A candidate `a.b` is the column of that name or else the key `b` inside the column `a`. A reader may defer
+    embeddings that all have `deferred_dimension` values.
     """
 
     candidates: Mapping[str, Sequence[str]]
     required_fields: Sequence[str]
+    deferred_dimension: int | None = None
 
     def find_locations(self, column_names: Iterable[str]) -> dict[str, list[tuple[str, list[str]]]]:
         """Return, for each field that the columns can hold, its (column name, nested keys) pairs."""

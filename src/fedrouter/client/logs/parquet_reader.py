@@ -1,5 +1,6 @@
 """Reads a Parquet file in batches of bounded size."""
 
+import bisect
 import itertools
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -11,8 +12,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
-from fedrouter.client.logs.parquet_pages import TARGET_VALUE_COUNT, PageRun, get_chunk_offset, plan_page_runs
+from fedrouter.client.logs.parquet_pages import PagedColumn, get_chunk_offset, plan_column
 
+BATCH_VALUE_COUNT = 1 << 22
 _MAX_BATCH_ROW_COUNT = 65536
 
 
@@ -28,25 +30,39 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
     vector_name = next((name for name, keys in locations.get("embedding", []) if not keys), "")
     model_names = [name for name, _ in locations.get("model", []) if name in leaf_paths]
 
-    def create_batch(first_row: int, table: pa.Table, run: PageRun | None) -> RawBatch:
-        columns = {name: table[name].combine_chunks() for name in table.column_names}
-        if run:
-            columns[vector_name] = run.read_lists()
-        row_numbers = np.arange(run.row_count if run else table.num_rows) + first_row + 1
+    group, vector_leaves = metadata.row_group(group_index), leaves.get(vector_name, [])
+    vectors = plan_column(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
+    is_deferred = bool(
+        vectors and vectors.dimension == request.deferred_dimension and locations["embedding"][0] == (vector_name, [])
+    )
+
+    def create_batch(start: int, table: pa.Table, runs: range) -> RawBatch:
+        columns = {name: _combine_chunks(table[name]) for name in table.column_names}
+        row_numbers = np.arange(first_row + start + 1, first_row + start + 1 + table.num_rows)
+        if vectors and is_deferred:
+            cells = request.extract_fields(columns) | {"embedding": pa.nulls(table.num_rows)}
+            return RawBatch(segment, row_numbers, cells, {}, lambda rows: vectors.read_tiles(rows + start))
+        if vectors:
+            columns[vector_name] = vectors.read_lists(runs.start, runs.stop)
         return RawBatch(segment, row_numbers, request.extract_fields(columns))
 
     # Without these options PyArrow holds a whole row group in memory: 1 GB for a file written by pandas.
     options = {"pre_buffer": False, "buffer_size": 1 << 20, "read_dictionary": model_names}
-    group, vector_leaves = metadata.row_group(group_index), leaves.get(vector_name, [])
-    runs = plan_page_runs(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
-    arrow_names = [name for name in names if not (runs and name == vector_name)]
+    arrow_names = [name for name in names if not (vectors and name == vector_name)]
     size = sum(_estimate_decoded_size(group.column(index)) for name in arrow_names for index in leaves[name])
-    batch_size = min(max(4 * TARGET_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)
+    batch_size = min(max(4 * BATCH_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)
     with pq.ParquetFile(path, metadata=metadata, **options) as file:
-        batches = file.iter_batches(batch_size, [group_index], arrow_names, use_threads=False)
-        for table, run in _align_batches(batches, runs):
-            yield partial(create_batch, first_row, table, run)
-            first_row += table.num_rows
+        batches, start = file.iter_batches(batch_size, [group_index], arrow_names, use_threads=False), 0
+        for table, runs in _align_batches(batches, None if is_deferred else vectors):
+            yield partial(create_batch, start, table, runs)
+            start += table.num_rows
+    if start != group.num_rows:
+        raise EOFError(f"the row group has row_count={start}, expected {group.num_rows}")
+
+
+def _combine_chunks(column: pa.ChunkedArray) -> pa.Array:
+    """Unlike `combine_chunks`, return a single chunk without a copy."""
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
 
 
 def list_row_groups(path: Path) -> list[Segment]:
@@ -72,20 +88,22 @@ def _estimate_decoded_size(chunk: Any) -> int:
     return int(max(chunk.total_uncompressed_size, 4 * chunk.num_values))
 
 
-def _align_batches(
-    batches: Iterator[pa.RecordBatch], runs: list[PageRun] | None
-) -> Iterator[tuple[pa.Table, PageRun | None]]:
-    """Pair each run of embedding pages with the same rows of the other columns."""
-    if not runs:
-        yield from ((pa.Table.from_batches([batch]), None) for batch in batches)
+def _align_batches(batches: Iterator[pa.RecordBatch], vectors: PagedColumn | None) -> Iterator[tuple[pa.Table, range]]:
+    """Pair ranges of the runs of `vectors` with the same rows of the other columns."""
+    if not vectors:
+        yield from ((pa.Table.from_batches([batch]), range(0)) for batch in batches)
         return
     pending: list[pa.RecordBatch] = []
-    for run in runs:
-        while sum(batch.num_rows for batch in pending) < run.row_count:
+    starts, first_run = vectors.run_starts, 0
+    while first_run < len(vectors.runs):
+        end_row = starts[first_run] + BATCH_VALUE_COUNT // vectors.dimension
+        end_run = bisect.bisect_left(starts, end_row, first_run + 1, len(vectors.runs))
+        row_count = starts[end_run] - starts[first_run]
+        while sum(batch.num_rows for batch in pending) < row_count:
             batch = next(batches, None)
             if batch is None:
                 raise EOFError("the columns of a row group have different lengths")
             pending.append(batch)
         table = pa.Table.from_batches(pending)
-        yield table.slice(0, run.row_count), run
-        pending = table.slice(run.row_count).to_batches()
+        yield table.slice(0, row_count), range(first_run, end_run)
+        pending, first_run = table.slice(row_count).to_batches(), end_run

@@ -1,21 +1,21 @@
 """Finds a log's files and reads them in batches, whatever their format."""
 
 import itertools
-import os
 import re
-from collections import deque
+import threading
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-import pyarrow as pa
+import numpy as np
 import xxhash
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.csv_reader import read_csv
+from fedrouter.client.logs.file_errors import get_format_suffix, translate_errors
 from fedrouter.client.logs.json_reader import read_json
 from fedrouter.client.logs.parquet_reader import describe_row_group, list_row_groups, read_parquet
 from fedrouter.cores import count_usable_cores
@@ -26,8 +26,8 @@ ResultT = TypeVar("ResultT")
 MAX_THREAD_COUNT = 8
 _MAX_PARQUET_THREAD_COUNT = 2
 # Hashing is spread over threads in pieces, each read through a buffer that stays in the cache. Each read
-# releases the GIL twice, which costs more than cache misses below 1 MiB.
-_PIECE_SIZE, _READ_SIZE = 16 << 20, 1 << 20
+# releases the GIL twice, which costs more than cache misses below 2 MiB.
+_PIECE_SIZE, _READ_SIZE = 16 << 20, 2 << 20
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
@@ -39,24 +39,20 @@ _READERS = {
 }
 
 
-def _get_format_suffix(path: Path) -> str:
-    return Path(re.sub(r"\.(gz|zst|bz2)$", "", path.name.lower())).suffix
-
-
 def find_files(path: Path) -> list[Path]:
     """Return `path`, or the log files below it in natural order, without hidden files and `_` marker files."""
     if path.is_dir():
         files = [
             file
             for file in path.rglob("*")
-            if _get_format_suffix(file) in _READERS
+            if get_format_suffix(file) in _READERS
             and file.is_file()
             and not any(part.startswith((".", "_", "~$")) for part in file.relative_to(path).parts)
         ]
         return sorted(files, key=lambda file: re.sub(r"\d+", lambda match: match[0].zfill(20), str(file)))
     if not path.is_file():
         raise InvalidLogError(f"{path} is not a file or a directory")
-    if _get_format_suffix(path) not in _READERS:
+    if get_format_suffix(path) not in _READERS:
         raise InvalidLogError(f"{path} has an unknown extension, expected one of {', '.join(_READERS)} (or with .gz)")
     return [path]
 
@@ -64,16 +60,16 @@ def find_files(path: Path) -> list[Path]:
 def list_segments(files: Iterable[Path]) -> list[Segment]:
     segments = []
     for path in files:
-        with _translate_errors(path):
-            segments += list_row_groups(path) if _READERS[_get_format_suffix(path)] is read_parquet else [Segment(path)]
+        with translate_errors(path):
+            segments += list_row_groups(path) if _READERS[get_format_suffix(path)] is read_parquet else [Segment(path)]
     return segments
 
 
-def compute_fingerprints(segments: Sequence[Segment]) -> list[bytes]:
-    """Return a hash of each segment's content. File names, sizes and times are not trusted to show a change."""
+def compute_fingerprints(segments: Sequence[Segment]) -> Iterator[bytes]:
+    """Yield a hash of each segment's content. File names, sizes and times are not trusted to show a change."""
     digests, pieces = [], []
     for index, segment in enumerate(segments):
-        with _translate_errors(segment.path):
+        with translate_errors(segment.path):
             schema, byte_ranges = (
                 describe_row_group(segment) if segment.metadata else (b"", [range(segment.path.stat().st_size)])
             )
@@ -83,18 +79,27 @@ def compute_fingerprints(segments: Sequence[Segment]) -> list[bytes]:
                 (index, byte_range[start : start + _PIECE_SIZE]) for start in range(0, len(byte_range), _PIECE_SIZE)
             ]
 
+    thread_state = threading.local()
+
     def hash_piece(piece: tuple[int, range]) -> bytes:
-        path, digest, buffer = segments[piece[0]].path, xxhash.xxh3_128(), memoryview(bytearray(_READ_SIZE))
-        with _translate_errors(path), path.open("rb", buffering=0) as file:
+        path, digest = segments[piece[0]].path, xxhash.xxh3_128()
+        if not hasattr(thread_state, "buffer"):
+            thread_state.buffer = np.empty(_READ_SIZE, np.uint8).data
+        with translate_errors(path), path.open("rb", buffering=0) as file:
             file.seek(piece[1].start)
             for remaining_size in range(len(piece[1]), 0, -_READ_SIZE):
-                digest.update(buffer[: file.readinto(buffer[:remaining_size])])
+                digest.update(thread_state.buffer[: file.readinto(thread_state.buffer[:remaining_size])])
         return digest.digest()
 
-    with ThreadPoolExecutor(_get_thread_count(), "log-reader") as executor:
-        for (index, _), piece_digest in zip(pieces, executor.map(hash_piece, pieces), strict=True):
-            digests[index].update(piece_digest)
-    return [digest.digest() for digest in digests]
+    piece_counts = Counter(index for index, _ in pieces)
+    executor = ThreadPoolExecutor(_get_thread_count(), "log-hasher")
+    try:
+        piece_digests = executor.map(hash_piece, pieces)
+        for index, digest in enumerate(digests):
+            digest.update(b"".join(itertools.islice(piece_digests, piece_counts[index])))
+            yield digest.digest()
+    finally:
+        executor.shutdown(cancel_futures=True)
 
 
 def _get_thread_count() -> int:
@@ -102,23 +107,29 @@ def _get_thread_count() -> int:
 
 
 def map_batches(
-    segments: Iterable[Segment], request: FieldRequest, encoding: str, convert: Callable[[RawBatch], ResultT]
+    segments: Sequence[Segment],
+    request: FieldRequest,
+    encoding: str,
+    convert: Callable[[RawBatch], ResultT],
+    is_selected: Callable[[Segment], bool] | None = None,
 ) -> Iterator[ResultT]:
     """Yield `convert(batch)` in log order. Batches are decoded and converted on threads, a few ahead."""
 
     def run_task(path: Path, read_batch: Callable[[], RawBatch]) -> ResultT:
-        with _translate_errors(path):
+        with translate_errors(path):
             return convert(read_batch())
 
     def create_tasks() -> Iterator[Callable[[], ResultT]]:
-        for segment in segments:
-            with _translate_errors(path := segment.path):
-                for read_batch in _READERS[_get_format_suffix(path)](segment, request, encoding):
+        for segment in filter(is_selected, segments):
+            with translate_errors(path := segment.path):
+                for read_batch in _READERS[get_format_suffix(path)](segment, request, encoding):
                     yield partial(run_task, path, read_batch)
 
-    segments = list(segments)
     thread_count, tasks = _get_thread_count(), create_tasks()
     if all(segment.metadata for segment in segments):
+        if request.deferred_dimension:
+            yield from (task() for task in tasks)
+            return
         # Parquet decoding is mostly short calls, and more threads only contend for the GIL with the consumer.
         thread_count = min(thread_count, _MAX_PARQUET_THREAD_COUNT)
     executor = ThreadPoolExecutor(thread_count, "log-reader")
@@ -129,28 +140,3 @@ def map_batches(
             yield pending.popleft().result()
     finally:
         executor.shutdown(cancel_futures=True)
-
-
-@contextmanager
-def _translate_errors(path: Path) -> Iterator[None]:
-    """Replace a library's exception, whose message and attributes may hold a cell, with one that holds none."""
-    try:
-        yield
-    except UnicodeError:
-        cause = "it is not UTF-8 text; save it as UTF-8, or set encoding in the log config"
-    except (pa.ArrowException, OSError, ValueError, LookupError, EOFError) as error:
-        cause = f"it is truncated, damaged or not a {_get_format_suffix(path)} file ({type(error).__name__})"
-        if isinstance(error, OSError) and error.errno:
-            cause = os.strerror(error.errno)
-        elif "invalid UTF8" in str(error):
-            cause = "it is not UTF-8 text; save it as UTF-8, or set encoding in the log config"
-        elif "straddl" in str(error):
-            cause = "a row is longer than 4 MiB, or a quote is not closed"
-    else:
-        return
-    failure = InvalidLogError(f"cannot read {path}: {cause}")
-    try:
-        raise failure from None
-    finally:
-        # `from None` only hides the context from tracebacks; error reporters still read it.
-        failure.__context__ = None

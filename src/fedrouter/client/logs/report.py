@@ -120,6 +120,13 @@ class LogReport:
         return ", ".join(f"{summary.code}={summary.row_count}" for summary in self.problems.values())
 
 
+def describe_invalid_row(location: str, problem: Problem, max_invalid_rows: int) -> str:
+    return (
+        f"{location}: {DESCRIPTIONS[problem]}. `fedrouter client check` reports every kind of invalid row, "
+        f"and max_invalid_rows={max_invalid_rows} in the log config is how many may be skipped"
+    )
+
+
 def select_printable_names(row_counts: Mapping[str, int]) -> dict[str, int]:
     """Return the most frequent names that are safe to print.
 

@@ -5,21 +5,23 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import IdentifierKind, LogBatch
+from fedrouter.client.log_source import DeferredEmbeddings, IdentifierKind, LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
 from fedrouter.client.logs.presets import PRESETS
-from fedrouter.client.logs.report import Problem, mark_rows
+from fedrouter.client.logs.report import Problem, describe_invalid_row, mark_rows
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders.messages import extract_query_text
-from fedrouter.errors import EmbeddingSpaceError
+from fedrouter.errors import EmbeddingSpaceError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
@@ -140,7 +142,12 @@ class RowConverter:
             timestamps = scalars.parse_timestamps(batch.cells["timestamp"], self.config.timestamp_format)
             mark_rows(problems, timestamps == scalars.INVALID_TIMESTAMP, Problem.INVALID_TIMESTAMP)
         self._check_space_names(batch, problems)
-        if self.embedding_join:
+        deferred = None
+        if batch.read_embeddings:
+            create_error = partial(_create_embedding_error, batch.path, batch.row_numbers)
+            deferred = DeferredEmbeddings(np.arange(len(problems)), batch.read_embeddings, create_error)
+            embeddings, vector_problems = np.empty((len(problems), 0), np.float32), problems
+        elif self.embedding_join:
             embeddings, vector_problems = self.embedding_join.get_embeddings(batch)
         else:
             embeddings, vector_problems = parse_embeddings(batch.get_cells("embedding"), self.embedding_space.dimension)
@@ -159,7 +166,7 @@ class RowConverter:
             batch.row_numbers,
             batch.unreadable_rows,
             set(batch.cells),
-            LogBatch(embeddings, model_indices, quality, cost, query_ids, timestamps, clients, matters),
+            LogBatch(embeddings, model_indices, quality, cost, query_ids, timestamps, clients, matters, deferred),
             problems,
             texts,
             unknown_model_counts,
@@ -220,6 +227,13 @@ class RowConverter:
             raise EmbeddingSpaceError(
                 f"{batch.path}:{numbers[0]} names another embedding_space than {self.embedding_space.name!r}"
             )
+
+
+def _create_embedding_error(
+    path: Path, row_numbers: NDArray[np.int64], row: int, values: NDArray[np.float32]
+) -> InvalidLogError:
+    problem = Problem.NON_FINITE_EMBEDDING if values.any() else Problem.ZERO_EMBEDDING
+    return InvalidLogError(describe_invalid_row(f"{path}:{row_numbers[row]}", problem, max_invalid_rows=0))
 
 
 def _extract_texts(cells: pa.Array, rows: NDArray[np.intp], problems: NDArray[np.uint8]) -> dict[int, str]:

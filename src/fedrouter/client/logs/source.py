@@ -1,9 +1,9 @@
 """`FileLog`: the LogSource for files."""
 
+import dataclasses
 import itertools
 import os
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Container, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 
@@ -18,7 +18,7 @@ from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.presets import find_langfuse_observations
-from fedrouter.client.logs.report import DESCRIPTIONS, LogReport, Problem
+from fedrouter.client.logs.report import LogReport, Problem, describe_invalid_row
 from fedrouter.client.logs.rows import ConvertedBatch, RowConverter, create_field_request
 from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.vectors import find_dimension
@@ -33,7 +33,7 @@ _READER_VERSION = 1
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
-@dataclass(frozen=True, eq=False)
+@dataclasses.dataclass(frozen=True, eq=False)
 class _Part:
     """Files that share one layout: the main log or the feedback log."""
 
@@ -106,10 +106,13 @@ class FileLog:
                     names.update(encode_categories(batch.get_cells("model"))[0])
         return sorted(names - {""})
 
-    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> list[bytes]:
-        """Return a fingerprint of each row group or text file and of all else that its rows depend on."""
+    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[bytes]:
+        """Yield a fingerprint of each row group or text file and of all else that its rows depend on."""
         self._check_embedding_space(embedding_space)
-        self._listed_parts, fingerprints = self._list_parts(), []
+        self._listed_parts = self._list_parts()
+        return self._compute_fingerprints(models, embedding_space)
+
+    def _compute_fingerprints(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[bytes]:
         for part in self._listed_parts:
             joins = (part.config.scores, part.config.embeddings)
             joined_files = [file for join in joins if join and join.path for file in readers.find_files(join.path)]
@@ -119,37 +122,42 @@ class FileLog:
             context = msgspec.json.encode(settings, enc_hook=str)
             context += b"".join(readers.compute_fingerprints(readers.list_segments(joined_files)))
             digest = xxhash.xxh3_128_digest(context)
-            fingerprints += [digest + content for content in readers.compute_fingerprints(part.segments)]
-        return fingerprints
+            yield from (digest + content for content in readers.compute_fingerprints(part.segments))
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
         self._listed_parts = self._list_parts()
-        for _, batch in self._read_embedded_batches(models, embedding_space, None):
+        for _, batch in self._read_embedded_batches(models, embedding_space, None, may_defer=False):
             if self._erased_hashes:
                 batch.problems[batch.find_rows(self._erased_hashes)] = Problem.EXCLUDED
             if len((rows := batch.select_usable_rows()).quality):
                 yield rows
 
     def read_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int] | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
-        for index, batch in self._read_embedded_batches(models, embedding_space, segment_indices):
+        # An invalid embedding that is found only after its row was yielded cannot be skipped, but it can end the pass.
+        may_defer = self.config.max_invalid_rows == 0 and not self.config.embedder
+        for index, batch in self._read_embedded_batches(models, embedding_space, segment_indices, may_defer):
             for rows in (batch.select_usable_rows(), *batch.repeat_rows_per_label()):
                 if len(rows.quality):
                     yield index, rows
 
     def check_rows(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> LogReport:
         """Read the whole log, past invalid rows, without embedding any text."""
-        for _ in self._convert_batches(models, embedding_space, None):
+        for _ in self._convert_batches(models, embedding_space, None, may_defer=False):
             pass
         return self.report
 
     def _read_embedded_batches(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
+        self,
+        models: Sequence[str],
+        embedding_space: EmbeddingSpace,
+        segment_indices: Container[int] | None,
+        may_defer: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
-        for index, batch in self._convert_batches(models, embedding_space, segment_indices):
+        for index, batch in self._convert_batches(models, embedding_space, segment_indices, may_defer):
             if self.report.invalid_row_count > self.config.max_invalid_rows:
                 raise self._create_invalid_row_error(batch, embedding_space)
             if self._embedder and batch.texts:
@@ -171,28 +179,40 @@ class FileLog:
         batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))
 
     def _convert_batches(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Sequence[int] | None
+        self,
+        models: Sequence[str],
+        embedding_space: EmbeddingSpace,
+        segment_indices: Container[int] | None,
+        may_defer: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
         self._check_embedding_space(embedding_space)
-        self.report, counter, selected_indices = LogReport(), itertools.count(), set(segment_indices or ())
+        self.report, counter = LogReport(), itertools.count()
+        indices: dict[tuple[Path, int], int] = {}
+
+        def is_selected(segment: Segment) -> bool:
+            return segment_indices is None or indices[segment[:2]] in segment_indices
+
         for part in self._listed_parts:
             indices = {segment[:2]: next(counter) for segment in part.segments}
-            segments = [s for s in part.segments if segment_indices is None or indices[s[:2]] in selected_indices]
-            if not segments:
+            if not any(map(is_selected, part.segments)):
                 continue
             config, request, found_fields = part.config, create_field_request(part.config), set()
+            if may_defer:
+                request = dataclasses.replace(request, deferred_dimension=embedding_space.dimension)
             scores, embedding_join = config.scores, self._create_embedding_join(config)
             score_join = ScoreJoin(scores.path, scores, config, part.files) if scores and scores.path else None
             if embedding_join:
                 embedding_space.check_match(replace(embedding_space, dimension=embedding_join.dimension), "the log")
             converter = RowConverter(config, models, embedding_space, score_join, embedding_join)
-            for batch in readers.map_batches(segments, request, config.encoding, converter.convert_batch):
+            for batch in readers.map_batches(
+                part.segments, request, config.encoding, converter.convert_batch, is_selected
+            ):
                 found_fields |= batch.found_fields
                 self._record_batch(batch, models)
                 yield indices[batch.segment[:2]], batch
             # JSON has no header, so a misspelled column shows only at the end. A few new files may lack an optional
             # key, but never the one that an exclusion depends on.
-            if len(segments) < len(part.segments):
+            if not all(map(is_selected, part.segments)):
                 found_fields |= set(request.required_fields) - set(config.exclude.get_labels())
             if found_fields or self.report.problems.keys() == {Problem.MISSING_MODEL}:
                 request.check_fields(found_fields, part.name)
@@ -243,10 +263,7 @@ class FileLog:
             return EmbeddingSpaceError(
                 f"{location}: embedding has dimension={batch.found_dimension}, expected {space.dimension}"
             )
-        return InvalidLogError(
-            f"{location}: {DESCRIPTIONS[problem]}. `fedrouter client check` reports every kind of invalid row, "
-            f"and max_invalid_rows={self.config.max_invalid_rows} in the log config is how many may be skipped"
-        )
+        return InvalidLogError(describe_invalid_row(location, problem, self.config.max_invalid_rows))
 
     @cached_property
     def _embedder(self) -> Embedder | None:

@@ -1,0 +1,83 @@
+"""Parquet embeddings that the encoding threads read, and the order of those threads."""
+
+import threading
+
+import numpy as np
+import pytest
+
+from fedrouter import summarize_log
+from fedrouter.client import ledger_store, windows
+from fedrouter.client.logs import parquet_pages
+from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.ordered_tasks import map_ordered_tasks
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.errors import InvalidLogError
+from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
+
+ROWS = create_rows(6000, dimension=32)
+
+
+@pytest.fixture(autouse=True)
+def use_small_sizes(monkeypatch):
+    monkeypatch.setattr(parquet_pages, "RUN_VALUE_COUNT", 5000)
+    monkeypatch.setattr(windows, "_MAX_WINDOW_ROW_COUNT", 700)
+    monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 4096)
+
+
+def summarize_file(rows, directory, log_config=None, **options):
+    path = rows.write_parquet(directory / "log.parquet", data_page_size=8192, row_group_size=2500, **options)
+    arguments = {"state_directory": directory, "log_config": log_config, "settings": ReleaseSettings(thread_count=3)}
+    return summarize_log(path, firm_id="firm", models=MODELS, **arguments)
+
+
+def replace_embedding(rows, index, value):
+    embeddings = rows.embedding.copy()
+    embeddings[index] = value
+    return rows.replace_columns(embedding=embeddings)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"use_dictionary": False}, {"compression": "zstd", "data_page_version": "1.0"}]
+)
+def test_file_with_unusable_and_repeated_rows_gives_the_summary_of_its_usable_rows(tmp_path, options):
+    rows = ROWS + ROWS[::9]
+    is_usable = np.random.default_rng(0).random(len(rows)) < np.where(np.arange(len(rows)) < 3000, 0.7, 1)
+    log = replace_embedding(rows.replace_columns(model=np.where(is_usable, rows.model, "other")), ~is_usable, np.nan)
+    assert_same_content(summarize_file(log, tmp_path, **options), summarize_rows(rows[is_usable], thread_count=1))
+
+
+@pytest.mark.parametrize(("value", "cause"), [(np.nan, "contains NaN"), (np.inf, "contains NaN"), (0, "is the zero")])
+@pytest.mark.parametrize("index", [0, 5321])
+def test_invalid_embedding_is_located_and_leaves_no_state(tmp_path, index, value, cause):
+    rows = replace_embedding(ROWS, [index, 5990], value)
+    with pytest.raises(InvalidLogError, match=f"log.parquet:{index + 1}: embedding {cause}"):
+        summarize_file(rows, tmp_path)
+    assert not (tmp_path / "ledger").exists() and not list(tmp_path.glob("blocks/*"))
+
+
+def test_invalid_embedding_is_skipped_if_the_config_allows_it(tmp_path):
+    summary = summarize_file(replace_embedding(ROWS, 4000, np.nan), tmp_path, LogConfig(max_invalid_rows=1))
+    assert_same_content(summary, summarize_rows(ROWS[np.arange(len(ROWS)) != 4000]))
+
+
+def test_invalid_embedding_from_a_custom_source_is_refused():
+    with pytest.raises(InvalidLogError, match="zero or not finite"):
+        summarize_rows(replace_embedding(ROWS, 10, np.nan))
+
+
+def test_sections_run_in_order_and_the_earliest_failure_is_raised():
+    entered_items, has_later_failure = [], threading.Event()
+
+    def process_item(item, ticket):
+        if item == 3:
+            has_later_failure.set()
+            raise ValueError(item)
+        assert has_later_failure.wait(60)
+        with ticket.enter_section(0):
+            entered_items.append(item)
+            if item == 2:
+                raise ValueError(item)
+
+    with pytest.raises(ValueError, match="2"):
+        list(map_ordered_tasks(process_item, range(20), section_count=1, thread_count=4))
+    assert entered_items == [0, 1, 2]
