@@ -2,12 +2,15 @@
 
 The first round builds from nothing and later ones start warm. In every second round, a fifth of the firms stall in
 the middle of their bodies. One more firm never uploads, so that the seal happens on command.
+
+With `--credentials`, this machine plays the firms of a running, empty federation of the 14 simulated models.
 """
 
 import argparse
 import contextlib
 import os
 import socket
+import ssl
 import tempfile
 import threading
 import time
@@ -21,7 +24,7 @@ from fedrouter.formats.table import decode_table
 from fedrouter.transport import CoordinatorConnection
 
 SENDER_PROCESS_COUNT = 4
-SENDER_THREAD_COUNT = 8
+PROBE_THREAD_COUNT = 16
 PROBE_INTERVAL_SECONDS = 0.02
 POLL_PATH = "/v1/tables/poll"
 
@@ -45,6 +48,9 @@ def prepare_upload(credentials, summary, round_id):
 def stall_upload(credentials, round_id, content):
     url = httpx.URL(credentials.coordinator_urls[0])
     connection = socket.create_connection((url.host, url.port))
+    if url.scheme == "https":
+        context = ssl.create_default_context(cadata=credentials.ca_certificate)
+        connection = context.wrap_socket(connection, server_hostname=url.host)
     head = f"PUT /v1/rounds/{round_id}/upload HTTP/1.1\r\nhost: {url.host}\r\ncontent-length: {len(content)}\r\n"
     connection.sendall(
         f"{head}authorization: Bearer {credentials.token}\r\n\r\n".encode() + content[: len(content) // 2]
@@ -54,20 +60,24 @@ def stall_upload(credentials, round_id, content):
 
 def probe_until(stop_event, send_request):
     """Return open-loop latencies: each is measured from the request's scheduled time."""
-    latencies, scheduled_time = [], time.monotonic()
-    while not stop_event.wait(max(0.0, scheduled_time - time.monotonic())):
+
+    def time_request(start_time):
         send_request()
-        latencies.append(time.monotonic() - scheduled_time)
-        scheduled_time += PROBE_INTERVAL_SECONDS
-    return latencies
+        return time.monotonic() - start_time
+
+    futures, scheduled_time = [], time.monotonic()
+    with ThreadPoolExecutor(PROBE_THREAD_COUNT) as executor:
+        while not stop_event.wait(max(0.0, scheduled_time - time.monotonic())):
+            futures.append(executor.submit(time_request, scheduled_time))
+            scheduled_time += PROBE_INTERVAL_SECONDS
+    return [future.result() for future in futures]
 
 
-def measure_uploads(executor, round_id, uploads):
+def measure_uploads(executor, round_id, uploads, concurrency):
+    thread_count = -(-concurrency // SENDER_PROCESS_COUNT)
     start_time = time.monotonic() + 2 + len(uploads) / 500
     futures = [
-        executor.submit(
-            workload.send_uploads, round_id, uploads[index::SENDER_PROCESS_COUNT], SENDER_THREAD_COUNT, start_time
-        )
+        executor.submit(workload.send_uploads, round_id, uploads[index::SENDER_PROCESS_COUNT], thread_count, start_time)
         for index in range(SENDER_PROCESS_COUNT)
     ]
     results = [future.result() for future in futures]
@@ -90,21 +100,24 @@ def measure_build(admin, round_id, upload):
         return report, repeats.result(), polls.result()
 
 
-def run_round(executor, admin, credentials, summaries, stalled_count):
+def run_round(executor, admin, credentials, summaries, stalled_count, concurrency):
     round_id = admin.open_round().round_id
-    uploads = [prepare_upload(credentials[summary.firm_id], summary, round_id) for summary in summaries]
+    with ThreadPoolExecutor(concurrency) as threads:
+        uploads = list(
+            threads.map(lambda entry: prepare_upload(credentials[entry.firm_id], entry, round_id), summaries)
+        )
     disk_rate = measure_disk_limit([content for _, content in uploads[:400]])
     stalled, sent = uploads[:stalled_count], uploads[stalled_count:]
     with contextlib.ExitStack() as stack:
         for firm_credentials, content in stalled:
             stack.enter_context(stall_upload(firm_credentials, round_id, content))
-        rate, durations = measure_uploads(executor, round_id, sent)
+        rate, durations = measure_uploads(executor, round_id, sent, concurrency)
         report, repeat_latencies, poll_latencies = measure_build(admin, round_id, sent[0])
     if report.upload_count != len(sent):
         raise RuntimeError(f"upload_count={report.upload_count}, expected {len(sent)}")
     print(
         f"{len(sent)} sent, {stalled_count} stalled: {rate:.0f} uploads/s ({workload.format_latencies(durations)}); "
-        f"disk limit {disk_rate:.0f}/s\n"
+        f"local disk limit {disk_rate:.0f}/s\n"
         f"  seal to published {(report.finished_ms - report.sealed_ms) / 1000:.2f} s; meanwhile uploads "
         f"{workload.format_latencies(repeat_latencies)}; polls {workload.format_latencies(poll_latencies)}",
         flush=True,
@@ -117,16 +130,23 @@ def main():
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8, help="cores for the coordinators and the store")
     parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--concurrency", type=int, default=32, help="uploads in progress at a time")
+    parser.add_argument("--credentials", help="the admin's, of a federation on other machines")
     arguments = parser.parse_args()
     summaries, cpus = workload.load_summaries(arguments.firms), sorted(os.sched_getaffinity(0))
     centroid_count = sum(len(summary.sizes) for summary in summaries)
     print(f"{arguments.firms} firms, {centroid_count} centroids, {len(summaries[0].to_bytes())} bytes per upload")
-    federation = workload.run_federation(summaries, cpus[: arguments.cores], replicated=arguments.replicated)
+    if arguments.credentials:
+        federation = workload.join_federation(summaries, arguments.credentials)
+    else:
+        federation = workload.run_federation(summaries, cpus[: arguments.cores], replicated=arguments.replicated)
+        cpus = cpus[arguments.cores :] or cpus
     with federation as (_, admin, credentials), workload.create_process_pool(SENDER_PROCESS_COUNT) as executor:
-        os.sched_setaffinity(0, cpus[arguments.cores :] or cpus)
+        os.sched_setaffinity(0, cpus)
         admin.add_firm("absent", 1)
         for round_index in range(arguments.rounds):
-            run_round(executor, admin, credentials, summaries, len(summaries) // 5 if round_index % 2 else 0)
+            stalled_count = len(summaries) // 5 if round_index % 2 else 0
+            run_round(executor, admin, credentials, summaries, stalled_count, arguments.concurrency)
 
 
 if __name__ == "__main__":

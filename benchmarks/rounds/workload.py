@@ -63,6 +63,13 @@ def encode_upload(summary, round_id, latest_receipt=None):
 
 
 @contextlib.contextmanager
+def join_federation(summaries, admin_credentials, cluster=None):
+    """Register the firms of `summaries`, and yield (cluster, admin client, credentials by firm)."""
+    with AdminClient(load_credentials(admin_credentials)) as admin:
+        yield cluster, admin, admin.add_firms({entry.firm_id: entry.summarized_weight for entry in summaries})
+
+
+@contextlib.contextmanager
 def run_federation(summaries, cpus=None, **cluster_settings):
     """Yield (cluster, admin client, credentials by firm). The cluster's processes are confined to `cpus`."""
     BUILD_DIRECTORY.mkdir(parents=True, exist_ok=True)
@@ -77,8 +84,8 @@ def run_federation(summaries, cpus=None, **cluster_settings):
         finally:
             os.sched_setaffinity(0, own_cpus)
         try:
-            with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
-                yield cluster, admin, admin.add_firms({entry.firm_id: entry.summarized_weight for entry in summaries})
+            with join_federation(summaries, cluster.admin_credentials, cluster) as federation:
+                yield federation
         finally:
             stop_cluster(directory)
 
