@@ -1,6 +1,6 @@
-"""The records of the compiled decision function, and its second step: choosing the model within a query's region.
+"""The records of the compiled decision function, and its last step: choosing the model within a query's region.
 
-`fedrouter.policy.region_search` is the first step, and `fedrouter.policy.reference` is the specification of both.
+The steps before are `quantization`, then `region_search` or `region_products`. `reference` specifies the result.
 """
 
 import functools

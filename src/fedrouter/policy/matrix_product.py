@@ -1,4 +1,4 @@
-"""The exact int8 product of quantized queries and a matrix, through ONNX Runtime. Clustering uses it."""
+"""The exact int8 product of quantized queries and a matrix, through ONNX Runtime."""
 
 from collections.abc import Callable
 from functools import cache

@@ -26,7 +26,7 @@ class PackedTable(NamedTuple):
     Padding regions repeat real ones, so they lose every tie. Any other padding is zero.
     """
 
-    directions: NDArray[np.int16]  # [T + F', D']: T - 1 principal components, one unused row, the feature vectors.
+    directions: NDArray[np.int16]  # [T + F', D']: T - 1 principal components, a row of zeros, the feature vectors.
     region_coordinates: NDArray[np.int16]  # [T / TERMS_PER_PASS, TERMS_PER_PASS, K']: projection, then residual norm.
     region_vectors: NDArray[np.int16]  # [K', D']
     min_region_scores: NDArray[np.float32]  # [K]
@@ -37,6 +37,10 @@ class PackedTable(NamedTuple):
     scores: NDArray[np.float32]  # [K + 1, S]
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
     costs_and_margins: NDArray[np.float32]  # [K + 1, 2, M']; costs are at current prices.
+
+    @property
+    def term_count(self) -> int:
+        return len(self.region_coordinates) * TERMS_PER_PASS
 
 
 def pack_table(table: TableData) -> PackedTable:
@@ -58,7 +62,7 @@ def _pack_regions(table: TableData) -> tuple[Array, ...]:
     component_norm = np.sqrt(np.linalg.eigvalsh(components @ components.T)[-1]) * (1 + 1e-6)
     coordinates = _compute_region_coordinates(regions, components / component_norm, term_count)
     region_indices = np.arange(round_up(len(regions), _INT16_ALIGNMENT)) % len(regions)
-    directions = _pad_axis(components, term_count, axis=0), _pad_axis(arrays.feature_vectors, SLOPES_PER_PASS, axis=0)
+    directions = _pad_axis(components, term_count, axis=0), _pad_axis(arrays.feature_vectors, TERMS_PER_PASS, axis=0)
     return (
         _pad_axis(np.concatenate(directions), _INT16_ALIGNMENT).astype(np.int16),
         coordinates[region_indices].T.reshape(-1, TERMS_PER_PASS, len(region_indices)),

@@ -1,7 +1,7 @@
 """`RoutingTable`: a table with its decision function."""
 
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,15 +23,24 @@ from fedrouter.policy.decision import Decision as Decision
 from fedrouter.policy.decision import check_parameters as check_parameters
 from fedrouter.policy.packing import PackedTable, pack_table
 from fedrouter.policy.prepared import Buffer, PreparedTable, decode_prepared_table, encode_prepared_table
+from fedrouter.policy.quantization import load_quantization
+from fedrouter.policy.region_products import bind_region_products, has_fast_product
 from fedrouter.policy.region_search import bind_region_search
 
 ALL_MODELS_MASK = 2**64 - 1
+# Below this count, the call into ONNX Runtime costs more than it saves.
+_MIN_PRODUCT_ROW_COUNT = 64
+# The queries and products of one chunk stay in the L2 cache between the kernels.
+_CHUNK_ROW_COUNT = 256
+
+Kernel = Callable[..., None]
 
 
 class DecisionBuffers(NamedTuple):
     """The outputs of the kernels. Routing `queries - QUERY_ZERO_POINT` gives the same decisions again."""
 
     queries: NDArray[np.uint8]
+    inverse_norms: NDArray[np.float64]
     features: NDArray[np.float32]
     decisions: NDArray[Any]  # DECISION_DTYPE
 
@@ -50,7 +59,8 @@ class RoutingTable:
     # Each is set on first use. In Python 3.11, `cached_property` holds a lock that a forked child could inherit.
     _data: TableData | None = None
     _packed: PackedTable | None = None
-    _kernels: tuple[Callable[..., None], Callable[..., None]] | None = None
+    _kernels: tuple[Kernel, Kernel, Kernel] | None = None
+    _multiply_regions: Kernel | None = None
     _prepared: PreparedTable | None = None
 
     def __init__(self, data: TableData, content: bytes | None = None) -> None:
@@ -137,25 +147,38 @@ class RoutingTable:
 
     def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return quantized queries (uint8) and DECISION_DTYPE records. `parameters` has 1 record or one per row."""
-        buffers = self.allocate_buffers(len(embeddings))
-        self.decide_into(
-            np.ascontiguousarray(embeddings, np.float32), np.ascontiguousarray(parameters), len(embeddings), buffers
-        )
+        embeddings, parameters = np.ascontiguousarray(embeddings, np.float32), np.ascontiguousarray(parameters)
+        row_count = len(embeddings)
+        buffers = self.allocate_buffers(row_count)
+        if row_count < _MIN_PRODUCT_ROW_COUNT:
+            self.decide_into(embeddings, parameters, row_count, buffers)
+            return buffers.queries, buffers.decisions
+        if self._multiply_regions is None and has_fast_product():
+            self._multiply_regions = bind_region_products(self._pack_table(), self.embedding_space.dimension)
+        for start in range(0, row_count, _CHUNK_ROW_COUNT):
+            self.decide_into(
+                embeddings[start:], parameters if len(parameters) == 1 else parameters[start:],
+                min(_CHUNK_ROW_COUNT, row_count - start), [array[start:] for array in buffers], self._multiply_regions,
+            )  # fmt: skip
         return buffers.queries, buffers.decisions
 
     def allocate_buffers(self, row_count: int) -> DecisionBuffers:
         return DecisionBuffers(
             np.empty((row_count, self.embedding_space.dimension), np.uint8),
+            np.empty(row_count, np.float64),
             np.empty((row_count, self._pack_table().feature_means.shape[1]), np.float32),
             np.empty(row_count, kernels.DECISION_DTYPE),
         )
 
     def decide_into(
-        self, embeddings: NDArray[np.float32], parameters: NDArray[Any], row_count: int, buffers: DecisionBuffers
-    ) -> None:
-        """Like `decide` for the first `row_count` rows. The caller guarantees dtypes, axis counts and C order."""
-        (search_regions, choose_models), (queries, features, decisions) = self._kernels or self._bind_kernels(), buffers
-        search_regions(embeddings, row_count, queries, features, decisions)
+        self, embeddings: NDArray[np.float32], parameters: NDArray[Any], row_count: int,
+        buffers: Sequence[NDArray[Any]], find_regions: Kernel | None = None,
+    ) -> None:  # fmt: skip
+        """Fill the first `row_count` rows of DecisionBuffers. The caller guarantees dtypes, axis counts and C order."""
+        quantize_queries, search_regions, choose_models = self._kernels or self._bind_kernels()
+        queries, inverse_norms, features, decisions = buffers
+        quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
+        (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
         choose_models(features, parameters, row_count, decisions)
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
@@ -232,9 +255,13 @@ class RoutingTable:
         self._packed = self._packed or pack_table(self.data)
         return self._packed
 
-    def _bind_kernels(self) -> tuple[Callable[..., None], Callable[..., None]]:
+    def _bind_kernels(self) -> tuple[Kernel, Kernel, Kernel]:
         packed = self._pack_table()
-        self._kernels = bind_region_search(packed), kernels.bind_model_choice(packed, len(self.models))
+        self._kernels = (
+            load_quantization(),
+            bind_region_search(packed),
+            kernels.bind_model_choice(packed, len(self.models)),
+        )
         return self._kernels
 
 

@@ -11,6 +11,8 @@ from numba.core.compiler_lock import global_compiler_lock
 from numba.core.runtime.nrt import rtsys
 
 from fedrouter.policy.kernels import load_model_choice
+from fedrouter.policy.quantization import load_quantization
+from fedrouter.policy.region_products import has_fast_product, load_region_selection
 from fedrouter.policy.region_search import load_region_search
 from fedrouter.router.audit.records import load_record_packing
 from fedrouter.router.counters import load_decision_counting
@@ -43,6 +45,14 @@ def _defer_compiler_imports() -> Iterator[None]:
 
 @_defer_compiler_imports()
 def warm_up_kernels() -> None:
-    for load_kernel in (load_region_search, load_model_choice, load_record_packing, load_decision_counting):
+    for load_kernel in (
+        load_quantization,
+        load_region_search,
+        load_model_choice,
+        load_record_packing,
+        load_decision_counting,
+    ):
         load_kernel()
+    if has_fast_product():
+        load_region_selection()
     parse_floats(PADDING, 0, np.empty(1, np.float32))
