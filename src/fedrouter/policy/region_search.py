@@ -129,7 +129,7 @@ def _list_candidates(bounds: Array, low: Any, high: Any, flags: Array, candidate
 @compile_inline
 def _search_regions(
     query: Array, bounds: Array, scale: float, slack: int, region_vectors: Array, flags: Array, candidates: Array
-) -> int:
+) -> Any:
     """Return the highest `(score << 16) - region`, plus 0xFFFF. Every region has `score * scale <= bound + slack`."""
     best_key: Any = -(2**62)
     high = _MAX_BOUND
