@@ -1,5 +1,6 @@
 """A load generator on raw sockets, whose own cost is small beside a proxy's. It checks every reply."""
 
+import itertools
 import json
 import selectors
 import socket
@@ -9,16 +10,27 @@ from typing import NamedTuple
 
 import httptools
 
+# The `openai` client's headers.
+_HEADER_LINES = (
+    "host: 127.0.0.1\r\naccept-encoding: gzip, deflate\r\nconnection: keep-alive\r\naccept: application/json\r\n"
+    "content-type: application/json\r\nuser-agent: OpenAI/Python 3.80.0\r\nx-stainless-lang: python\r\n"
+    "x-stainless-package-version: 3.80.0\r\nx-stainless-os: Linux\r\nx-stainless-arch: x64\r\n"
+    "x-stainless-runtime: CPython\r\nx-stainless-runtime-version: 3.11.7\r\nx-stainless-async: false\r\n"
+    "x-stainless-retry-count: 0\r\nx-stainless-read-timeout: 600\r\n"
+)
+_request_numbers = itertools.count()
+
 
 def encode_request(path, token, fields):
+    """Return the request without the last header line and the empty line, and its body."""
     body = json.dumps(fields).encode()
-    head = f"POST {path} HTTP/1.1\r\nhost: 127.0.0.1\r\nauthorization: Bearer {token}\r\n"
-    return f"{head}content-type: application/json\r\ncontent-length: {len(body)}\r\n\r\n".encode() + body
+    head = f"POST {path} HTTP/1.1\r\n{_HEADER_LINES}authorization: Bearer {token}\r\ncontent-length: {len(body)}\r\n"
+    return head.encode(), body
 
 
 class Call(NamedTuple):
     port: int
-    request: bytes
+    request: tuple[bytes, bytes]
     expected_parts: list[bytes]
 
 
@@ -31,7 +43,9 @@ class Connection:
 
     def send_request(self):
         self._chunks, self._is_complete = [], False
-        self.socket.sendall(self._call.request)
+        head, body = self._call.request
+        # Real heads differ in their content-length, so a server's cache of parsed heads must not help here.
+        self.socket.sendall(b"%bx-request-number: %d\r\n\r\n%b" % (head, next(_request_numbers), body))
 
     def receive_data(self):
         """Return whether the reply is complete."""

@@ -1,7 +1,7 @@
 """An embedder behind an OpenAI-compatible embeddings endpoint."""
 
 import asyncio
-import contextlib
+import functools
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -13,11 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 from yarl import URL
 
-from fedrouter.embedders.base import Embedder, EmbedderError
+from fedrouter.embedders.base import Embedder, EmbedderError, PendingVectors
 from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.errors import RetryLaterError
-from fedrouter.http_client import HttpClient, TransferError, encode_headers
+from fedrouter.http_client import HttpClient, HttpReply, TransferError, encode_headers
 from fedrouter.transport import create_client_tls_context, is_loopback_host
 
 # The OpenAI API takes 2,048 inputs and 300,000 tokens per call, and self-hosted servers often only 32 inputs.
@@ -74,8 +74,16 @@ class EndpointEmbedder(Embedder):
         finally:
             executor.shutdown(cancel_futures=True)
 
+    def _start_vectors(self, texts: list[str]) -> PendingVectors:
+        if len(texts) == 1:
+            return functools.partial(self._read_vectors, texts, self._start_request(texts))
+        return functools.partial(self._compute_vectors_async, texts)
+
     async def _compute_vectors_async(self, texts: list[str]) -> list[NDArray[np.float32]]:
-        return [vector for inputs in _split_requests(texts) for vector in await self._send_request_async(inputs)]
+        vectors = []
+        for inputs in _split_requests(texts):
+            vectors += await self._read_vectors(inputs, self._start_request(inputs))
+        return vectors
 
     def _send_request(self, texts: list[str]) -> list[NDArray[np.float32]]:
         retry_after_seconds = 0
@@ -90,18 +98,21 @@ class EndpointEmbedder(Embedder):
                 failure = self._describe_failure(error)
         raise failure
 
-    async def _send_request_async(self, texts: list[str]) -> list[NDArray[np.float32]]:
+    def _start_request(self, texts: list[str]) -> HttpReply:
+        return self._async_client.post(self._header_lines, self._encode_request(texts), self._timeout_seconds)
+
+    async def _read_vectors(self, texts: list[str], reply: HttpReply) -> list[NDArray[np.float32]]:
         for delay_seconds in (0, *ASYNC_RETRY_DELAYS_SECONDS):
             if delay_seconds:
                 await asyncio.sleep(delay_seconds)
+                reply = self._start_request(texts)
             try:
-                request = self._async_client.post(
-                    self._header_lines, self._encode_request(texts), self._timeout_seconds
-                )
-                with contextlib.closing(await request) as reply:
-                    return self._decode_reply(reply.status, await reply.read_body(), len(texts))
+                body = await reply.read_body()
+                return self._decode_reply(reply.status, body, len(texts))
             except (TransferError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
+            finally:
+                reply.close()
         raise failure
 
     def _describe_failure(self, error: Exception) -> RetryLaterError:

@@ -10,15 +10,10 @@ import aiohappyeyeballs
 import httptools
 from yarl import URL
 
-from fedrouter.http_client.connection import ClientConnection, HttpReply, TransferError
+from fedrouter.http_client.connection import ClientConnection, HttpReply
 
-CONNECT_TIMEOUT_SECONDS = 5.0
 # After this time the host's next address is tried too (RFC 8305).
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25
-
-
-class ConnectError(TransferError):
-    """No connection could be opened, so the server has received nothing."""
 
 
 def encode_headers(headers: Mapping[str, str]) -> bytes:
@@ -41,18 +36,17 @@ class HttpClient:
             target, headers = f"{url.origin()}{target}", headers | _create_proxy_headers(proxy)
         self._head_start = f"POST {target} HTTP/1.1\r\n".encode() + encode_headers(headers)
 
-    async def post(self, header_lines: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
-        """Return the reply once its head has arrived. `timeout_seconds` limits each wait for data."""
-        idle_connections = self._idle_connections_by_loop.get(asyncio.get_running_loop())
-        connection = idle_connections.popitem()[0] if idle_connections else await self._connect()
+    def post(self, header_lines: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
+        """Start the request, so that the caller can work until it reads the reply."""
+        loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
+        if idle_connections := pools.get(loop):
+            connection = idle_connections.popitem()[0]
+        else:
+            for closed_loop in [other for other in list(pools) if other.is_closed()]:
+                pools.pop(closed_loop, None)
+            connection = ClientConnection(pools.setdefault(loop, {}))
         head = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body))
-        reply = connection.send_request(head, body, timeout_seconds)
-        try:
-            await reply.read_head()
-        except BaseException:
-            reply.close()
-            raise
-        return reply
+        return connection.send_request(head, body, timeout_seconds, self._connect)
 
     async def close(self) -> None:
         """Close the idle connections of the running event loop."""
@@ -60,20 +54,10 @@ class HttpClient:
             connection.close()
         await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
 
-    async def _connect(self) -> ClientConnection:
-        loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
-        for closed_loop in [other for other in list(pools) if other.is_closed()]:
-            pools.pop(closed_loop, None)
-        connection = ClientConnection(pools.setdefault(loop, {}))
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                if self._proxy is not None and self._url.scheme == "https":
-                    await self._open_tunnel(connection, self._proxy)
-                else:
-                    await self._open_transport(connection, self._proxy or self._url)
-        except OSError as error:
-            raise ConnectError(f"cannot connect: {str(error) or type(error).__name__}") from None
-        return connection
+    async def _connect(self, protocol: asyncio.Protocol) -> asyncio.Transport:
+        if self._proxy is not None and self._url.scheme == "https":
+            return await self._open_tunnel(protocol, self._proxy)
+        return await self._open_transport(protocol, self._proxy or self._url)
 
     async def _open_transport(self, protocol: asyncio.Protocol, url: URL) -> asyncio.Transport:
         loop = asyncio.get_running_loop()
@@ -82,7 +66,7 @@ class HttpClient:
         tls_context, host = (self._tls_context, url.raw_host) if url.scheme == "https" else (None, None)
         return (await loop.create_connection(lambda: protocol, sock=stream, ssl=tls_context, server_hostname=host))[0]
 
-    async def _open_tunnel(self, connection: ClientConnection, proxy: URL) -> None:
+    async def _open_tunnel(self, protocol: asyncio.Protocol, proxy: URL) -> asyncio.Transport:
         handshake, authority = _TunnelHandshake(), f"{self._url.host_subcomponent}:{self._url.port}"
         headers = encode_headers({"host": authority} | _create_proxy_headers(proxy))
         transport = await self._open_transport(handshake, proxy)
@@ -91,10 +75,10 @@ class HttpClient:
             await handshake.end_event.wait()
             if not 200 <= handshake.status < 300:
                 raise ConnectionError(f"the proxy replied to CONNECT with status={handshake.status or None}")
-            host = self._url.raw_host
-            connection.connection_made(
-                await connection.loop.start_tls(transport, connection, self._tls_context, server_hostname=host)
-            )
+            loop, host = asyncio.get_running_loop(), self._url.raw_host
+            tls_transport = await loop.start_tls(transport, protocol, self._tls_context, server_hostname=host)
+            assert tls_transport is not None
+            return tls_transport
         except BaseException:
             transport.abort()
             raise

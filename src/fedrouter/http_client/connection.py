@@ -2,10 +2,13 @@
 
 import asyncio
 import math
-from typing import Any
+from collections.abc import Awaitable, Callable
 
 import httptools
 
+Connect = Callable[[asyncio.Protocol], Awaitable[asyncio.Transport]]
+
+CONNECT_TIMEOUT_SECONDS = 5.0
 # Below the 5 s after which uvicorn, and so vLLM, closes an idle connection.
 KEEPALIVE_SECONDS = 4.0
 MAX_BODY_SIZE = 256 << 20
@@ -21,8 +24,12 @@ class TransferError(Exception):
         self.is_timeout = is_timeout
 
 
+class ConnectError(TransferError):
+    """No connection could be opened, so the server has received nothing."""
+
+
 class HttpReply:
-    """The reader must call `close`. Header names are in lower case."""
+    """A reply in progress. Its methods raise TransferError. Header names are in lower case."""
 
     __slots__ = ("_connection", "_error", "_parts", "_size", "_timeout_seconds", "_waiter", "headers", "status")
 
@@ -76,7 +83,7 @@ class HttpReply:
 
     def _is_reader_busy(self) -> bool:
         """The time that a reader spends on earlier data does not count toward the timeout."""
-        return self._connection is not None and (self._waiter is None or self._waiter.done())
+        return self._connection is not None and self._waiter is not None and self._waiter.done()
 
     def _wake_reader(self) -> None:
         if self._waiter is not None and not self._waiter.done():
@@ -90,11 +97,11 @@ class HttpReply:
 class ClientConnection(asyncio.Protocol):
     """Carries one request at a time. Between requests it keeps itself in `idle_connections`."""
 
-    _transport: asyncio.Transport
-
     def __init__(self, idle_connections: dict["ClientConnection", None]) -> None:
         self.loop = asyncio.get_running_loop()
         self._idle_connections = idle_connections
+        self._transport: asyncio.Transport | None = None
+        self._connect_task: asyncio.Task[None] | None = None
         self._parser = httptools.HttpResponseParser(self)
         self._reply: HttpReply | None = None
         self._is_paused = False
@@ -102,13 +109,17 @@ class ClientConnection(asyncio.Protocol):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
-    def send_request(self, head: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
-        """`timeout_seconds` limits each wait for data."""
+    def send_request(self, head: bytes, body: bytes, timeout_seconds: float, connect: Connect) -> HttpReply:
+        """A new connection calls `connect` first. `timeout_seconds` limits each wait for data."""
         self._reply = reply = HttpReply(self, timeout_seconds)
-        if self._transport.is_closing():
+        if self._transport is None:
+            self._connect_task = self.loop.create_task(self._connect_and_send(head, body, connect))
+        elif self._transport.is_closing():
             self.close()
+            return reply
         else:
             self._transport.writelines((head, body))
+        self.set_timeout(timeout_seconds)
         return reply
 
     def set_timeout(self, timeout_seconds: float) -> None:
@@ -119,7 +130,7 @@ class ClientConnection(asyncio.Protocol):
             self._start_timer(min(self._deadline, now + KEEPALIVE_SECONDS))
 
     def resume_reading(self) -> None:
-        if self._is_paused:
+        if self._is_paused and self._transport is not None:
             self._is_paused = False
             self._transport.resume_reading()
 
@@ -127,13 +138,14 @@ class ClientConnection(asyncio.Protocol):
         self._idle_connections.pop(self, None)
         if self._timer is not None:
             self._timer.cancel()
+        if self._transport is not None:
+            self._transport.abort()
+        elif self._connect_task is not None:
+            self._connect_task.cancel()
+            error = ConnectError(f"cannot connect: {error or 'the connection closed'}")
         reply, self._reply = self._reply, None
         if reply is not None:
             reply._finish(error or TransferError("the connection closed before the end of the reply"))
-        self._transport.abort()
-
-    def connection_made(self, transport: Any) -> None:
-        self._transport = transport
 
     def data_received(self, data: bytes) -> None:
         try:
@@ -141,7 +153,7 @@ class ClientConnection(asyncio.Protocol):
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             self.close(TransferError("the reply is not valid HTTP"))
         if (reply := self._reply) is not None:
-            if reply._size > _MAX_BUFFERED_SIZE and not self._is_paused:
+            if reply._size > _MAX_BUFFERED_SIZE and not self._is_paused and self._transport is not None:
                 self._is_paused = True
                 self._transport.pause_reading()
             reply._wake_reader()
@@ -151,7 +163,7 @@ class ClientConnection(asyncio.Protocol):
         if reply is not None and reply.status and error is None and not _has_framing(reply.headers):
             self._reply = None
             reply._finish(None)
-        if hasattr(self, "_transport"):  # Otherwise the TLS handshake has failed.
+        if self._transport is not None:  # Otherwise `_connect_and_send` reports the cause.
             self.close()
 
     # The parser's callbacks. Input that no request asked for fails their assertion, which closes the connection.
@@ -182,11 +194,23 @@ class ClientConnection(asyncio.Protocol):
         reply, self._reply = self._reply, None
         reply._finish(None)
         # A server may reply before it has read the whole request.
-        if self._parser.should_keep_alive() and not self._transport.get_write_buffer_size():
+        if self._parser.should_keep_alive() and self._transport and not self._transport.get_write_buffer_size():
             self.set_timeout(KEEPALIVE_SECONDS)
             self._idle_connections[self] = None
         else:
             self.close()
+
+    async def _connect_and_send(self, head: bytes, body: bytes, connect: Connect) -> None:
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                self._transport = await connect(self)
+        except (OSError, ValueError) as error:
+            self.close(TransferError(str(error) or type(error).__name__))
+        else:
+            if self._reply is None or self._transport.is_closing():
+                self.close()
+            else:
+                self._transport.writelines((head, body))
 
     def _start_timer(self, time: float) -> None:
         if self._timer is not None:

@@ -97,7 +97,10 @@ class RoutingPlugin(CustomLogger):
             if litellm_model in context.candidate_models
         }
         options = _decode_options(context.metadata)
-        query = await self._text_router.prepare_query(context.structured_messages, limits_by_model, options)
+        messages = context.structured_messages
+        query = await self._text_router.prepare_query(
+            self._text_router.start_embedding(messages), messages, limits_by_model, options
+        )
         if previous is None:
             return self._text_router.route_query(query, ())
         try:

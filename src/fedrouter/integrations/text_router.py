@@ -1,13 +1,14 @@
 """Routes chat messages: the part that the gateway and the LiteLLM plug-in share."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders import Embedder, extract_query_text
+from fedrouter.embedders.base import INVALID_VECTOR_MESSAGE, EmbedderError, PendingVectors
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.integrations.context_size import estimate_token_count, select_fitting_models
 from fedrouter.policy.decision import Decision, check_parameters
@@ -45,13 +46,15 @@ class DecisionReport(msgspec.Struct, frozen=True, gc=False):
         }
 
 
-@dataclass(frozen=True, repr=False)
-class PreparedQuery:
+class PreparedQuery(msgspec.Struct, frozen=True):
     """An embedded request. `models` are the allowed ones whose context is large enough."""
 
     embedding: NDArray[np.float32]
     models: list[str]
-    options: RouteOptions
+    keywords: dict[str, Any]  # For `Router.route`.
+
+    def __repr__(self) -> str:
+        return f"PreparedQuery(models={self.models})"
 
 
 class TextRouter:
@@ -70,14 +73,21 @@ class TextRouter:
             raise RetryLaterError(str(error), error.code) from None
         return table
 
+    def start_embedding(self, messages: object) -> PendingVectors:
+        return self._embedder.start_query(extract_query_text(messages))
+
     async def prepare_query(
         self,
+        pending_embedding: PendingVectors,
         messages: object,
         context_tokens_by_model: Mapping[str, int | None],
         options: RouteOptions,
         extra_token_count: int = 0,
     ) -> PreparedQuery:
-        """`context_tokens_by_model` lists the reachable models; a limit in it overrides the pool's."""
+        """`context_tokens_by_model` lists the reachable models; a limit in it overrides the pool's.
+
+        All work that needs no embedding is done here, while the embedder runs.
+        """
         limits_by_model = {
             model.name: context_tokens_by_model[model.name] or model.context_tokens
             for model in self.get_table().data.header.models
@@ -89,8 +99,11 @@ class TextRouter:
                 f"none of models={list(context_tokens_by_model)} is both in the table's pool and in allowed_models"
             )
         models = select_fitting_models(limits_by_model, estimate_token_count(messages) + extra_token_count)
-        embeddings = await self._embedder.embed_texts_async([extract_query_text(messages)])
-        return PreparedQuery(embeddings[0], models, options)
+        keywords = {"cost_weight": self._cost_weight, **msgspec.to_builtins(options), "allowed_models": models}
+        node_models = self._router.allowed_models
+        if node_models is not None and set(node_models) <= set(models):
+            del keywords["allowed_models"]  # It would exclude nothing.
+        return PreparedQuery(await self._embedder.finish_query(pending_embedding), models, keywords)
 
     def route_query(
         self, query: PreparedQuery, failed_models: Collection[str], avoided_models: Collection[str] = ()
@@ -100,7 +113,7 @@ class TextRouter:
         One of `avoided_models` is chosen only if no other model is eligible.
         """
         try:
-            decision = self._route_without(query, {*failed_models, *avoided_models})
+            decision = self._route_without(query, (*failed_models, *avoided_models))
         except NoEligibleModelError:
             if not avoided_models:
                 raise
@@ -111,13 +124,12 @@ class TextRouter:
         )  # fmt: skip
 
     def _route_without(self, query: PreparedQuery, excluded_models: Collection[str]) -> Decision:
-        options = query.options
-        return self._router.route(
-            query.embedding,
-            self._cost_weight if options.cost_weight is None else options.cost_weight,
-            allowed_models=[model for model in query.models if model not in excluded_models],
-            min_quality=options.min_quality,
-            max_cost=options.max_cost,
-            min_table_version=options.min_table_version,
-            embedding_space=options.embedding_space,
-        )
+        keywords = query.keywords
+        if excluded_models:
+            keywords = keywords | {"allowed_models": [name for name in query.models if name not in excluded_models]}
+        try:
+            return self._router.route(query.embedding, **keywords)
+        except InvalidInputError as error:
+            if error.code == "invalid_embedding":  # The caller sent text, so the fault is the embedder's.
+                raise EmbedderError(INVALID_VECTOR_MESSAGE) from None
+            raise

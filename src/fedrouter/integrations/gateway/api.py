@@ -31,10 +31,10 @@ class GatewayApi:
         self, router: Router, text_router: TextRouter, completions: CompletionService, metrics: GatewayMetrics,
         models: Collection[str], token: bytes,
     ) -> None:  # fmt: skip
-        self._router, self._text_router, self._completions = router, text_router, completions
+        self._router, self._text_router = router, text_router
         self._metrics, self._models, self._token = metrics, models, token
         self._endpoints = {
-            b"/v1/chat/completions": (b"POST", Endpoint(self._complete_chat, MAX_BODY_SIZE)),
+            b"/v1/chat/completions": (b"POST", Endpoint(completions.start_completion, MAX_BODY_SIZE)),
             b"/v1/feedback": (b"POST", Endpoint(self._record_feedback, MAX_FEEDBACK_BODY_SIZE)),
             b"/v1/models": (b"GET", Endpoint(self._list_models)),
             _MODEL_PATH_PREFIX: (b"GET", Endpoint(self._describe_model)),
@@ -67,9 +67,6 @@ class GatewayApi:
 
     def count_error(self, http_status: int) -> None:
         self._metrics.request_counters.count_error(http_status)
-
-    def _complete_chat(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.reply_from_task(self._completions.complete_chat(connection, head, body))
 
     def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         fields = msgspec.to_builtins(decode_json(body, Feedback))

@@ -1,7 +1,7 @@
 """Decodes only those fields of a chat completion request that routing needs."""
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
@@ -24,10 +24,18 @@ class ChatRequest:
 
     document: JsonObject
     model: str
-    messages: list[dict[str, Any]]
     is_stream: bool
     options: RouteOptions
     extra_token_count: int
+
+
+class _Conversation(msgspec.Struct):
+    messages: Annotated[list[dict[str, Any]], msgspec.Meta(min_length=1)]
+
+
+def decode_messages(body: bytes) -> list[dict[str, Any]]:
+    """This is all that the embedder waits for."""
+    return decode_json(body, _Conversation).messages
 
 
 def decode_chat_request(body: bytes) -> ChatRequest:
@@ -35,9 +43,8 @@ def decode_chat_request(body: bytes) -> ChatRequest:
     check_option_location(document)
     options = _decode_field(document, FIELD_NAME, RouteOptions) or _DEFAULT_OPTIONS
     document.pop(FIELD_NAME, None)
-    model, messages = _decode_field(document, "model", str), _decode_field(document, "messages", list[dict[str, Any]])
-    if not model or not messages:
-        raise InvalidInputError('the request needs "model" and a non-empty array "messages"')
+    if not (model := _decode_field(document, "model", str)):
+        raise InvalidInputError('the request needs "model"')
     output_token_count = _decode_field(document, "max_completion_tokens", int) or _decode_field(
         document, "max_tokens", int
     )
@@ -45,7 +52,6 @@ def decode_chat_request(body: bytes) -> ChatRequest:
     return ChatRequest(
         document,
         model,
-        messages,
         bool(_decode_field(document, "stream", bool)),
         options,
         max(output_token_count or 0, 0) + definition_size // BYTES_PER_TOKEN,

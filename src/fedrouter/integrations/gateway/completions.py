@@ -7,9 +7,10 @@ from collections.abc import Mapping
 
 import msgspec
 
+from fedrouter.embedders.base import PendingVectors
 from fedrouter.errors import FedRouterError, NoEligibleModelError, NotFoundError
 from fedrouter.http_client import TransferError, encode_headers
-from fedrouter.integrations.gateway.chat_request import ChatRequest, decode_chat_request
+from fedrouter.integrations.gateway.chat_request import ChatRequest, decode_chat_request, decode_messages
 from fedrouter.integrations.gateway.errors import encode_error
 from fedrouter.integrations.gateway.event_stream import EventReader, encode_event, has_done_event
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
@@ -36,20 +37,28 @@ class CompletionService:
         self._router, self._upstreams, self._metrics, self._max_attempts = router, upstreams, metrics, max_attempts
         self._context_tokens_by_model = {name: upstream.settings.context_tokens for name, upstream in upstreams.items()}
 
-    async def complete_chat(self, connection: HttpConnection, head: RequestHead, body: bytes) -> bytes:
-        """Write the reply, or return it. See `HttpConnection.reply_from_task`."""
-        start_time, chat = time.monotonic(), decode_chat_request(body)
+    def start_completion(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
+        """Call the embedder first, so that the rest of the request is decoded and checked while it runs."""
+        start_time, messages = time.monotonic(), decode_messages(body)
+        pending = self._router.start_embedding(messages)
+        connection.reply_from_task(self._complete_chat(connection, head, body, messages, pending, start_time))
+
+    async def _complete_chat(
+        self, connection: HttpConnection, head: RequestHead, body: bytes, messages: object, pending: PendingVectors,
+        start_time: float,
+    ) -> bytes:  # fmt: skip
+        """Write the reply, or return it."""
+        chat, failed_models = decode_chat_request(body), list[str]()
         try:
             query = await self._router.prepare_query(
-                chat.messages, self._get_candidates(chat.model), chat.options, chat.extra_token_count
+                pending, messages, self._get_candidates(chat.model), chat.options, chat.extra_token_count
             )
+            decision = self._route_query(query, failed_models)
         except FedRouterError as error:
             if error.code.startswith("embedder_"):
                 self._metrics.count_embedder_failure()
                 _logger.warning("embedder failed", extra={"cause": str(error)})
             raise
-        failed_models: list[str] = []
-        decision = self._route_query(query, failed_models)
         self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
         while True:
             try:
@@ -84,21 +93,25 @@ class CompletionService:
     ) -> None:
         """Raise UpstreamError only before the first byte is sent to the caller."""
         start_time, outcome = time.monotonic(), Outcome.CANCELLED
+        upstream = self._upstreams[decision.model]
+        http_reply = upstream.send_request(chat.document)
         try:
-            reply = await self._upstreams[decision.model].send_request(chat.document, chat.is_stream)
-            header_lines = reply.header_lines + encode_headers(decision.create_headers())
-            content = msgspec.json.encode({**reply.document, FIELD_NAME: decision})
+            decision_lines = encode_headers(decision.create_headers())
+            encoded_decision = msgspec.Raw(msgspec.json.encode(decision))
+            reply = await upstream.read_reply(http_reply, chat.is_stream)
+            reply.document[FIELD_NAME] = encoded_decision
+            content, header_lines = msgspec.json.encode(reply.document), reply.header_lines + decision_lines
             if reply.event_reader is None:
                 connection.write(encode_reply(200, content, headers=header_lines))
                 outcome = Outcome.SUCCESS
-                return
-            with contextlib.closing(reply.event_reader.reply):
+            else:
                 stream = _StreamWriter(connection, header_lines, head.is_keep_alive)
                 outcome = await _forward_events(stream, encode_event(content), reply.event_reader, decision)
         except UpstreamError:
             outcome = Outcome.FAILURE
             raise
         finally:
+            http_reply.close()  # This cancels an answer that is still being generated.
             self._metrics.count_upstream_call(decision.model, outcome, time.monotonic() - start_time)
 
 

@@ -43,7 +43,7 @@ class UpstreamError(Exception):
 
 
 class UpstreamReply(NamedTuple):
-    """A whole completion, or the first chunk of a stream and the reader of the rest, which the caller closes."""
+    """A whole completion, or the first chunk of a stream and the reader of the rest."""
 
     header_lines: bytes
     document: JsonObject
@@ -63,16 +63,15 @@ class Upstream:
             raise InvalidInputError(f"[upstreams.{name}]: {error}") from error
         self._model = msgspec.Raw(msgspec.json.encode(settings.model or name))
 
-    async def send_request(self, document: JsonObject, is_stream: bool) -> UpstreamReply:
-        """Raise UpstreamError if there is nothing to forward. Cancellation closes the upstream connection."""
+    def send_request(self, document: JsonObject) -> HttpReply:
         body = msgspec.json.encode({**document, "model": self._model})
+        return self._client.post(self._header_lines, body, self.settings.timeout_seconds)
+
+    async def read_reply(self, reply: HttpReply, is_stream: bool) -> UpstreamReply:
+        """Raise UpstreamError if there is nothing to forward."""
         try:
-            reply = await self._client.post(self._header_lines, body, self.settings.timeout_seconds)
-            try:
-                return await self._read_reply(reply, is_stream)
-            except BaseException:
-                reply.close()
-                raise
+            await reply.read_head()
+            return await self._read_content(reply, is_stream)
         except ConnectError as error:
             self.cooldown_end_time = time.monotonic() + COOLDOWN_SECONDS
             raise self._create_error(502, "upstream_unreachable", str(error), False) from None
@@ -81,7 +80,7 @@ class Upstream:
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             raise self._create_error(502, "upstream_invalid_reply", "the reply is not a JSON object") from None
 
-    async def _read_reply(self, reply: HttpReply, is_stream: bool) -> UpstreamReply:
+    async def _read_content(self, reply: HttpReply, is_stream: bool) -> UpstreamReply:
         status, headers = reply.status, reply.headers
         lines = b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in _FORWARDED_HEADERS if name in headers])
         if status >= 400:
