@@ -28,6 +28,7 @@
 #endif
 
 enum { QUEUE_SIZE = 1 << 14, INPUT_SIZE = 1 << 20, OUTPUT_SIZE = 1 << 18, EVENT_COUNT = 256 };
+enum { MAX_PREFAULTED_COUNT = 1 << 20, USUAL_BODY_SIZE = 320 };
 static const double DRAIN_SECONDS = 5;
 
 /* status is 0 for a request that got no reply. */
@@ -171,6 +172,9 @@ int main(int argument_count, char **arguments) {
     map_requests(arguments[2]);
     next_request = lrand48();
     samples = reserve_memory(1ul << 32), bodies = reserve_memory(1ul << 34);
+    /* A page fault during the run would count as latency of the server. */
+    size_t expected_count = fmin(rate * duration_seconds, MAX_PREFAULTED_COUNT);
+    memset(samples, 0, expected_count * sizeof *samples), memset(bodies, 0, expected_count * USUAL_BODY_SIZE);
     struct connection *connections = calloc(connection_count, sizeof *connections);
     for (int index = 0; index < connection_count; index++)
         open_connection(&connections[index], atoi(arguments[1]), epoll_descriptor);

@@ -33,14 +33,14 @@ def compile_inline(function: FunctionT) -> FunctionT:
 def define_kernel(*parameter_types: Any) -> Callable[[Callable[..., Any]], Callable[[], Callable[..., Any]]]:
     """Replace a function with a loader that compiles it, or reads it from Numba's cache, and returns its entry point.
 
-    A parameter type is `int`, `float`, or `(dtype, axis_count)` for a C-contiguous array. The entry point checks only
-    an array's item size, so its caller is responsible for the rest.
+    A parameter type is `int`, `float`, `bytes`, or `(dtype, axis_count)` for a C-contiguous array. The entry point
+    checks only an array's item size, so its caller is responsible for the rest.
     """
 
     def convert_type(entry: Any) -> Any:
         if isinstance(entry, tuple):
             return numba.types.Array(numba.from_dtype(np.dtype(entry[0])), entry[1], "C")
-        return numba.int64 if entry is int else numba.float64
+        return numba.typeof(entry())
 
     def create_loader(function: Callable[..., Any]) -> Callable[[], Callable[..., Any]]:
         dispatcher = numba.njit(cache=True, **_OPTIONS)(function)

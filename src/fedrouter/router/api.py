@@ -11,7 +11,8 @@ from fedrouter.router import metrics
 from fedrouter.router.counters import RequestCounters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback import FeedbackLog
-from fedrouter.router.http.connection import Endpoint, HttpConnection
+from fedrouter.router.http.application import Endpoint
+from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
 from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
 from fedrouter.router.messages import Feedback
@@ -27,7 +28,7 @@ _BATCH_BYTES_PER_QUERY = 16 << 10
 
 
 class RouterApi:
-    """Implements `http.connection.Application`."""
+    """Implements `http.application.Application`."""
 
     def __init__(
         self, engine: DecisionEngine, feedback_log: FeedbackLog, token: bytes, counters: RequestCounters,
@@ -40,7 +41,7 @@ class RouterApi:
         self.shed_requests = queue.shed_requests
         self._endpoints = {
             b"/v1/route": (b"POST", Endpoint(queue.add_request, MAX_ROUTE_BODY_SIZE)),
-            b"/v1/route/batch": (b"POST", Endpoint(self._route_batch, MAX_BATCH_BODY_SIZE)),
+            b"/v1/route/batch": (b"POST", Endpoint(self._route_batch, MAX_BATCH_BODY_SIZE, self._route_batch)),
             b"/v1/feedback": (b"POST", Endpoint(self._record_feedback, MAX_FEEDBACK_BODY_SIZE)),
             b"/v1/table": (b"GET", Endpoint(self._describe_table)),
             b"/healthz": (b"GET", Endpoint(self._report_health)),
@@ -59,7 +60,7 @@ class RouterApi:
             raise HttpError(405, "method_not_allowed", f"expected {method.decode()}", b"Allow: %b\r\n" % method)
         return endpoint
 
-    def _route_batch(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
+    def _route_batch(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         self.flush_replies()
         start_time, load = time.perf_counter(), 1 + len(body) // _BATCH_BYTES_PER_QUERY
         if refusal := self._queue.shed_requests(1, load):

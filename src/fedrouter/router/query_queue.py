@@ -1,15 +1,15 @@
 """Collects the single-query requests of one event-loop iteration, and answers them with one kernel call."""
 
 import asyncio
+import contextvars
 import functools
+import itertools
 import time
 
-import msgspec
-
 from fedrouter.errors import FedRouterError, RetryLaterError
-from fedrouter.policy.decision import Decision
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table import RoutingTable, create_status_error
 from fedrouter.router.counters import RequestCounters
+from fedrouter.router.decision_encoding import DecisionEncoder
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.messages import RequestHead, convert_exception, encode_error_reply
@@ -18,20 +18,23 @@ from fedrouter.router.request_decoding import QueryDecoder
 
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
 _MAX_QUEUE_LENGTH = 128
-_REPLY_TEMPLATE = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
-_OVERLOAD_REPLY = encode_error_reply(RetryLaterError("the node is overloaded", "overloaded"))
+_OVERLOAD_ERROR = RetryLaterError("the node is overloaded", "overloaded")
 
 
 class QueryQueue:
+    _decoder: QueryDecoder
+    _encoder: DecisionEncoder
+
     def __init__(self, engine: DecisionEngine, counters: RequestCounters) -> None:
         self._engine, self._counters = engine, counters
         self._connections: list[HttpConnection] = []
         self._bodies: list[bytes] = []
         self._start_time = 0.0
-        self._decoder: QueryDecoder | None = None
-        self._decoder_table: RoutingTable | None = None
-        self._call_soon = asyncio.get_running_loop().call_soon
-        self._encode = msgspec.json.Encoder().encode
+        self._table: RoutingTable | None = None
+        # Without a context, each call would copy the current one.
+        self._schedule_end = functools.partial(
+            asyncio.get_running_loop().call_soon, self._end_iteration, context=contextvars.Context()
+        )
         self._is_end_scheduled = False
         self._shedder = LoadShedder()
 
@@ -51,7 +54,7 @@ class QueryQueue:
         if not self._shedder.shed_load(load or request_count):
             return b""
         self._counters.count_shed_requests(request_count)
-        return _OVERLOAD_REPLY * request_count
+        return encode_error_reply(_OVERLOAD_ERROR) * request_count
 
     def count_served_requests(self, request_count: int, load: int, start_time: float) -> None:
         self._shedder.count_served_load(load, start_time)
@@ -62,50 +65,55 @@ class QueryQueue:
         if not bodies:
             return
         self._connections, self._bodies = [], []
-        if self.shed_requests(len(bodies)):
-            for connection in connections:
-                connection.write(_OVERLOAD_REPLY)
-            return
         try:
-            results = self._route_requests(bodies)
+            content, ends = self._route_requests(bodies)
         except Exception as error:
-            results = [convert_exception(error)] * len(bodies)
-        encode = self._encode
+            content, ends = _join_replies([self._encode_error(convert_exception(error), len(bodies))] * len(bodies))
         # Consecutive replies to one connection share a system call, so a pipelined backlog drains several times faster.
-        replies: list[bytes] = []
-        for connection, next_connection, result in zip(connections, [*connections[1:], None], results, strict=True):
-            if isinstance(result, Decision):
-                body = encode(result)
-                reply = _REPLY_TEMPLATE % (len(body), body)
-            else:
-                self._counters.count_error(result.http_status)
-                reply = encode_error_reply(result)
-            if connection is next_connection:
-                replies.append(reply)
-            elif replies:
-                connection.write(b"".join([*replies, reply]))
-                replies.clear()
-            else:
-                connection.write(reply)
+        start = 0
+        for connection, next_connection, end in itertools.zip_longest(connections, connections[1:], ends):
+            if connection is not next_connection:
+                connection.write(content[start:end])
+                start = end
         self.count_served_requests(len(bodies), len(bodies), self._start_time)
 
     def _schedule_iteration_end(self) -> None:
         if not self._is_end_scheduled:
             self._is_end_scheduled = True
-            self._call_soon(self._end_iteration)
+            self._schedule_end()
 
     def _end_iteration(self) -> None:
         self.flush_replies()
         self._shedder.end_iteration()
         self._is_end_scheduled = False
 
-    def _route_requests(self, bodies: list[bytes]) -> list[Decision | FedRouterError]:
+    def _route_requests(self, bodies: list[bytes]) -> tuple[bytes, list[int]]:
+        """Return the replies, and the end of each."""
         table = self._engine.get_table()
-        if self._decoder is None or table is not self._decoder_table:
+        if table is not self._table:
             pack_parameters = functools.partial(self._engine.pack_parameters, table)
-            self._decoder, self._decoder_table = QueryDecoder(table.embedding_space.dimension, pack_parameters), table
-        embeddings, parameters, errors = self._decoder.decode_bodies(bodies)
-        results = self._engine.route_queries(table, embeddings, parameters) if parameters else []
+            self._decoder = QueryDecoder(table.embedding_space.dimension, _MAX_QUEUE_LENGTH, pack_parameters)
+            self._encoder = DecisionEncoder(table, self._engine.audit_writer.stream_id, _MAX_QUEUE_LENGTH)
+            self._table = table
+        decoder, replies = self._decoder, []
+        errors = decoder.decode_bodies(bodies)
+        if row_count := len(bodies) - len(errors):
+            decisions, sequence = self._engine.decide_rows(table, decoder.embeddings, decoder.parameters, row_count)
+            content, ends, failure_count = self._encoder.encode_replies(decisions, row_count, sequence)
+            if not errors and not failure_count:
+                return content, ends
+            replies = [
+                self._encode_error(create_status_error(status)) if status else content[start:end]
+                for status, start, end in zip(decisions["status"].tolist(), [0, *ends], ends, strict=False)
+            ]
         for index, error in errors.items():
-            results.insert(index, error)
-        return results
+            replies.insert(index, self._encode_error(error))
+        return _join_replies(replies)
+
+    def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
+        self._counters.count_error(error.http_status, request_count)
+        return encode_error_reply(error)
+
+
+def _join_replies(replies: list[bytes]) -> tuple[bytes, list[int]]:
+    return b"".join(replies), list(itertools.accumulate(map(len, replies)))

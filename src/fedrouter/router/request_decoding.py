@@ -1,7 +1,7 @@
 """Decodes the bodies of routing requests. No error message quotes a body."""
 
 import functools
-import re
+from array import array
 from collections.abc import Callable
 from typing import Any, TypeVar
 from urllib.parse import parse_qsl
@@ -13,14 +13,14 @@ import simdjson
 from numpy.typing import NDArray
 
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError
-from fedrouter.router.float_parsing import NOT_PARSED, PADDING, parse_floats
+from fedrouter.policy.kernels import PARAMETER_DTYPE
+from fedrouter.router.body_parsing import KEY, MAX_ENVELOPE_SIZE, NOT_PARSED, PADDING, SLOT_COUNT, load_body_parsing
 from fedrouter.router.options import RouteOptions
 
 MAX_BATCH_ROW_COUNT = 65536
 
-_MAX_CACHED_ENVELOPE_COUNT = 2048
-_MAX_CACHED_ENVELOPE_SIZE = 2048
-_QUOTE, _CLOSING_BRACKET = b'"]'
+# An entry has over 50 bytes, so at most two thirds of the slots are ever used.
+_MAX_ENTRIES_SIZE = 32 * SLOT_COUNT
 _PARSER_ERRORS = (ValueError, TypeError, RuntimeError)
 
 RequestT = TypeVar("RequestT")
@@ -35,10 +35,9 @@ class BatchRequest(RouteOptions, frozen=True):
 
 
 _number_parser: Any = simdjson.Parser()
-_search_embedding = re.compile(rb'"embedding"\s*:\s*["\[]').search
 
 
-def decode_json(content: bytes | msgspec.Raw, request_type: type[RequestT]) -> RequestT:
+def decode_json(content: bytes | memoryview | msgspec.Raw, request_type: type[RequestT]) -> RequestT:
     try:
         return msgspec.json.decode(content, type=request_type)
     except (ValueError, RecursionError) as error:
@@ -50,59 +49,57 @@ def decode_json(content: bytes | msgspec.Raw, request_type: type[RequestT]) -> R
 
 
 class QueryDecoder:
-    """Decodes single-query bodies for one table.
+    """Decodes up to `max_row_count` single-query bodies at a time into `embeddings` and `parameters`, for one table.
 
-    A caller's bodies mostly differ in the embedding alone. So the embedding is cut out and goes straight to a SIMD
-    decoder, and the rest of the body, the envelope, is a cache key for the checked and packed parameters.
+    A body that the kernel in `body_parsing` declines goes through the general decoder, which also names every error.
     """
 
-    def __init__(self, dimension: int, pack_parameters: Callable[[RouteOptions], bytes]) -> None:
-        self._dimension, self._pack_parameters = dimension, pack_parameters
-        self._parameters_by_envelope: dict[bytes, bytes] = {}
-        self._values = np.empty(dimension, "<f4")
+    def __init__(self, dimension: int, max_row_count: int, pack_parameters: Callable[[RouteOptions], bytes]) -> None:
+        self._pack_parameters = pack_parameters
+        self.embeddings = np.empty((max_row_count, dimension), np.float32)
+        self._parameter_bytes = np.empty((max_row_count, PARAMETER_DTYPE.itemsize), np.uint8)
+        self.parameters = np.frombuffer(self._parameter_bytes.data, PARAMETER_DTYPE)
+        self._slots = np.zeros(SLOT_COUNT, np.int32)
+        self._entries, self._entries_size = np.empty(_MAX_ENTRIES_SIZE + 2 * MAX_ENVELOPE_SIZE, np.uint8), 1
+        digits, sizes = np.empty((4 * dimension + 2) // 3 * 4, np.uint8), np.empty(max_row_count, np.int64)
+        self._sizes = sizes.data.cast("B").cast("q")
+        self._parse_bodies = functools.partial(
+            load_body_parsing(), self.embeddings, self._parameter_bytes, digits, self._slots, self._entries, sizes
+        )
 
-    def decode_bodies(self, bodies: list[bytes]) -> tuple[NDArray[np.float32], bytearray, dict[int, FedRouterError]]:
-        """Return the embeddings and parameters of the valid bodies, and the errors of the others by index."""
-        embeddings, parameters, errors = bytearray(), bytearray(), {}
-        cache, embedding_size = self._parameters_by_envelope, 4 * self._dimension
-        for index, body in enumerate(bodies):
-            envelope = content = b""
-            if match := _search_embedding(body):
-                start = match.end()
-                try:
-                    if body[start - 1] == _QUOTE:
-                        end = body.index(_QUOTE, start)
-                        content = pybase64.b64decode(body[start:end], None, True)
-                    elif (end := parse_floats(body + PADDING, start, self._values)) != NOT_PARSED:
-                        content = self._values.tobytes()
-                    else:
-                        end = body.index(_CLOSING_BRACKET, start)
-                        content = _parse_numbers(body[start - 1 : end + 1])
-                    envelope = body[:start] + body[end:]
-                except _PARSER_ERRORS:
-                    pass  # The general decoder below handles escapes, and names the error.
-            packed_parameters = cache.get(envelope)
-            if packed_parameters is None or len(content) != embedding_size:
-                try:
-                    content, packed_parameters = self._decode_body(body, envelope, content)
-                except FedRouterError as error:
-                    errors[index] = error
-                    continue
-            embeddings += content
-            parameters += packed_parameters
-        return np.frombuffer(embeddings, "<f4").reshape(-1, self._dimension), parameters, errors
+    def decode_bodies(self, bodies: list[bytes]) -> dict[int, FedRouterError]:
+        """Fill one row per valid body, in order, and return the errors of the other bodies by index."""
+        text, body_count, index = b"".join([*bodies, PADDING]), len(bodies), 0
+        self._sizes[:body_count] = array("q", map(len, bodies))
+        errors: dict[int, FedRouterError] = {}
+        while True:
+            index, slot, cut_start, cut_end = self._parse_bodies(text, body_count, index, index - len(errors))
+            if index == body_count:
+                return errors
+            try:
+                self._decode_body(bodies[index], index - len(errors), slot, cut_start, cut_end)
+            except FedRouterError as error:
+                errors[index] = error
+            index += 1
 
-    def _decode_body(self, body: bytes, envelope: bytes, content: bytes) -> tuple[bytes, bytes]:
+    def _decode_body(self, body: bytes, row: int, slot: int, cut_start: int, cut_end: int) -> None:
+        envelope = body[:cut_start] + body[cut_end:]
         # Without escapes and with the key only once, the value that was cut out is certainly the request's own.
-        if len(content) != 4 * self._dimension or envelope.count(b'"embedding"') != 1 or b"\\" in envelope:
+        if slot != NOT_PARSED and envelope.count(KEY) == 1 and b"\\" not in envelope:
+            packed_parameters = self._pack_parameters(decode_json(envelope, RouteRequest))
+            self._add_entry(slot, packed_parameters + len(envelope).to_bytes(2, "little") + envelope)
+        else:
             request = decode_json(body, RouteRequest)
-            return decode_embedding(request.embedding, self._dimension), self._pack_parameters(request)
-        packed_parameters = self._pack_parameters(decode_json(envelope, RouteRequest))
-        if len(self._parameters_by_envelope) >= _MAX_CACHED_ENVELOPE_COUNT:
-            self._parameters_by_envelope.clear()
-        if len(envelope) <= _MAX_CACHED_ENVELOPE_SIZE:
-            self._parameters_by_envelope[envelope] = packed_parameters
-        return content, packed_parameters
+            self.embeddings[row] = np.frombuffer(decode_embedding(request.embedding, self.embeddings.shape[1]), "<f4")
+            packed_parameters = self._pack_parameters(request)
+        self._parameter_bytes[row].data[:] = packed_parameters
+
+    def _add_entry(self, slot: int, entry: bytes) -> None:
+        self._entries.data[self._entries_size : self._entries_size + len(entry)] = entry
+        self._slots[slot] = self._entries_size
+        self._entries_size += len(entry)
+        if self._entries_size > _MAX_ENTRIES_SIZE:
+            self._slots[:], self._entries_size = 0, 1
 
 
 def decode_embedding(value: msgspec.Raw, dimension: int, subject: str = "embedding") -> bytes:
@@ -131,7 +128,7 @@ def _parse_numbers(text: bytes) -> bytes:
     return np.frombuffer(_number_parser.parse(text).as_buffer(of_type="d")).astype("<f4").tobytes()
 
 
-def decode_json_batch(body: bytes, dimension: int) -> tuple[NDArray[np.float32], RouteOptions]:
+def decode_json_batch(body: bytes | memoryview, dimension: int) -> tuple[NDArray[np.float32], RouteOptions]:
     """`embeddings` is an array of embeddings, or one base64 string of all rows."""
     request = decode_json(body, BatchRequest)
     if bytes(memoryview(request.embeddings)[:1]) == b'"':
@@ -146,7 +143,7 @@ def decode_json_batch(body: bytes, dimension: int) -> tuple[NDArray[np.float32],
     return decode_raw_batch(content, dimension), request
 
 
-def decode_raw_batch(content: bytes, dimension: int) -> NDArray[np.float32]:
+def decode_raw_batch(content: bytes | memoryview, dimension: int) -> NDArray[np.float32]:
     if len(content) % (4 * dimension):
         raise InvalidInputError(
             f"embeddings has size={len(content)} bytes, expected a multiple of 4 * dimension={dimension}",

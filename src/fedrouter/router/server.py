@@ -16,7 +16,7 @@ from fedrouter.router.api import RouterApi
 from fedrouter.router.counters import START_COUNT, RequestCounters, create_counters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback import FeedbackLog
-from fedrouter.router.http.connection import HttpLimits, ServerState
+from fedrouter.router.http.application import HttpLimits, ServerState
 from fedrouter.router.http.listeners import bind_listeners, load_token
 from fedrouter.router.http.server import serve_http
 from fedrouter.router.http.supervisor import Heartbeat, Worker, supervise_workers
@@ -56,7 +56,7 @@ class RouterServer:
         self._loader = TableLoader(settings)
         self._follower = TableFollower(settings, self._state, self._loader.prepare_table)
         self._counters = create_counters(worker_count)
-        warm_up_kernels()
+        warm_up_kernels(is_http_server=True)
         # The supervisor keeps every listener open, so connections to a killed worker wait for its replacement.
         self._listeners: list[socket.socket] = bind_listeners(host, port, worker_count)
         authority = f"[{host}]" if ":" in host else host

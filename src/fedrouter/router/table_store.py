@@ -2,13 +2,20 @@
 
 from collections.abc import Container
 from pathlib import Path
+from typing import NamedTuple
 
 from fedrouter.errors import InvalidTableError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.proofs import TableProof
-from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table import decode_table
+from fedrouter.policy.table import RoutingTable
 
 _RETAINED_TABLE_COUNT = 8
+
+
+class SignedTable(NamedTuple):
+    table: RoutingTable
+    proof: TableProof
 
 
 class TableStore:
@@ -26,16 +33,20 @@ class TableStore:
         paths = self._directory.glob("*.table")
         return sorted((int(path.stem) for path in paths if path.stem.isdecimal()), reverse=True)
 
-    def load_table(self, version: int) -> tuple[TableData, TableProof, bytes]:
-        """Return the verified table, its proof and its bytes, or raise InvalidInputError."""
+    def load_table(self, version: int) -> SignedTable:
+        """Return the verified table, or raise InvalidInputError."""
         try:
             content = self.get_path(version).read_bytes()
         except OSError as error:
             raise InvalidTableError(f"cannot read table version={version}: {error}") from error
+        signed_table = self.verify_table(content)
+        if signed_table.proof.version != version:
+            raise InvalidTableError(f"the file of table version={version} holds version={signed_table.proof.version}")
+        return signed_table
+
+    def verify_table(self, content: bytes) -> SignedTable:
         data, proof = decode_table(content, self._public_key)
-        if proof.version != version:
-            raise InvalidTableError(f"the file of table version={version} holds version={proof.version}")
-        return data, proof, content
+        return SignedTable(RoutingTable(data, content), proof)
 
     def save_table(self, version: int, content: bytes) -> None:
         """Make `content` durable, unless the file already holds it."""

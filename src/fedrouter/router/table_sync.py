@@ -12,18 +12,17 @@ import random
 import threading
 from collections.abc import Callable
 from io import FileIO
-from typing import NamedTuple
 
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.proofs import TableProof
-from fedrouter.formats.table import decode_table
+from fedrouter.policy.table import RoutingTable
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.locks import open_private_file, try_lock_file
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, SYNC_FAILURE_COUNT, SharedState
-from fedrouter.router.table_store import TableStore
+from fedrouter.router.table_store import SignedTable, TableStore
 from fedrouter.router.version_floor import open_floors
 from fedrouter.transport import CoordinatorConnection
 
@@ -35,16 +34,13 @@ _MAINTENANCE_INTERVAL_SECONDS = 0.25
 _logger = logging.getLogger(__name__)
 
 
-class _SignedTable(NamedTuple):
-    proof: TableProof
-    content: bytes
-
-
 class TableFollower:
     """Any number of processes may run a follower for one data directory. The holder of a file lock does the work."""
 
-    def __init__(self, settings: NodeSettings, state: SharedState, prepare_table: Callable[[int], None]) -> None:
-        """`prepare_table` is called with each stored version before it becomes active, and may refuse it."""
+    def __init__(
+        self, settings: NodeSettings, state: SharedState, prepare_table: Callable[[RoutingTable], None]
+    ) -> None:
+        """`prepare_table` is called with each stored table before it becomes active, and may refuse it."""
         self._prepare_table = prepare_table
         self._settings = settings
         self._words = state.words
@@ -55,7 +51,7 @@ class TableFollower:
         self._stop_event = threading.Event()
         # Held while the directory or the shared words change, so that nothing changes after `stop` returns.
         self._mutex = threading.Lock()
-        self._table: _SignedTable | None = None
+        self._table: SignedTable | None = None
         self._floor_proof: TableProof | None = None
         self._directory_change_times: list[int] = []
         self._min_version = 0
@@ -113,7 +109,7 @@ class TableFollower:
         self._is_confirmed = second_proof is not None or self._words[ACTIVE_VERSION] > 0
         for version in (version for version in versions if version >= self._min_version):
             try:
-                table = _SignedTable(*self._store.load_table(version)[1:])
+                table = self._store.load_table(version)
                 if self._is_confirmed:
                     self._activate_table(table)
                 self._table = table
@@ -129,7 +125,7 @@ class TableFollower:
         content = self._send_poll(self._table.proof if self._table else None, wait_seconds)
         table = self._table
         if content:
-            table = _SignedTable(decode_table(content, self._settings.credentials.public_key)[1], content)
+            table = self._store.verify_table(content)
         if table is None:
             self._check_missing_table(0)
         else:
@@ -159,12 +155,12 @@ class TableFollower:
         timeout_seconds = wait_seconds + _POLL_TIMEOUT_MARGIN_SECONDS
         return self._connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=timeout_seconds).content
 
-    def _activate_table(self, table: _SignedTable) -> None:
+    def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version
         # Persist first: otherwise a restart could load a version below one already served.
-        self._store.save_table(version, table.content)
+        self._store.save_table(version, table.table.to_bytes())
         if table is not self._table or not self._is_confirmed:
-            self._prepare_table(version)
+            self._prepare_table(table.table)
         for floor in self._floors:
             floor.raise_to(table.proof)
         self._min_version = version

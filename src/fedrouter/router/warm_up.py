@@ -5,7 +5,6 @@ import functools
 from collections.abc import Iterator
 from typing import Any
 
-import numpy as np
 from numba.core.caching import Cache
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.runtime.nrt import rtsys
@@ -15,8 +14,9 @@ from fedrouter.policy.quantization import load_quantization
 from fedrouter.policy.region_products import has_fast_product, load_region_selection
 from fedrouter.policy.region_search import load_region_search
 from fedrouter.router.audit.records import load_record_packing
+from fedrouter.router.body_parsing import load_body_parsing
 from fedrouter.router.counters import load_decision_counting
-from fedrouter.router.float_parsing import PADDING, parse_floats
+from fedrouter.router.decision_encoding import load_reply_writing
 
 
 @contextlib.contextmanager
@@ -44,7 +44,7 @@ def _defer_compiler_imports() -> Iterator[None]:
 
 
 @_defer_compiler_imports()
-def warm_up_kernels() -> None:
+def warm_up_kernels(is_http_server: bool = False) -> None:
     for load_kernel in (
         load_quantization,
         load_region_search,
@@ -55,4 +55,6 @@ def warm_up_kernels() -> None:
         load_kernel()
     if has_fast_product():
         load_region_selection()
-    parse_floats(PADDING, 0, np.empty(1, np.float32))
+    if is_http_server:
+        load_body_parsing()
+        load_reply_writing()

@@ -116,15 +116,19 @@ def test_pipelined_mix_of_requests_is_answered_in_order(node):
     decision_id = node.route(VALUES).json()["decision_id"]
     requests = [("route", {"embedding": encode_base64(row)}) for row in EMBEDDINGS]
     requests[100:100] = [("route", {"embedding": []}), ("route/batch", {"embeddings": [VALUES]})]
+    # These two bodies are large enough to be received directly into a buffer.
+    requests[150:150] = [("route/batch", {"embeddings": encode_base64(EMBEDDINGS)})] * 2
     requests[200:200] = [("feedback", {"decision_id": decision_id, "quality": 1, "cost": 0.1})]
     with socket.create_connection(("127.0.0.1", node.port)) as stream:
         for path, fields in requests:
             body = json.dumps(fields)
-            head = f"POST /v1/{path} HTTP/1.1\r\nAuthorization: Bearer {TOKEN}\r\nContent-Length: {len(body)}\r\n\r\n"
+            head = f"POST /v1/{path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {TOKEN}\r\n"
+            head += f"Content-Length: {len(body)}\r\n\r\n"
             stream.sendall((head + body).encode())
         stream.shutdown(socket.SHUT_WR)
         replies = [json.loads(part.split(b"\r\n\r\n")[1]) for part in stream.makefile("rb").read().split(b"HTTP/")[1:]]
     assert replies.pop(200)["decision_id"] == decision_id
+    assert replies.pop(150)["models"] == replies.pop(150)["models"] == get_expected_models(node, EMBEDDINGS)
     assert ("error" in replies.pop(100), "models" in replies.pop(100)) == (True, True)
     assert [reply["model"] for reply in replies] == get_expected_models(node, EMBEDDINGS)
 

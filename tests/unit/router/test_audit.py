@@ -69,7 +69,7 @@ def test_blended_decisions_name_the_blend_and_replay_without_its_file(publisher,
         with open_router(blend_path=tmp_path / "firm.blend") as router:
             batch = router.route_batch(embeddings)
         assert (batch.models, batch.table_version, batch.blend_digest) == (expected_models, 5, blend.digest)
-        next((tmp_path / "data/blends").glob("*.blended")).write_bytes(b"damaged")
+        next((tmp_path / "data/prepared").iterdir()).write_bytes(b"damaged")
     (tmp_path / "firm.blend").unlink()
     assert (replay().is_verified, replay().replayed_count) == (True, 4000)
 

@@ -1,5 +1,6 @@
 """The HTTP state machine on a fake transport, so that tests control every read boundary and the clock."""
 
+import asyncio
 import itertools
 import re
 
@@ -8,7 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.errors import AuthenticationError
-from fedrouter.router.http.connection import Endpoint, HttpConnection, HttpLimits, ServerState
+from fedrouter.router.http import bodies
+from fedrouter.router.http.application import Endpoint, HttpLimits, ServerState
+from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.messages import encode_reply
 
 
@@ -22,7 +25,7 @@ class EchoApplication:
     def resolve_endpoint(self, head):
         if head.path == b"/private":
             raise AuthenticationError("no token")
-        return Endpoint(self.handle_request, max_body_size=1000)
+        return Endpoint(self.handle_request, 1000, self.handle_request if head.path == b"/buffer" else None)
 
     def handle_request(self, connection, head, body):
         if body == b"crash":
@@ -30,7 +33,7 @@ class EchoApplication:
         if head.path == b"/deferred":
             self.deferred_replies.append((connection, body))
         else:
-            connection.send_reply(encode_reply(200, body))
+            connection.send_reply(encode_reply(200, bytes(body)))
 
     def flush_replies(self):
         while self.deferred_replies:
@@ -50,12 +53,18 @@ class Client:
     def __init__(self, state=None):
         self.state = state or ServerState(EchoApplication(), HttpLimits())
         self.output, self.is_closed, self.is_reading, self.unread_size = b"", False, True, 0
-        self.connection = HttpConnection(self.state)
+        self.connection = self.protocol = HttpConnection(self.state)
+        self.max_output_size = None
         self.connection.connection_made(self)
 
     def send(self, *parts):
         for part in filter(None, parts):
-            self.connection.data_received(part)
+            while part and self.protocol is not self.connection:
+                size = min(len(part), len(buffer := self.protocol.get_buffer(-1)))
+                buffer[:size], part = part[:size], part[size:]
+                self.protocol.buffer_updated(size)
+            if part:
+                self.connection.data_received(part)
         self.state.application.flush_replies()
         return self
 
@@ -79,6 +88,14 @@ class Client:
     def write(self, content):
         assert not self.is_closed
         self.output += content
+        if self.max_output_size is not None and len(self.output) > self.max_output_size:
+            self.protocol.pause_writing()
+
+    def get_protocol(self):
+        return self.protocol
+
+    def set_protocol(self, protocol):
+        self.protocol = protocol
 
     def close(self):
         self.is_closed = True
@@ -101,17 +118,26 @@ class Client:
 def encode_request(body, path=b"/deferred", headers=b"", is_chunked=False):
     if is_chunked:
         chunks = b"".join(b"%x;name=value\r\n%b\r\n" % (len(part), part) for part in (body[:3], body[3:]) if part)
-        return b"POST %b HTTP/1.1\r\n%bTransfer-Encoding: chunked\r\n\r\n%b0\r\n\r\n" % (path, headers, chunks)
-    return b"POST %b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n%b" % (path, headers, len(body), body)
+        head = b"POST %b HTTP/1.1\r\nHost: a\r\n%bTransfer-Encoding: chunked\r\n\r\n" % (path, headers)
+        return head + chunks + b"0\r\n\r\n"
+    return b"POST %b HTTP/1.1\r\nHost: a\r\n%bContent-Length: %d\r\n\r\n%b" % (path, headers, len(body), body)
 
 
 BODIES = st.lists(st.sampled_from([b"\r\n", b"\r\n\r\n", b"0", b"x", encode_request(b"smuggled")]), max_size=4)
+PATHS = st.sampled_from([b"/deferred", b"/now", b"/buffer"])
+
+
+@pytest.fixture(autouse=True, scope="module")
+def receive_small_bodies_into_buffers():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(bodies, "MIN_BUFFER_BODY_SIZE", 2)
+        yield
 
 
 @settings(derandomize=True, deadline=None, max_examples=400)
 @given(
-    st.lists(st.tuples(BODIES.map(b"".join), st.sampled_from([b"/deferred", b"/now"]), st.booleans()), max_size=6),
-    st.lists(st.integers(0, 500), max_size=30),
+    st.lists(st.tuples(BODIES.map(b"".join), PATHS, st.booleans()), max_size=6),
+    st.lists(st.integers(0, 600), max_size=40),
 )
 def test_pipelined_replies_are_in_order_at_any_read_boundaries(requests, offsets):
     stream = b"".join(encode_request(body, path, is_chunked=is_chunked) for body, path, is_chunked in requests)
@@ -136,18 +162,32 @@ def test_mutated_request_is_answered_or_times_out(is_chunked, edits):
 @pytest.mark.parametrize(
     ("content", "expected_status"),
     [
-        (b"POST /private HTTP/1.1\r\nContent-Length: 999\r\nExpect: 100-continue\r\n\r\n", 401),
-        (b"POST / HTTP/1.1\r\nContent-Length: 1001\r\n\r\n", 413),
+        (b"POST /private HTTP/1.1\r\nHost: a\r\nContent-Length: 999\r\nExpect: 100-continue\r\n\r\n", 401),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1001\r\n\r\n", 413),
         (encode_request(b"x" * 1001, is_chunked=True), 413),
-        (b"POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400),
-        (b"POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n", 400),
-        (b"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", 400),
-        (b"POST / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n", 400),
-        (b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", 400),
-        (b"POST / HTTP/1.1\r\nExpect: nothing\r\n\r\n", 417),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip, chunked\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nExpect: nothing\r\n\r\n", 417),
+        (b"GET / HTTP/1.1\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\nHost : a\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\n Host: a\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\nHost: a\r\nName: folded\r\n value\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\nHost: a\rName: b\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\nHost: a\0\r\n\r\n", 400),
+        (b"GET / HTTP/1.1\r\nHost: a\n\nGET / HTTP/1.1\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1, 1\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 18446744073709551617\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding:\r\n\r\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\nx\n0\n\n", 400),
+        (b"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nxyz0\r\n\r\n", 400),
+        (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 400),
         (b"GET / HTTP/1.1\nHost: a\n\n", 400),
         (b"\x16\x03\x01\x02\x00\x01", 400),
-        (b"GET / HTTP/1.1\r\nCookie: " + b"x" * 20000, 431),
+        (b"GET / HTTP/1.1\r\nHost: a\r\nCookie: " + b"x" * 20000, 431),
     ],
 )
 def test_bad_request_is_refused_after_earlier_replies_and_ends_the_connection(content, expected_status):
@@ -168,6 +208,18 @@ def test_shed_requests_keep_their_order_and_the_connection():
     client.connection.data_received(request)
     client.state.application.is_overloaded = True
     assert client.send(request * 3 + request[:-1], request[-1:]).get_statuses() == [200, 503, 503, 503, 200]
+
+
+@pytest.mark.parametrize(("path", "expected_status"), [(b"/now", 200), (b"/private", 401)])
+def test_reply_to_head_has_no_body(path, expected_status):
+    output = Client().send(encode_request(b"body", path).replace(b"POST", b"HEAD")).output
+    assert output.startswith(b"HTTP/1.1 %d" % expected_status)
+    assert re.search(rb"\r\nDate: \w{3}, .* GMT\r\n.*Content-Length: [1-9]\d*\r\n\r\n\Z", output, re.DOTALL)
+
+
+def test_absolute_target_empty_header_and_trailer_are_accepted():
+    request = encode_request(b"body", b"http://a/now?b", b"Empty:\r\n", is_chunked=True)
+    assert Client().send(b"\r\n" + request[:-2] + b"Host: b\r\n\r\n").get_replies() == [(200, b"body")]
 
 
 def test_offer_to_upgrade_is_ignored():
@@ -215,6 +267,20 @@ def test_client_that_does_not_read_is_paused():
     assert not client.is_reading
     client.connection.resume_writing()
     assert client.is_reading
+
+
+def test_pipelined_requests_wait_while_the_write_buffer_is_full():
+    async def run_client():
+        client = Client()
+        client.max_output_size = 300
+        reply_count = len(client.send(encode_request(b"body", b"/now") * 50).get_replies())
+        client.advance_clock(60)
+        client.max_output_size = None
+        client.protocol.resume_writing()
+        await asyncio.sleep(0)
+        return reply_count, client.get_replies(), client.is_reading
+
+    assert asyncio.run(run_client()) == (3, [(200, b"body")] * 50, True)
 
 
 def test_connections_and_buffered_bodies_are_bounded():

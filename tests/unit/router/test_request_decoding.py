@@ -2,6 +2,8 @@
 
 import base64
 import contextlib
+import hashlib
+import itertools
 import json
 
 import msgspec
@@ -11,6 +13,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.policy.kernels import PARAMETER_DTYPE
 from fedrouter.router.request_decoding import QueryDecoder, decode_json_batch, decode_query_options
 
 pytestmark = pytest.mark.filterwarnings("ignore:overflow encountered")
@@ -27,38 +30,63 @@ TOKENS = st.sampled_from([b'"', b"\\", b"[", b"]", b",", b"{", b"}", b":", b"1",
 
 
 def pack_parameters(options):
-    return msgspec.json.encode([options.cost_weight, options.allowed_models])
+    return hash_fields(options.cost_weight, options.allowed_models)
 
 
-def check_body(decoder, body):
-    """Return whether the body was accepted."""
-    embeddings, parameters, errors = decoder.decode_bodies([body])
-    if errors:
-        assert isinstance(errors[0], InvalidInputError) and not len(embeddings)
-        return False
-    fields = json.loads(body)
-    value = fields["embedding"]
-    expected = np.frombuffer(base64.b64decode(value), "<f4") if isinstance(value, str) else np.float32(value)
-    assert embeddings.tobytes() == expected.tobytes()
-    assert json.loads(parameters) == [fields.get("cost_weight"), fields.get("allowed_models")]
-    return True
+def hash_fields(cost_weight, allowed_models):
+    content = msgspec.json.encode([None if cost_weight is None else float(cost_weight), allowed_models])
+    return hashlib.shake_128(content).digest(PARAMETER_DTYPE.itemsize)
+
+
+def check_bodies(decoder, bodies):
+    """Return whether each body was accepted."""
+    errors = decoder.decode_bodies(bodies)
+    assert all(isinstance(error, InvalidInputError) for error in errors.values())
+    for row, fields in enumerate(json.loads(body) for index, body in enumerate(bodies) if index not in errors):
+        value = fields["embedding"]
+        expected = np.frombuffer(base64.b64decode(value), "<f4") if isinstance(value, str) else np.float32(value)
+        assert decoder.embeddings[row].tobytes() == expected.tobytes()
+        assert decoder.parameters[row].tobytes() == hash_fields(fields.get("cost_weight"), fields.get("allowed_models"))
+    return [index not in errors for index in range(len(bodies))]
 
 
 @settings(derandomize=True, deadline=None, max_examples=1500)
 @given(st.sampled_from(VALID_BODIES), st.lists(st.tuples(st.integers(0, 70), st.integers(0, 2), TOKENS), max_size=3))
 def test_mutated_body_is_refused_or_decoded_correctly_with_a_warm_cache(body, edits):
-    decoder, mutated_body = QueryDecoder(3, pack_parameters), bytearray(body)
-    assert check_body(decoder, body)
+    decoder, mutated_body = QueryDecoder(3, 5, pack_parameters), bytearray(body)
     for start, size, token in edits:
         mutated_body[start : start + size] = token
-    assert check_body(decoder, bytes(mutated_body)) == check_body(decoder, bytes(mutated_body))
+    results = check_bodies(decoder, [body, bytes(mutated_body), body, bytes(mutated_body), body])
+    assert results == [True, results[1], True, results[1], True]
     with contextlib.suppress(InvalidInputError):
         decode_json_batch(bytes(mutated_body).replace(b'"embedding"', b'"embeddings"'), 3)
 
 
+def test_truncated_body_is_not_completed_by_the_next_one():
+    decoder = QueryDecoder(3, 3, pack_parameters)
+    for body, size in itertools.product(VALID_BODIES[:2], range(37)):
+        assert check_bodies(decoder, [body, body[:size], body[size:]])[:2] == [True, False]
+
+
+@pytest.mark.parametrize("dimension", [2, 3, 4, 256, 1001])
+def test_kernel_decodes_base64_of_any_length_and_refuses_each_other_character(dimension):
+    options, rng = [], np.random.default_rng(0)
+    decoder = QueryDecoder(dimension, 256, lambda entry: options.append(entry) or pack_parameters(entry))
+    bodies = [b'{"embedding": "%b"}' % base64.b64encode(rng.bytes(4 * dimension)) for _ in range(256)]
+    assert all(check_bodies(decoder, bodies)) and len(options) == 1
+    assert sum(check_bodies(decoder, [bodies[0][:20] + bytes([value]) + bodies[0][21:] for value in range(256)])) == 64
+
+
+def test_more_envelopes_than_the_cache_holds_keep_their_own_parameters():
+    decoder = QueryDecoder(3, 100, pack_parameters)
+    for first_weight in range(0, 6000, 50):
+        weights = range(first_weight, first_weight + 100)
+        assert all(check_bodies(decoder, [b'{"cost_weight":%d,"embedding":[1,2,3]}' % weight for weight in weights]))
+
+
 def test_deeply_nested_body_is_refused():
     body = b'{"embedding":' + b"[" * 100_000 + b"]" * 100_000 + b"}"
-    assert not check_body(QueryDecoder(3, pack_parameters), body)
+    assert check_bodies(QueryDecoder(3, 1, pack_parameters), [body]) == [False]
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,8 @@ from fedrouter.integrations.gateway.openapi import Model, ModelList, create_open
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.api import MAX_FEEDBACK_BODY_SIZE
-from fedrouter.router.http.connection import Endpoint, HttpConnection
+from fedrouter.router.http.application import Endpoint
+from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
 from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
 from fedrouter.router.in_process import Router
@@ -25,7 +26,7 @@ _MODEL_PATH_PREFIX = b"/v1/models/"
 
 
 class GatewayApi:
-    """Implements `http.connection.Application`."""
+    """Implements `http.application.Application`."""
 
     def __init__(
         self, router: Router, text_router: TextRouter, completions: CompletionService, metrics: GatewayMetrics,

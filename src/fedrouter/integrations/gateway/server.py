@@ -20,7 +20,7 @@ from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.router.http.connection import HttpLimits, ServerState
+from fedrouter.router.http.application import HttpLimits, ServerState
 from fedrouter.router.http.listeners import bind_listeners, load_token
 from fedrouter.router.http.server import serve_http
 from fedrouter.router.http.supervisor import Heartbeat, supervise_workers

@@ -1,7 +1,10 @@
 """Request heads, and the bytes of replies."""
 
+import functools
 import logging
+import time
 import traceback
+from email.utils import formatdate
 from http import HTTPStatus
 
 import httptools
@@ -25,7 +28,10 @@ class HttpError(FedRouterError):
 
 
 class RequestHead(msgspec.Struct, frozen=True):
-    """Header names are in lower case. `content_length` is -1 for a chunked body."""
+    """Header names are in lower case. `content_length` is -1 for a chunked body.
+
+    A HEAD request appears as the last GET of its connection, which removes the reply's body.
+    """
 
     method: bytes
     path: bytes
@@ -63,14 +69,16 @@ class RequestParser:
             url = httptools.parse_url(self._url)
         except httptools.HttpParserInvalidURLError:
             raise InvalidInputError("the request target is not a valid URL", "invalid_http") from None
-        is_current_version = self._parser.get_http_version() == "1.1"
+        method, is_current_version = self._parser.get_method(), self._parser.get_http_version() == "1.1"
+        if is_current_version and b"host" not in headers:
+            raise InvalidInputError("an HTTP/1.1 request needs a Host header", "invalid_http")
         return RequestHead(
-            self._parser.get_method(),
+            b"GET" if method == b"HEAD" else method,
             url.path or b"/",
             url.query or b"",
             headers,
             -1 if encoding else int(headers.get(b"content-length", b"0").lstrip(b"0") or 0),
-            self._is_keep_alive and is_current_version,
+            self._is_keep_alive and is_current_version and method != b"HEAD",
             expectation is not None and is_current_version,
         )
 
@@ -105,9 +113,19 @@ class RequestParser:
 
 def encode_reply(status: int, body: bytes, content_type: bytes = b"application/json", headers: bytes = b"") -> bytes:
     """Return a whole reply. `headers` is zero or more complete header lines."""
-    return b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\n%bContent-Length: %d\r\n\r\n%b" % (
-        status, HTTPStatus(status).phrase.encode(), content_type, headers, len(body), body,
-    )  # fmt: skip
+    head = _encode_head(status, content_type, int(time.time()))
+    return b"%b%bContent-Length: %d\r\n\r\n%b" % (head, headers, len(body), body)
+
+
+def get_json_head() -> bytes:
+    """Return the start of a 200 reply with a JSON body, up to the value of its Content-Length."""
+    return _encode_head(200, b"application/json", int(time.time())) + b"Content-Length: "
+
+
+@functools.lru_cache(64)
+def _encode_head(status: int, content_type: bytes, unix_seconds: int) -> bytes:
+    phrase, date = HTTPStatus(status).phrase.encode(), formatdate(unix_seconds, usegmt=True).encode()
+    return b"HTTP/1.1 %d %b\r\nDate: %b\r\nContent-Type: %b\r\n" % (status, phrase, date, content_type)
 
 
 def convert_exception(error: BaseException) -> FedRouterError:

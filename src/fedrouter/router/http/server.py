@@ -8,7 +8,8 @@ import ssl
 import time
 from typing import Any
 
-from fedrouter.router.http.connection import HttpConnection, ServerState
+from fedrouter.router.http.application import ServerState
+from fedrouter.router.http.connection import HttpConnection
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 # A busy client's next request arrives within this time, and its reply tells the client to disconnect.

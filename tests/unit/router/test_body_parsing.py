@@ -3,10 +3,14 @@
 import json
 import random
 
+import numba
 import numpy as np
 import pytest
 
-from fedrouter.router.float_parsing import NOT_PARSED, PADDING, parse_floats
+from fedrouter.router import body_parsing
+from fedrouter.router.body_parsing import NOT_PARSED, PADDING
+
+parse_floats = numba.njit(body_parsing.parse_floats.py_func)
 
 
 def parse_array(text, dimension):

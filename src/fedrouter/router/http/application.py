@@ -1,0 +1,80 @@
+"""What an application provides to the server, and the state that the connections of one worker share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple, Protocol
+
+from fedrouter.errors import FedRouterError
+from fedrouter.router.http.messages import RequestHead, encode_error_reply
+
+if TYPE_CHECKING:
+    from fedrouter.router.http.connection import HttpConnection
+
+_MAX_CACHED_HEAD_COUNT = 2048
+_MAX_CACHED_HEAD_SIZE = 2048
+
+Handler = Callable[["HttpConnection", RequestHead, bytes], None]
+
+
+class Endpoint(NamedTuple):
+    """`handle` calls `write` with one reply, now or by the next `flush_replies`, or raises.
+
+    With `handle_buffer`, a large body is received directly into one buffer, which that handler gets instead.
+    """
+
+    handle: Handler
+    max_body_size: int = 0
+    handle_buffer: Callable[["HttpConnection", RequestHead, memoryview], None] | None = None
+
+
+class Application(Protocol):
+    def resolve_endpoint(self, head: RequestHead) -> Endpoint:
+        """Authenticate and route a request, or raise FedRouterError. The result must depend on `head` alone."""
+
+    def flush_replies(self) -> None:
+        """Write every deferred reply now."""
+
+    def shed_requests(self, request_count: int) -> bytes:
+        """Under overload, return the replies that refuse a run of pipelined requests. Otherwise return nothing."""
+
+    def count_error(self, http_status: int) -> None: ...
+
+
+@dataclass(frozen=True)
+class HttpLimits:
+    """Limits per worker. The timeouts are totals, so a client that sends one byte at a time cannot extend them."""
+
+    max_head_size: int = 16 << 10
+    max_buffered_size: int = 512 << 20
+    max_connection_count: int = 16384
+    head_timeout_seconds: int = 10
+    request_timeout_seconds: int = 60
+    idle_timeout_seconds: int = 120
+
+
+class ServerState:
+    """What the connections of one worker share. `seconds` is a coarse clock that the server advances."""
+
+    def __init__(
+        self,
+        application: Application,
+        limits: HttpLimits,
+        encode_error: Callable[[FedRouterError], bytes] = encode_error_reply,
+    ) -> None:
+        self.application = application
+        self.limits = limits
+        self.encode_error = encode_error
+        self.connections: set[HttpConnection] = set()
+        # Head bytes -> handler, head, body size, endpoint.
+        self.cached_heads: dict[bytes, tuple[Handler, RequestHead, int, Endpoint]] = {}
+        self.buffered_size = 0
+        self.seconds = 0
+        self.is_stopping = False
+
+    def cache_head(self, content: bytes, head: RequestHead, endpoint: Endpoint) -> None:
+        """Cache an accepted head, unless it needs special treatment."""
+        is_plain = head.is_keep_alive and head.content_length >= 0 and not head.expects_continue
+        if is_plain and len(content) <= _MAX_CACHED_HEAD_SIZE and not self.is_stopping:
+            if len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT:
+                self.cached_heads.clear()
+            self.cached_heads[content] = endpoint.handle, head, head.content_length, endpoint
