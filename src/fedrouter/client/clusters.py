@@ -61,7 +61,7 @@ class ClusterSet:
             labels = self._fit_clusters(embeddings, indices, None)
         else:
             centers = self._sums / self._masses[:, None]
-            self.assigner = self.assigner or self._create_assigner(centers, len(indices))
+            self.assigner = self.assigner or self._create_assigner(centers)
             if not proposal or proposal.assignment.assigner is not self.assigner:
                 proposal = create_proposal(
                     embeddings, indices, self.assigner.assign_rows(embeddings, indices, self._executor)
@@ -134,7 +134,7 @@ class ClusterSet:
     def _run_lloyd(self, embeddings: Array, indices: Array, centers: Array) -> tuple[Array, Array, Array, Array]:
         """Return labels, squared distances, sums and masses, without the new centers that attracted no row."""
         for _ in range(_LLOYD_ITERATION_COUNT):
-            assignment = self._create_assigner(centers, len(indices)).assign_rows(embeddings, indices, self._executor)
+            assignment = self._create_assigner(centers).assign_rows(embeddings, indices, self._executor)
             sums, masses = self._add_totals(assignment)
             is_used = masses > 0
             centers = sums[is_used] / masses[is_used, None]
@@ -155,8 +155,8 @@ class ClusterSet:
         seed = int(self._rng.integers(2**32))
         return fit_clusters(points, seed_count, iteration_count=2, seed=seed).centers
 
-    def _create_assigner(self, centers: Array, row_count: int) -> CenterAssigner:
-        return CenterAssigner(centers, self._ledger.origin.values, row_count)
+    def _create_assigner(self, centers: Array) -> CenterAssigner:
+        return CenterAssigner(centers, self._ledger.origin.values)
 
     def _commit_merge(self, sums: Array, masses: Array, targets: Array) -> None:
         """Adopt the merged clusters. The leading entries of the arguments are the current clusters."""

@@ -3,6 +3,7 @@
 import numpy as np
 from numba import njit
 
+from fedrouter.client.int8_product import ProductHandle, multiply_rows
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
 
@@ -11,6 +12,8 @@ _INDEX_BIT_COUNT = 9
 MAX_CENTER_COUNT = 2**_INDEX_BIT_COUNT
 SCORE_SCALE = 2.0**19
 _MIN_SQUARED_NORM = 1e-24
+# The products of these rows stay in the second-level cache.
+_TILE_ROW_COUNT = 256
 # These rows stay in the first-level cache between two loops.
 _BLOCK_ROW_COUNT = 16
 # Multiplying 8 bytes of 0 or 1 by this gathers them in the top byte, the first in the high bit as in `np.packbits`.
@@ -19,10 +22,67 @@ _PACKING_MULTIPLIER = np.uint64(0x8040201008040201)
 # uint8 values [n, dimension], scales [n] and squared norms [n]. A row's values times its scale approximate its unit
 # embedding minus the origin, which has that squared norm.
 QuantizedTile = tuple[Array, Array, Array]
+# The product with the int8 centers, the factor from a product to a score, and what to subtract per center.
+Centers = tuple[ProductHandle, np.float32, Array]
+# Labels [n], squared distances [n], and each center's int32 sum of fixed-point embeddings.
+AssignmentArrays = tuple[Array, Array, Array]
+
+
+@njit(cache=True, nogil=True)
+def encode_rows(
+    source: Array,
+    origin: Array,
+    projection: ProductHandle,
+    centers: Centers,
+    outputs: tuple[Array, Array],
+    assignment: AssignmentArrays,
+) -> int:
+    """Fill the fixed-point embeddings and the signatures in `outputs`, and `assignment` if there are `centers`.
+
+    Returns NO_INDEX, or the first row that is zero or not finite.
+    """
+    embeddings, signatures = outputs
+    labels, distances, sums = assignment
+    tile, products = _allocate_scratch(source.shape[1])
+    bit_count, indices = 64 * signatures.shape[1], np.arange(len(source))
+    for start in range(0, len(source), _TILE_ROW_COUNT):
+        end = min(start + _TILE_ROW_COUNT, len(source))
+        invalid_row = _normalize_rows(source[start:end], origin, embeddings[start:end], tile)
+        if invalid_row != NO_INDEX:
+            return start + invalid_row
+        projections = products[: (end - start) * bit_count]
+        multiply_rows(projection, tile[0][: end - start], projections.reshape(end - start, bit_count))
+        _pack_signs(projections, signatures[start:end].reshape(-1).view(np.uint8))
+        if len(sums):
+            tile_assignment = (labels[start:end], distances[start:end], sums)
+            _assign_tile(embeddings, indices[start:end], tile, centers, products, tile_assignment)
+    return NO_INDEX
+
+
+@njit(cache=True, nogil=True)
+def assign_rows(
+    embeddings: Array, indices: Array, origin: Array, centers: Centers, assignment: AssignmentArrays
+) -> None:
+    """Fill `assignment` for the fixed-point `embeddings[indices]`."""
+    labels, distances, sums = assignment
+    tile, products = _allocate_scratch(embeddings.shape[1])
+    for start in range(0, len(indices), _TILE_ROW_COUNT):
+        end = min(start + _TILE_ROW_COUNT, len(indices))
+        for position in range(start, end):
+            _quantize_row(embeddings, indices[position], origin, tile, position - start)
+        tile_assignment = (labels[start:end], distances[start:end], sums)
+        _assign_tile(embeddings, indices[start:end], tile, centers, products, tile_assignment)
+
+
+@njit(cache=True)
+def _allocate_scratch(dimension: int) -> tuple[QuantizedTile, Array]:
+    quantized = np.empty((_TILE_ROW_COUNT, dimension), np.uint8)
+    scales, squared_norms = np.empty(_TILE_ROW_COUNT, np.float32), np.empty(_TILE_ROW_COUNT, np.float32)
+    return (quantized, scales, squared_norms), np.empty(_TILE_ROW_COUNT * MAX_CENTER_COUNT, np.int32)
 
 
 @njit(cache=True, nogil=True, fastmath={"reassoc", "contract"}, error_model="numpy")
-def encode_tile(source: Array, origin: Array, embeddings: Array, output: QuantizedTile) -> int:
+def _normalize_rows(source: Array, origin: Array, embeddings: Array, output: QuantizedTile) -> int:
     """Fill the fixed-point `embeddings` and `output`. Return NO_INDEX, or the first row that is zero or not finite."""
     dimension = source.shape[1]
     totals = np.empty(_BLOCK_ROW_COUNT, np.float32)
@@ -52,12 +112,6 @@ def encode_tile(source: Array, origin: Array, embeddings: Array, output: Quantiz
     return NO_INDEX
 
 
-@njit(cache=True, nogil=True)
-def quantize_rows(embeddings: Array, indices: Array, origin: Array, output: QuantizedTile) -> None:
-    for position in range(len(indices)):
-        _quantize_row(embeddings, indices[position], origin, output, position)
-
-
 @njit(cache=True, forceinline=True, fastmath={"reassoc", "contract"}, error_model="numpy")
 def _quantize_row(embeddings: Array, row: int, origin: Array, output: QuantizedTile, position: int) -> None:
     quantized, scales, squared_norms = output
@@ -75,7 +129,7 @@ def _quantize_row(embeddings: Array, row: int, origin: Array, output: QuantizedT
 
 
 @njit(cache=True, nogil=True)
-def pack_signs(products: Array, signs: Array) -> None:
+def _pack_signs(products: Array, signs: Array) -> None:
     """Store the sign bits in the bytes `signs`. Both inner loops vectorize, which a loop over bits does poorly."""
     flags = np.empty(4096, np.uint8)
     words = flags.view(np.uint64)
@@ -88,16 +142,20 @@ def pack_signs(products: Array, signs: Array) -> None:
 
 
 @njit(cache=True, nogil=True, error_model="numpy")
-def add_to_nearest(
-    products: Array,
-    centers: tuple[np.float32, Array],
-    rows: tuple[Array, Array, QuantizedTile],
-    outputs: tuple[Array, Array, Array],
+def _assign_tile(
+    embeddings: Array,
+    indices: Array,
+    tile: QuantizedTile,
+    centers: Centers,
+    scratch: Array,
+    assignment: AssignmentArrays,
 ) -> None:
     """Find each row's nearest center and the squared distance to it, and add the row to that center's sum."""
-    center_factor, biases = centers
-    embeddings, indices, (_, scales, squared_norms) = rows
-    labels, distances, sums = outputs
+    quantized, scales, squared_norms = tile
+    handle, center_factor, biases = centers
+    labels, distances, sums = assignment
+    products = scratch[: len(indices) * len(biases)].reshape(len(indices), len(biases))
+    multiply_rows(handle, quantized[: len(indices)], products)
     for position in range(len(products)):
         best_key, factor = np.int32(-(2**31)), scales[position] * center_factor
         for center in range(products.shape[1]):

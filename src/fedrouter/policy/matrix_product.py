@@ -51,11 +51,11 @@ def create_product_session(matrix: NDArray[np.int8], is_signed: bool) -> onnxrun
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
     onnxruntime.disable_telemetry_events()
-    model = _encode_model(matrix, is_signed)
+    model = encode_product_model(matrix, is_signed)
     return onnxruntime.InferenceSession(model, options, providers=["CPUExecutionProvider"])
 
 
-def _encode_model(matrix: NDArray[np.int8], is_signed: bool) -> bytes:
+def encode_product_model(matrix: NDArray[np.int8], is_signed: bool) -> bytes:
     """Return a ModelProto with one MatMulInteger node. The numbers are the field numbers of onnx.proto.
 
     The `onnx` package could build it, but importing that takes longer than the rest of a node's start.

@@ -26,8 +26,8 @@ ResultT = TypeVar("ResultT")
 MAX_THREAD_COUNT = 8
 _MAX_PARQUET_THREAD_COUNT = 2
 # Hashing is spread over threads in pieces, each read through a buffer that stays in the cache. Each read
-# releases the GIL twice, which costs more than cache misses below 2 MiB.
-_PIECE_SIZE, _READ_SIZE = 16 << 20, 2 << 20
+# releases the GIL twice, which costs more than cache misses below 4 MiB.
+_PIECE_SIZE, _READ_SIZE = 16 << 20, 4 << 20
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
