@@ -129,7 +129,6 @@ def write_litellm_config(directory, model_list, fallbacks=(), **plugin_settings)
     if plugin_settings:
         (directory / "routing.py").write_text(_PLUGIN_MODULE.format(**plugin_settings))
         config["router_settings"] |= {"plugins": ["routing.plugin"], "num_retries": 2, "fallbacks": list(fallbacks)}
-        config["litellm_settings"] |= {"callbacks": ["routing.plugin"]}
     (directory / "config.yaml").write_text(json.dumps(config))
 
 

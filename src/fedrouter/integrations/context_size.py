@@ -1,6 +1,6 @@
 """Excludes models whose context window is too small for a request."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from fedrouter.errors import InvalidInputError
 
@@ -10,6 +10,8 @@ BYTES_PER_TOKEN = 3
 TOKENS_PER_ATTACHMENT = 1000
 _MAX_OVERESTIMATE_FACTOR = 2
 _ATTACHMENT_TYPES = ("image_url", "input_audio", "file")
+# These definitions become part of the prompt.
+_DEFINITION_FIELDS = ("tools", "functions", "response_format")
 
 
 def estimate_token_count(messages: object) -> int:
@@ -27,6 +29,11 @@ def estimate_token_count(messages: object) -> int:
             else:
                 pending_values += value.values()
     return byte_count // BYTES_PER_TOKEN
+
+
+def estimate_extra_token_count(output_token_limit: float, get_field_size: Callable[[str], int]) -> int:
+    """Estimate what a request needs beside its messages. `get_field_size` returns the bytes of a field's JSON."""
+    return max(int(output_token_limit), 0) + sum(map(get_field_size, _DEFINITION_FIELDS)) // BYTES_PER_TOKEN
 
 
 def select_fitting_models(limits_by_model: Mapping[str, int | None], token_count: int) -> list[str]:

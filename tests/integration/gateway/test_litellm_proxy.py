@@ -8,7 +8,7 @@ import pytest
 from fedrouter import Router
 from tests.support.gateway import create_completion, create_model_list, run_litellm_proxy, write_litellm_config
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import reply_with_error
+from tests.support.mock_upstream import reply_with_error, reply_with_events
 
 pytestmark = pytest.mark.skipif("LITELLM_PROGRAM" not in os.environ, reason="LITELLM_PROGRAM is not set")
 MESSAGES = [{"role": "user", "content": MARKER}]
@@ -20,6 +20,7 @@ def proxy(services, tmp_path_factory):
     write_litellm_config(
         directory, create_model_list(services.models, services.upstream.url), embedder=services.embedder,
         credentials_path=str(services.federation.credentials_path), models=services.models, cost_weight=1e6,
+        fallbacks=[{"auto": ["backup"]}],
     )  # fmt: skip
     with run_litellm_proxy(os.environ["LITELLM_PROGRAM"], directory) as proxy:
         yield proxy
@@ -61,3 +62,27 @@ def test_refusal_applies_to_chat_and_responses(proxy, upstream, fields):
 def test_default_cost_weight_applies(proxy, upstream, services):
     assert create_completion(proxy).choices[0].message.content == "one two"
     assert upstream.requested_models == [services.models[0]]
+
+
+def test_max_tokens_counts_toward_the_context(proxy, upstream, services):
+    create_completion(proxy, max_tokens=60_000, routing={"allowed_models": services.models[1:3]})
+    assert upstream.requested_models == [services.models[2]]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_only_an_unrestricted_request_falls_back_to_another_group(proxy, upstream, services, is_stream):
+    # LiteLLM neither retries this status nor starts a cooldown, which would affect the other tests.
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
+    with pytest.raises(openai.BadRequestError):
+        create_completion(proxy, stream=is_stream, routing={"allowed_models": services.models})
+    assert "backup" not in upstream.requested_models
+    response = proxy.client.chat.completions.with_raw_response.create(model="auto", messages=MESSAGES, stream=is_stream)
+    assert list(response.parse()) and upstream.requested_models[-1] == "backup"
+    assert "x-fedrouter-decision-id" not in response.headers
+
+
+def test_stream_that_fails_before_its_first_chunk_names_the_model_that_answered(proxy, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_events(b'data: {"error": {"message": "x", "code": 503}}\n\n')
+    response = proxy.client.chat.completions.with_raw_response.create(model="auto", messages=MESSAGES, stream=True)
+    assert list(response.parse())
+    assert response.headers.get("x-fedrouter-model", "backup") == upstream.requested_models[-1] != services.models[0]

@@ -40,9 +40,10 @@ def create_caller(services, upstream, node, runner):
     """A function that returns a caller of a new LiteLLM Router. The caller returns the reply and the decision."""
     embedder = create_embedder(EmbedderSettings(**services.embedder))
     models = {model: f"openai/{model}" for model in services.models}
-    plugin = RoutingPlugin(node, embedder, models, cost_weight=1e6, context_tokens={services.models[0]: 16_000})
 
-    def create_function(**settings):
+    def create_function(node=node, models=models, **settings):
+        context_tokens = {services.models[0]: 16_000}
+        plugin = RoutingPlugin(node, embedder, models, cost_weight=1e6, context_tokens=context_tokens)
         model_list = create_model_list(services.models, upstream.url)
         router = litellm.Router(model_list=model_list, plugins=[plugin], **{"num_retries": 2} | settings)
 
@@ -106,6 +107,42 @@ def test_group_fallback_stays_within_allowed_models(create_caller, upstream, ser
     assert upstream.requested_models == [services.models[0]] * 2
 
 
+@pytest.mark.parametrize("group", ["auto", "alias"])
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_unrestricted_request_falls_back_to_another_group(create_caller, upstream, services, group, is_stream):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(503))
+    call_router = create_caller(model_group_alias={"alias": "auto"}, fallbacks=[{group: ["backup"]}], num_retries=1)
+    reply, decision = call_router(model=group, stream=is_stream, cost_weight=1e6)
+    assert upstream.requested_models == [*services.models[:2], "backup"]
+    # Feedback on an earlier decision would credit a model that did not answer.
+    assert reply and decision is None
+
+
+def test_fallback_stays_within_the_nodes_allowed_models(create_caller, upstream, services, tmp_path):
+    upstream.handlers[services.models[1]] = reply_with_error(503)
+    keywords = {"floor_directory": tmp_path / "floor", "allowed_models": services.models[1:2]}
+    with (
+        Router(services.federation.credentials_path, tmp_path / "data", **keywords) as node,
+        pytest.raises(litellm.ServiceUnavailableError),
+    ):
+        create_caller(node, fallbacks=[{"auto": ["backup"]}], num_retries=0)()
+    assert upstream.requested_models == [services.models[1]]
+
+
+def test_prompt_above_every_context_uses_the_context_window_fallback(create_caller, upstream, services):
+    models, content = {services.models[0]: f"openai/{services.models[0]}"}, "the " * 100_000
+    with pytest.raises(litellm.ContextWindowExceededError, match="context_tokens=16000"):
+        create_caller(models=models)(content)
+    create_caller(models=models, context_window_fallbacks=[{"auto": ["backup"]}])(content)
+    assert upstream.requested_models == ["backup"]
+
+
+def test_group_without_a_mapped_model_is_refused(create_caller, upstream, services):
+    with pytest.raises(litellm.BadRequestError, match="no_allowed_model"):
+        create_caller(models={services.models[0]: "openai/misspelled"})()
+    assert upstream.requests == []
+
+
 @pytest.mark.parametrize("group", ["alias", "backup"])
 def test_alias_and_fallback_into_the_group_are_routed(create_caller, upstream, services, group):
     upstream.handlers["backup"] = reply_with_error(503)
@@ -124,7 +161,9 @@ def test_alias_and_fallback_into_the_group_are_routed(create_caller, upstream, s
         {"allowed_models": ["model-05"]},
     ],
 )
-def test_refused_request_reaches_no_upstream(create_caller, upstream, metadata):
+@pytest.mark.parametrize("group", ["auto", "alias"])
+def test_refused_request_reaches_no_upstream(create_caller, upstream, metadata, group):
+    call_router = create_caller(model_group_alias={"alias": "auto"}, fallbacks=[{group: ["backup"]}])
     with pytest.raises(litellm.BadRequestError) as caught:
-        create_caller(fallbacks=[{"auto": ["backup"]}])(MARKER, metadata=metadata)
+        call_router(MARKER, group, metadata.copy())
     assert upstream.requests == [] and MARKER not in str(caught.value)

@@ -6,14 +6,12 @@ from typing import Annotated, Any
 import msgspec
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.integrations.context_size import BYTES_PER_TOKEN
+from fedrouter.integrations.context_size import estimate_extra_token_count
 from fedrouter.integrations.gateway.upstream import JsonObject
 from fedrouter.integrations.text_router import FIELD_NAME, check_option_location
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.request_decoding import decode_json
 
-# These definitions become part of the prompt.
-_PROMPT_FIELDS = ("tools", "functions", "response_format")
 _DEFAULT_OPTIONS = RouteOptions()
 _NULL = msgspec.Raw(b"null")
 
@@ -45,17 +43,10 @@ def decode_chat_request(body: bytes) -> ChatRequest:
     document.pop(FIELD_NAME, None)
     if not (model := _decode_field(document, "model", str)):
         raise InvalidInputError('the request needs "model"')
-    output_token_count = _decode_field(document, "max_completion_tokens", int) or _decode_field(
-        document, "max_tokens", int
-    )
-    definition_size = sum(len(document.get(name, b"")) for name in _PROMPT_FIELDS)
-    return ChatRequest(
-        document,
-        model,
-        bool(_decode_field(document, "stream", bool)),
-        options,
-        max(output_token_count or 0, 0) + definition_size // BYTES_PER_TOKEN,
-    )
+    # JSON Schema, and so the OpenAI API, takes 100.0 for an integer.
+    limit = _decode_field(document, "max_completion_tokens", float) or _decode_field(document, "max_tokens", float)
+    extra_token_count = estimate_extra_token_count(limit or 0, lambda name: len(document.get(name, b"")))
+    return ChatRequest(document, model, bool(_decode_field(document, "stream", bool)), options, extra_token_count)
 
 
 def _decode_field(document: JsonObject, name: str, field_type: type[Any]) -> Any:
