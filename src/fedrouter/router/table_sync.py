@@ -17,7 +17,8 @@ from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableErro
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.proofs import TableProof
-from fedrouter.policy.table import RoutingTable
+from fedrouter.formats.table import decode_table
+from fedrouter.router.audit.durability import SegmentFlusher
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.locks import open_private_file, try_lock_file
 from fedrouter.router.settings import NodeSettings
@@ -67,6 +68,9 @@ class TableFollower:
                     break
                 self.lock_file = self.lock_file or open_private_file(self._settings.data_directory / "sync.lock")
                 if poll_thread is not None or try_lock_file(self.lock_file):
+                    if poll_thread is None:
+                        run_flusher = SegmentFlusher(self._settings.data_directory).run
+                        threading.Thread(target=run_flusher, args=[self._stop_event], daemon=True).start()
                     if poll_thread is None or not poll_thread.is_alive():
                         poll_thread = threading.Thread(target=self._follow, name="fedrouter-poll", daemon=True)
                         poll_thread.start()

@@ -1,6 +1,7 @@
 import base64
 import errno
 import json
+import os
 import shutil
 import stat
 
@@ -12,12 +13,12 @@ from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, Re
 from fedrouter.policy import kernels, reference
 from fedrouter.policy.blend import Blend, BlendHeader, apply_blend
 from fedrouter.policy.table import RoutingTable
-from fedrouter.router.audit import writer
+from fedrouter.router.audit import durability, writer
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
-from fedrouter.router.audit.segments import HEADER_SIZE, list_segments
+from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
 from fedrouter.router.table_loader import load_served_table
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
@@ -138,6 +139,91 @@ def test_power_loss_leaves_a_visible_gap(open_router, replay, directory, tmp_pat
         file.truncate(HEADER_SIZE + 6 * RECORD_SIZE + 100)
     report = replay()
     assert (report.replayed_count, get_gaps(report)) == (6, [(6, None, "crash")])
+
+
+@pytest.fixture
+def synced_sizes(monkeypatch):
+    """Maps an inode to the file's size at its last fsync."""
+    sizes, sync_file = {}, os.fsync
+
+    def record_size(descriptor):
+        status = os.fstat(descriptor)
+        sync_file(descriptor)
+        sizes[status.st_ino] = status.st_size
+
+    monkeypatch.setattr(os, "fsync", record_size)
+    return sizes
+
+
+def write_two_segments(publisher, open_router, directory):
+    """Return the paths of two segments with 10 records each, as their running writer leaves them."""
+    with open_router() as router:
+        router.route_batch(create_embeddings(10))
+        publisher.publish_table(6)
+        wait_until(lambda: router.table.version == 6)
+        router.route_batch(create_embeddings(10))
+        paths = [segment.get_path(directory) for segment in list_segments(directory)]
+        content = paths[1].read_bytes()
+    paths[1].write_bytes(content)
+    return paths
+
+
+def test_stream_is_durable_before_its_first_decision_returns(synced_sizes, open_router, directory, monkeypatch):
+    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 3600)
+    open_router().route(create_embeddings(1)[0])
+    path = list_segments(directory)[0].get_path(directory)
+    assert synced_sizes[path.stat().st_ino] == HEADER_SIZE
+    assert path.parent.stat().st_ino in synced_sizes
+
+
+def test_open_and_rotated_segments_are_flushed(synced_sizes, open_router, directory, monkeypatch):
+    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 0.05)
+    router = open_router(audit_size_mib=4)
+    for _ in range(3):
+        for _ in range(3):
+            router.route_batch(create_embeddings(120))
+        statuses = [path.stat() for path in (directory / "audit").iterdir()]
+        wait_until(lambda expected=statuses: all(synced_sizes.get(s.st_ino) == s.st_size for s in expected))
+    assert len(statuses) == 5
+
+
+@pytest.mark.parametrize("content", [b"", b"FRAUDIT", bytes(4096)], ids=["empty", "short", "zeros"])
+def test_segment_that_never_reached_the_disk_is_a_gap(publisher, open_router, replay, directory, content):
+    first_path, second_path = write_two_segments(publisher, open_router, directory)
+    second_path.write_bytes(content)
+    report = replay()
+    assert (report.is_verified, report.replayed_count, get_gaps(report)) == (True, 10, [(10, None, "crash")])
+    with pytest.raises(NotFoundError):
+        find_record(directory, f"{report.gaps[0].stream_id}-12")
+    second_path.unlink()
+    assert get_gaps(replay()) == [(10, None, "dropped")]
+    first_path.write_bytes(content)
+    assert (replay().is_verified, get_gaps(replay())) == (True, [(0, None, "crash")])
+
+
+def test_block_that_never_reached_the_disk_is_a_gap(publisher, open_router, replay, directory):
+    with write_two_segments(publisher, open_router, directory)[1].open("r+b") as file:
+        file.seek(1024)
+        file.write(bytes(512))
+    report = replay()
+    assert (report.is_verified, report.replayed_count) == (True, 17)
+    assert get_gaps(report) == [(12, 3, "crash"), (20, None, "crash")]
+
+
+def test_ids_are_not_reused_after_the_log_and_the_clock_are_set_back(open_router, directory, monkeypatch):
+    monkeypatch.setattr(writer, "get_time_ms", lambda: 1)
+    decision_ids = set()
+    for _ in range(3):
+        with open_router() as router:
+            decision_ids.add(router.route(create_embeddings(1)[0]).decision_id)
+        shutil.rmtree(directory / "audit")
+    assert len(decision_ids) == 3
+
+
+def test_oldest_segment_is_deleted_first_after_the_clock_is_set_back(publisher, open_router, directory):
+    paths = write_two_segments(publisher, open_router, directory)
+    os.utime(paths[1], (0, 0))
+    assert [segment.first_sequence for segment in delete_old_segments(directory, paths[1].stat().st_size)] == [10]
 
 
 @pytest.mark.parametrize("policy", ["drop", "block"])

@@ -13,7 +13,7 @@ from fedrouter.errors import InvalidInputError, NotFoundError
 from fedrouter.policy.compilation import Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
 from fedrouter.router.audit.records import check_records, get_record_dtype
-from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, list_segments, read_header
+from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, list_segments, read_header
 
 _DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})")
 
@@ -37,6 +37,11 @@ def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_coun
     return records, check_records((header.first_sequence + first_index) & 0xFFFFFFFF, words)
 
 
+def find_unwritten_records(records: Array, is_intact: Array, dimension: int) -> Array:
+    """Return whether each record begins or ends in zeros, as a block does that a power loss kept from the disk."""
+    return np.asarray(~is_intact & ((records["checksum"] == 0) | (records["query"][:, dimension - 1] == 0)))
+
+
 def get_queries(records: Array, dimension: int) -> NDArray[np.float32]:
     """Return the quantized queries, as embeddings that give the same decisions again."""
     return np.asarray(records["query"][:, :dimension].astype(np.float32, order="C") - np.float32(QUERY_ZERO_POINT))
@@ -56,11 +61,13 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
         raise missing_error
     try:
         with FileIO(segments[-1].get_path(data_directory)) as file:
+            if not has_header(file):
+                raise missing_error
             header = read_header(file)
             records, is_intact = read_records(file, header, sequence - segments[-1].first_sequence, 1)
     except FileNotFoundError:
         raise missing_error from None
-    if not len(records):
+    if not len(records) or find_unwritten_records(records, is_intact, header.dimension)[0]:
         raise missing_error
     if not is_intact[0]:
         raise InvalidInputError(f"the audit record of decision_id={decision_id} is damaged", "invalid_audit_log")

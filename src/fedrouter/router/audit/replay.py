@@ -12,11 +12,12 @@ import numpy as np
 from fedrouter.errors import FedRouterError
 from fedrouter.policy import kernels
 from fedrouter.policy.table import RoutingTable
-from fedrouter.router.audit.reader import get_queries, read_records
+from fedrouter.router.audit.reader import find_unwritten_records, get_queries, read_records
 from fedrouter.router.audit.segments import (
     Segment,
     SegmentHeader,
     SegmentState,
+    has_header,
     has_writer,
     list_segments,
     read_header,
@@ -33,7 +34,7 @@ class Gap(msgspec.Struct, frozen=True):
     """Decisions without a record, from `first_sequence` on. `count` is None if it cannot be known.
 
     `rotated`: older than the log's size limit keeps. `dropped`: not written, or deleted from the middle.
-    `crash`: the writer did not close the stream. A killed process loses no record, but a failed machine can.
+    `crash`: the writer did not close the stream. A killed process loses no record, but a power loss can.
     """
 
     stream_id: str
@@ -65,10 +66,13 @@ def replay_log(data_directory: Path, load_table: TableSource) -> ReplayReport:
 
 
 def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: TableSource, report: ReplayReport) -> None:
-    next_sequence, header, is_running = 0, None, False
+    next_sequence, header, is_running, is_torn = 0, None, False, False
     for segment in segments:
         try:
             with FileIO(segment.get_path(directory)) as file:
+                if is_torn := not has_header(file):
+                    is_running = is_running or has_writer(file)
+                    continue
                 is_running, is_first = has_writer(file), header is None
                 header = read_header(file)
                 if (count := segment.first_sequence - next_sequence) > 0:
@@ -82,14 +86,14 @@ def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: Tab
             continue  # The running node has rotated it out since the listing.
         except FedRouterError as error:
             report.errors.append(str(error))
-    if header is None:
-        return
-    if header.end_sequence > next_sequence:
+    if header is not None and header.end_sequence > next_sequence:
         report.gaps.append(Gap(segment.stream_id, next_sequence, header.end_sequence - next_sequence, "dropped"))
-    if header.state == SegmentState.OPEN and not is_running:
-        report.gaps.append(Gap(segment.stream_id, max(next_sequence, header.end_sequence), None, "crash"))
-    elif header.state == SegmentState.ROTATED and list_segments(directory, segment.stream_id)[-1:] == [segment]:
-        report.gaps.append(Gap(segment.stream_id, header.end_sequence, None, "dropped"))
+        next_sequence = header.end_sequence
+    state = header and header.state
+    if (is_torn or state == SegmentState.OPEN) and not is_running:
+        report.gaps.append(Gap(segment.stream_id, next_sequence, None, "crash"))
+    elif state == SegmentState.ROTATED and list_segments(directory, segment.stream_id)[-1:] == [segment]:
+        report.gaps.append(Gap(segment.stream_id, next_sequence, None, "dropped"))
 
 
 def _replay_segment(
@@ -108,11 +112,15 @@ def _replay_segment(
         recorded["status"][recorded["status"] == kernels.STATUS_NOT_FINITE] = kernels.STATUS_ZERO_VECTOR
         _, replayed = table.decide(get_queries(records, header.dimension), records["parameters"].copy())
         is_mismatch = is_intact & (recorded.view("V16") != replayed.view("V16"))
+        is_unwritten = find_unwritten_records(records, is_intact, header.dimension)
+        is_damaged = ~is_intact & ~is_unwritten
         report.table_versions.append(table.version)
         report.replayed_count += int(is_intact.sum())
         report.mismatch_count += int(is_mismatch.sum())
-        report.damaged_count += int((~is_intact).sum())
-        indices = np.flatnonzero(is_mismatch | ~is_intact)[: _MAX_LISTED_ID_COUNT - len(report.failed_decision_ids)]
+        report.damaged_count += int(is_damaged.sum())
+        indices = np.flatnonzero(is_mismatch | is_damaged)[: _MAX_LISTED_ID_COUNT - len(report.failed_decision_ids)]
         first_sequence = segment.first_sequence + record_count
         report.failed_decision_ids += [f"{segment.stream_id}-{first_sequence + index}" for index in indices.tolist()]
+        for start, end in np.flatnonzero(np.diff(is_unwritten, prepend=False, append=False)).reshape(-1, 2).tolist():
+            report.gaps.append(Gap(segment.stream_id, first_sequence + start, end - start, "crash"))
         record_count += len(records)

@@ -61,6 +61,12 @@ class Segment(NamedTuple):
         return data_directory / "audit" / self.get_name()
 
 
+def has_header(file: FileIO) -> bool:
+    """After a power loss, a new file can be shorter than its header or hold zeros."""
+    content = os.pread(file.fileno(), HEADER_SIZE, 0)
+    return len(content) == HEADER_SIZE and any(content)
+
+
 def read_header(file: FileIO) -> SegmentHeader:
     content = os.pread(file.fileno(), HEADER_SIZE, 0)
     if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
@@ -97,7 +103,12 @@ def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
         with contextlib.suppress(FileNotFoundError):
             statuses[segment] = segment.get_path(data_directory).stat()
     total_size = sum(status.st_size for status in statuses.values())
-    for segment in sorted(statuses, key=lambda segment: statuses[segment].st_mtime_ns):
+    # Even after the clock was set back, a segment is deleted after the earlier ones of its stream.
+    write_times, latest_times = {}, dict[str, int]()
+    for segment, status in statuses.items():
+        write_time = max(status.st_mtime_ns, latest_times.get(segment.stream_id, 0))
+        write_times[segment] = latest_times[segment.stream_id] = write_time
+    for segment in sorted(statuses, key=write_times.__getitem__):
         if total_size <= max_size:
             break
         with FileIO(segment.get_path(data_directory)) as file:

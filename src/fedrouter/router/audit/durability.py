@@ -1,0 +1,54 @@
+"""Flushes the audit log to the disk in the background, which bounds what a power loss can take."""
+
+import contextlib
+import logging
+import os
+import threading
+from io import FileIO
+from pathlib import Path
+
+from fedrouter.formats.files import sync_directory
+from fedrouter.router.audit.segments import Segment, list_segments
+
+SYNC_INTERVAL_SECONDS = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class SegmentFlusher:
+    """One per node flushes the segments of all its processes, so no writer waits for the disk."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        # Stream ID -> its last flushed segment, and that segment's flushed size.
+        self._positions: dict[str, tuple[Segment, int]] = {}
+
+    def run(self, stop_event: threading.Event) -> None:
+        has_failed = False
+        while not stop_event.wait(SYNC_INTERVAL_SECONDS):
+            try:
+                self.flush_segments()
+                has_failed = False
+            except OSError as error:
+                if not has_failed:
+                    _logger.error("audit log cannot be flushed", extra={"error": str(error)})
+                has_failed = True
+
+    def flush_segments(self) -> None:
+        """Make every record durable that was written before this call."""
+        positions, has_new_segment = {}, False
+        for segment in list_segments(self._data_directory):
+            last_segment, flushed_size = self._positions.get(segment.stream_id, (None, 0))
+            if last_segment is not None and segment < last_segment:
+                continue
+            path = segment.get_path(self._data_directory)
+            with contextlib.suppress(FileNotFoundError):
+                position = segment, path.stat().st_size
+                if position != (last_segment, flushed_size):
+                    with FileIO(path) as file:
+                        os.fsync(file.fileno())
+                has_new_segment |= segment != last_segment
+                positions[segment.stream_id] = position
+        if has_new_segment:
+            sync_directory(self._data_directory / "audit")
+        self._positions = positions
