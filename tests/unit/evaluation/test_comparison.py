@@ -108,3 +108,13 @@ def test_blend_sample_is_bounded_and_independent_of_row_order(tmp_path):
     logs = [create_log(tmp_path / f"{reverse}.parquet", 3000, reverse=reverse) for reverse in (False, True)]
     first, second = (create_blend(log, TABLE.header.models, TABLE.header.embedding_space, 500) for log in logs)
     assert (len(first.quality), first.digest) == (500, second.digest)
+
+
+def test_blend_sample_keeps_a_short_calibration_run(tmp_path):
+    path = tmp_path / "log.parquet"
+    create_log(path, 20_000)
+    frame = pd.read_parquet(path)
+    frame.loc[frame.index[-30:], "model"] = "untried"
+    frame.to_parquet(path)
+    blend = create_blend(open_log(path), TABLE.header.models, TABLE.header.embedding_space, 500)
+    assert (len(blend.quality), np.count_nonzero(blend.model_indices == 1)) == (500, 30)

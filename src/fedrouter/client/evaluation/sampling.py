@@ -1,5 +1,6 @@
-"""A uniform sample of a log's queries, in bounded memory."""
+"""Samples of a log's queries, in bounded memory."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -41,6 +42,10 @@ class Rows:
         return values
 
 
+def _concatenate_rows(parts: Sequence[Rows]) -> Rows:
+    return Rows(*map(np.concatenate, zip(*(vars(part).values() for part in parts), strict=True)))
+
+
 def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> Iterator[Rows]:
     """Yield the log's rows. A row without a timestamp counts as being at the latest price."""
     for batch in source.read_batches([model.name for model in pool], space):
@@ -76,19 +81,26 @@ class RowSampler:
         """Return the sample in ascending order of key."""
         if not self._parts:
             raise InvalidLogError("the log has no usable row; `fedrouter client check` shows why")
-        rows = Rows(*map(np.concatenate, zip(*(vars(part).values() for part in self._parts), strict=True)))
+        rows = _concatenate_rows(self._parts)
         return rows.select(np.argsort(rows.keys, kind="stable")[: self._max_row_count])
 
 
 def create_blend(
     source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, max_row_count: int = BLEND_ROW_COUNT
 ) -> Blend:
-    """Sample the log. One row per query and model is kept, because repeats are not independent evidence."""
-    sampler = RowSampler(max_row_count)
+    """Sample the log. One row per query and model is kept, because repeats are not independent evidence.
+
+    Each model may claim an equal part of a quarter of the sample, so a calibration run survives in a large log.
+    """
+    sampler, model_row_count = RowSampler(max_row_count), max(max_row_count // (4 * len(pool)), 1)
+    model_samplers: defaultdict[int, RowSampler] = defaultdict(lambda: RowSampler(model_row_count))
     for rows in read_rows(source, pool, space):
         sampler.add_rows(rows)
-    rows = sampler.get_rows()
-    rows = rows.select(np.unique(rows.keys + rows.model_indices.astype(np.uint64), return_index=True)[1])
+        for index in np.unique(rows.model_indices).tolist():
+            model_samplers[index].add_rows(rows.select(rows.model_indices == index))
+    rows = _concatenate_rows([entry.get_rows() for entry in (*model_samplers.values(), sampler)])
+    indices = np.unique(rows.keys + rows.model_indices.astype(np.uint64), return_index=True)[1]
+    rows = rows.select(indices[indices <= np.sort(indices)[:max_row_count][-1]])
     price_factors = np.array([model.price_factor for model in pool])
     return Blend(
         BlendHeader(tuple(model.name for model in pool), space),
