@@ -54,3 +54,11 @@ def test_version_1_fixture_gives_the_recorded_decision_bit_for_bit():
     decision = load_table(FIXTURE_PATH).route([1, -2, 3, 4, 0, 1, -1, 2])
     assert (decision.model, decision.region, decision.is_unfamiliar) == ("b", 0, False)
     assert (decision.expected_quality, decision.expected_cost) == (0.6102579236030579, 0.015480130910873413)
+
+
+def test_version_2_fixture_gives_the_recorded_decision_bit_for_bit():
+    table = load_table(FIXTURE_PATH.with_name("table-v2.table"))
+    decision = table.route([1, -2, 3, 4, 0, 1, -1, 2])
+    assert table.data.arrays.quality_curvatures.shape == (2, 2, 3)
+    assert (decision.model, decision.region, decision.is_unfamiliar) == ("b", 0, False)
+    assert (decision.expected_quality, decision.expected_cost) == (0.7275335192680359, 0.037658680230379105)
