@@ -54,3 +54,20 @@ root mean square of the firm's fitted preferences. Same world:
 | 0.05 | 0.0373 | 58 | -0.0064 |
 | 0.1 (chosen) | 0.0395 | 59 | -0.0004 |
 | 0.2 | 0.0456 | 60 | +0.0013 |
+
+## Calibration runs
+
+No margin can both win every firm and keep the mean, because the log says nothing about untried models. Nor can any
+shared table: on `heterogeneous` with 36 full-size firms (seed 1), a router that knows the truth except for each firm's
+preferences wins 27 firms. The missing evidence is cheap, though. A preference is one number per model, and the shared
+table supplies everything else.
+
+| Router | Mean regret | Firms won | Worst firm's gain |
+|---|---|---|---|
+| Own router | 0.0775 | | |
+| Shared table | 0.0532 | 23 of 36 | |
+| Blend | 0.0368 | 35 | -0.0012 |
+| Blend, after 100 graded queries on each untried model | 0.0102 | 36 | +0.0018 |
+
+A uniform sample of 32,768 rows would keep 2 of those 100 in a log of 2 million, so each model now has a reserved part
+of the sample. The own router is not given the calibration rows.

@@ -42,3 +42,34 @@ A truly better model with 500 samples from 5 firms won 94% to 100%, except among
 of dissolved regions moved the new region's center. Down-weighting far centroids in the center gave 93%. That let one
 firm set the center of a region whose other two firms were outliers, so such regions now weigh their firms equally.
 The remaining misses had other causes: see `small-topics.md`.
+
+## Doubting only surprises
+
+The 60-firm demo's regret had risen from 0.0083 at the tag `baseline` to 0.0096. One build varies by about 5%, so we
+crossed both clients with both builders on five more worlds of that size, with three clustering seeds each. Cells are
+1,000 times the regret: the demo's world, then the mean of the five.
+
+| Builder | Baseline client | Later client |
+|---|---|---|
+| Baseline | 8.70; 10.93 | 8.43; 11.12 |
+| With the rule above | 9.24; 11.84 | 9.33; 12.09 |
+| The same without the rule | | 8.26; 10.46 |
+| With the rule for surprises only | | 8.54; 10.91 |
+
+So it was a regression of 9%, and all of it was the rule. The rule penalized every thin estimate, although most agree
+with the prior and deserve no doubt. We stored the inputs of the margins for 13 to 15 tuning worlds and their trials, and
+compared rules offline. "Residual" is the observed logit minus its prediction from all other evidence.
+
+| Doubt applies | Regret against no rule | Lucky share, worst world |
+|---|---|---|
+| Never | 0% | 9.8% |
+| Always | +12.6% | 0.1% |
+| Always, without the penalty for an upset | +3.0% | 0.4% |
+| As the samples raise the estimate by 0.1 to 0.3 / 0.2 to 0.4 | +4.7% / +2.1% | 0.2% / 1.0% |
+| At a residual of 0.5 to 1 | +2.3% | 0.2% |
+| At a residual plus one standard deviation of 0.6 to 1.1 | +4.7% | 0.1% |
+| ... of **0.8 to 1.3** (chosen) | +2.4% | 0.1% |
+| ... of 1.0 to 1.5 / 1.2 to 1.7 / 2 to 3 | +1.4% / +0.7% / 0% | 0.0% / 0.6% / 4.1% |
+
+Adding the standard deviation keeps the full rule where nothing predicts the model, so that several lucky regions
+cannot vouch for each other. We stayed two steps below the first threshold that let luck through.
