@@ -17,7 +17,7 @@ from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableErro
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.proofs import TableProof
-from fedrouter.formats.table import decode_table
+from fedrouter.policy.table import RoutingTable
 from fedrouter.router.audit.durability import SegmentFlusher
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.locks import open_private_file, try_lock_file
