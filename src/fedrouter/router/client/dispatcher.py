@@ -33,6 +33,8 @@ _MIN_TIMER_SECONDS = 0.001
 
 
 class _ActiveCall(Call[Any]):
+    __slots__ = ("attempts", "dispatcher", "future")
+
     future: "asyncio.Future[Any]"
     attempts: list[Attempt]
     dispatcher: "Dispatcher"
@@ -42,7 +44,7 @@ class _ActiveCall(Call[Any]):
             if isinstance(outcome, OSError):
                 self.record_failure(attempt.pool.node, outcome, attempt.is_reused, time.monotonic())
             else:
-                self.record_reply(attempt.pool.node, *outcome, time.monotonic())
+                self.record_reply(attempt.pool.node, outcome[0], outcome[1], time.monotonic())
         except FedRouterError as error:
             self.dispatcher.finish_call(self, error)
             return

@@ -30,14 +30,11 @@ class Call(Generic[ReplyT]):
     """Usage: until `reply` is set, start an attempt if `advance` returns a node, then wait until `wake_time` for
     an outcome and record it. Attempts that are still running at the end are abandoned."""
 
-    reply: ReplyT | None = None
-    _first_node: Node | None = None
-    _is_postponed = False
-    _retriable_nodes: tuple[Node, ...] = ()
-    _slow_nodes: tuple[Node, ...] = ()
-    _lagging_reply: Any = None
-    _lagging_deadline = 0.0
-    _error: FedRouterError | None = None
+    __slots__ = (
+        "_deadline", "_error", "_first_node", "_hedge_seconds", "_is_postponed", "_lagging_deadline", "_lagging_reply",
+        "_pool", "_retriable_nodes", "_running_nodes", "_slow_nodes", "_start_time", "_untried_nodes", "reply",
+        "request", "wake_time",
+    )  # fmt: skip
 
     def __init__(self, pool: NodePool, request: Request[ReplyT], now: float, queued_time: float | None = None) -> None:
         self._pool, self.request = pool, request
@@ -46,6 +43,14 @@ class Call(Generic[ReplyT]):
         self._hedge_seconds = pool.hedge_seconds * (1 + len(request.body) // _HEDGE_BODY_SIZE)
         self._untried_nodes = pool.nodes.copy()
         self._running_nodes: list[Node] = []
+        self._retriable_nodes: tuple[Node, ...] = ()
+        self._slow_nodes: tuple[Node, ...] = ()
+        self._first_node: Node | None = None
+        self._is_postponed = False
+        self._lagging_reply: Any = None
+        self._lagging_deadline = 0.0
+        self._error: FedRouterError | None = None
+        self.reply: ReplyT | None = None
 
     def advance(self, now: float, preferred_node: Node | None = None) -> Node | None:
         """Return the node to send the request to now, if any. Raises the call's error when no hope is left.

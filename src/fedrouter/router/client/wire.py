@@ -1,6 +1,6 @@
 """Encodes requests and parses replies. A general HTTP client would cost several times the decision itself."""
 
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, TypeVar
 from urllib.parse import urlencode
 
 import httptools
@@ -19,11 +19,13 @@ ReplyT = TypeVar("ReplyT")
 Reply = tuple[int, bytes]
 
 _MAX_PIPELINED_BODY_SIZE = 64 << 10
+_FLOAT32 = np.dtype("<f4")
+_encode_json = msgspec.json.Encoder().encode
 _DECISION_DECODER = msgspec.json.Decoder(Decision)
 _BATCH_DECODER = msgspec.json.Decoder(BatchDecision)
 
 
-class Request(NamedTuple, Generic[ReplyT]):
+class Request(msgspec.Struct, Generic[ReplyT], gc=False):
     """`is_pipelined` marks a request that is answered quickly, so that others may follow it on its connection.
     `is_node_specific` marks one that only the node with a certain audit record can answer."""
 
@@ -37,7 +39,7 @@ class Request(NamedTuple, Generic[ReplyT]):
 
 
 def create_route_request(embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
-    options = msgspec.json.encode(create_options(cost_weight, keywords))
+    options = _encode_json(create_options(cost_weight, keywords))
     body = b'{"embedding":"%b",%b' % (pybase64.b64encode(_convert_embeddings(embedding, 1).data), options[1:])
     return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER)
 
@@ -96,7 +98,7 @@ class ReplyParser:
 
 def _convert_embeddings(values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
     try:
-        array = np.ascontiguousarray(values, "<f4")
+        array = np.ascontiguousarray(values, _FLOAT32)
     except (TypeError, ValueError, OverflowError):
         raise InvalidInputError("embedding is not a rectangular array of numbers", "invalid_embedding") from None
     if array.ndim != axis_count and array.shape != (0,):
