@@ -190,10 +190,18 @@ def erase_queries(
     query_id_file: Annotated[Path | None, typer.Option(help="File with one query ID per line.")] = None,
     credentials: OptionalCredentials = None,
     cache_directory: Annotated[Path | None, typer.Option(help="The log config's cache_directory, if set.")] = None,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only report which uploads held the rows.")] = False,
+    data_directory: Annotated[
+        list[Path] | None,
+        typer.Option(exists=True, file_okay=False, help="Also erase from this routing node's files. Repeatable."),
+    ] = None,
+    blend: Annotated[
+        list[Path] | None, typer.Option(exists=True, dir_okay=False, help="Also erase from this blend. Repeatable.")
+    ] = None,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only report what holds the rows.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
+    from fedrouter.cli.client_erasure import CopyReport, check_data_directories, erase_copies
     from fedrouter.client.erasure import Identifiers, erase_rows
 
     try:
@@ -205,14 +213,23 @@ def erase_queries(
     if not any(identifiers.values()):
         raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")
     member = load_credentials(credentials) if credentials else None
+    check_data_directories(data_directory or ())
     report = erase_rows(state_directory, identifiers, member, dry_run=dry_run, cache_directory=cache_directory)
-    if report.query_count == 0:
+    copies = None
+    if data_directory or blend:
+        copies = erase_copies(state_directory, identifiers, data_directory or (), blend or (), dry_run)
+    if report.query_count == 0 and copies in (None, CopyReport()):
         raise NotFoundError(
             "no row that the ledger has read has one of these identifiers; check their spelling and the log's "
             f"query_id, client and matter columns{'' if dry_run else '. Later rows with them are withheld'}"
         )
-    fields = {**msgspec.structs.asdict(report), "uploads": [_format_release(record) for record in report.uploads]}
-    print_result(report, as_json, format_value(fields))
+    fields = msgspec.structs.asdict(report) | (msgspec.structs.asdict(copies) if copies else {})
+    text = format_value({**fields, "uploads": [_format_release(record) for record in report.uploads]})
+    if copies is None:
+        text += "\nRouting nodes and blends may hold these queries too: repeat this with --data-directory and --blend."
+    elif copies.blend_row_count + copies.served_blend_count and not dry_run:
+        text += "\nRestart the routing nodes that serve a blend: they hold its rows in memory."
+    print_result(fields, as_json, text)
 
 
 @app.command("history")

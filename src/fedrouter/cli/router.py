@@ -57,6 +57,7 @@ def serve_router(
     on_audit_failure: Annotated[
         AuditFailurePolicy, typer.Option(help="On a full disk, serve unrecorded (drop) or reply 503 (block).")
     ] = "drop",
+    feedback_retention_days: Annotated[int | None, typer.Option(help="Older feedback files are deleted.")] = None,
     tls_certificate: TlsCertificateOption = None,
     tls_key: TlsKeyOption = None,
     as_json: JsonOption = False,
@@ -82,6 +83,7 @@ def serve_router(
         max_exploration_rate=max_exploration_rate,
         blend_path=blend,
         audit_size_mib=audit_size_mib,
+        feedback_retention_days=feedback_retention_days,
         on_audit_failure=on_audit_failure,
     )
     server = RouterServer(settings, host, port, workers, token_file, create_tls_context(host, tls_certificate, tls_key))

@@ -63,6 +63,10 @@ def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
     )
 
 
+def hash_identifiers(identifiers: Identifiers) -> set[int]:
+    return {hash_identifier(kind, value) for kind, values in identifiers.items() for value in values}
+
+
 def erase_rows(
     state_directory: PathLike,
     identifiers: Identifiers,
@@ -76,7 +80,7 @@ def erase_rows(
     With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
     of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
     """
-    hashes = {hash_identifier(kind, value) for kind, values in identifiers.items() for value in values}
+    hashes = hash_identifiers(identifiers)
     if not hashes:
         raise InvalidInputError("no query ID, client or matter was given")
     store = LedgerStore(state_directory)

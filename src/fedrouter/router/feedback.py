@@ -5,7 +5,7 @@ import fcntl
 import functools
 import os
 import threading
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from io import BufferedRandom
 from pathlib import Path
 
@@ -67,6 +67,7 @@ class FeedbackLog:
 
     def __init__(self, settings: NodeSettings) -> None:
         self._data_directory = settings.data_directory
+        self._retention_days = settings.feedback_retention_days
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
         self._mutex = threading.Lock()
         self._get_header = functools.lru_cache(64)(self._load_header)
@@ -94,6 +95,13 @@ class FeedbackLog:
     def _load_header(self, version: int) -> TableHeader:
         return self._store.load_table(version)[0].header
 
+    def _delete_expired_files(self, new_path: Path) -> None:
+        if self._retention_days is not None:
+            first_kept_name = str((datetime.now(UTC) - timedelta(days=self._retention_days)).date())
+            for path in new_path.parent.glob("????-??-??.jsonl"):
+                if path.stem < first_kept_name and path != new_path:
+                    path.unlink(missing_ok=True)
+
     def _append_row(self, path: Path, row: _Row) -> None:
         create_private_directory(path.parent)
         with BufferedRandom(open_private_file(path)) as file:
@@ -102,6 +110,7 @@ class FeedbackLog:
                 index = self._get_index(path, os.fstat(file.fileno()).st_ino)
                 index.read_new_rows(file)
                 if index.size == 0:
+                    self._delete_expired_files(path)
                     sync_directory(path.parent)
                 stored_values = index.values_by_key.get((row.query_id, row.model))
                 if stored_values is None:

@@ -89,6 +89,7 @@ class Router:
         blend_path: PathLike | None = None,
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
         on_audit_failure: AuditFailurePolicy = "drop",
+        feedback_retention_days: int | None = None,
         counters: Array | None = None,
     ) -> None:
         check_type("timeout_seconds", timeout_seconds, Real)
@@ -108,6 +109,7 @@ class Router:
             blend_path=None if blend_path is None else parse_path("blend_path", blend_path),
             audit_size_mib=audit_size_mib,
             on_audit_failure=on_audit_failure,
+            feedback_retention_days=feedback_retention_days,
         )
         self._loader, self._counters = TableLoader(self._settings), counters
         self._feedback_log = FeedbackLog(self._settings)

@@ -40,6 +40,9 @@ class NodeSettings:
     blend_path: Path | None = None
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
     on_audit_failure: AuditFailurePolicy = "drop"
+    # Off by default. It bounds the disk use and the age of stored queries, but deletes acknowledged evaluations,
+    # which cannot be recomputed. Turn it on where old ones need not be uploaded. See journal/erasure-reach.md.
+    feedback_retention_days: int | None = None
 
     def __post_init__(self) -> None:
         try:
@@ -60,5 +63,8 @@ class NodeSettings:
             )
         if self.audit_size_mib < 1:
             raise InvalidInputError(f"audit_size_mib={self.audit_size_mib}, expected >= 1")
+        check_type("feedback_retention_days", self.feedback_retention_days, int | None)
+        if self.feedback_retention_days is not None and not 1 <= self.feedback_retention_days <= 36_500:
+            raise InvalidInputError(f"feedback_retention_days={self.feedback_retention_days}, expected 1 to 36500")
         if self.on_audit_failure not in ("drop", "block"):
             raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedrouter.errors import InvalidInputError, InvalidTableError
+from fedrouter.errors import InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.table import decode_table
@@ -16,6 +16,10 @@ from fedrouter.policy.table import RoutingTable
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.table_store import TableStore
 from fedrouter.transport import CoordinatorConnection
+
+
+class ErasedBlendError(NotFoundError):
+    """The stored copy of a blend is empty, because it held an erased query."""
 
 
 class TableLoader:
@@ -78,7 +82,9 @@ def load_served_table(data_directory: Path, credentials: Credentials, version: i
             raise InvalidTableError(f"coordinator sent version={data.header.version}, expected {version}")
     if not blend_digest:
         return RoutingTable(data)
-    blend = load_blend(_get_blend_path(data_directory, blend_digest))
+    if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:
+        raise ErasedBlendError(f"blend_digest={blend_digest} held an erased query, and was deleted")
+    blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")
     return RoutingTable(apply_blend(data, blend))

@@ -42,6 +42,12 @@ def find_unwritten_records(records: Array, is_intact: Array, dimension: int) -> 
     return np.asarray(~is_intact & ((records["checksum"] == 0) | (records["query"][:, dimension - 1] == 0)))
 
 
+def find_erased_records(records: Array, dimension: int) -> Array:
+    """Return whether each record has a decision for the zero vector, which only an erasure writes."""
+    is_zero = (records["query"][:, :dimension] == QUERY_ZERO_POINT).all(axis=1)
+    return np.asarray(is_zero & (records["decision"]["status"] == 0))
+
+
 def get_queries(records: Array, dimension: int) -> NDArray[np.float32]:
     """Return the quantized queries, as embeddings that give the same decisions again."""
     return np.asarray(records["query"][:, :dimension].astype(np.float32, order="C") - np.float32(QUERY_ZERO_POINT))
@@ -74,5 +80,7 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
     record = records[0]
     if record["decision"]["status"]:
         raise missing_error  # The request was refused, so this ID was never handed out.
+    if find_erased_records(records, header.dimension)[0]:
+        raise NotFoundError(f"the query of decision_id={decision_id} was erased")
     query = get_queries(records, header.dimension)[0]
     return AuditRecord(header, int(record["time_ms"]), record["parameters"], record["decision"], query)

@@ -75,3 +75,9 @@ def check_records(first_sequence: int, words: Array) -> Array:
         has_sequence = words[row, 1] == (first_sequence + row) & 0xFFFFFFFF
         is_intact[row] = has_sequence and words[row, 0] == _compute_checksum(words[row])
     return is_intact
+
+
+@njit(cache=True, error_model="numpy")
+def update_checksums(words: Array) -> None:
+    for row in range(len(words)):
+        words[row, 0] = _compute_checksum(words[row])

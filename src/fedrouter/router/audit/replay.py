@@ -1,6 +1,7 @@
 """`audit replay`: recomputes every recorded decision from the signed tables, and finds the gaps of the log."""
 
 import itertools
+import os
 from collections.abc import Callable, Iterable
 from io import FileIO
 from pathlib import Path
@@ -11,9 +12,12 @@ import numpy as np
 
 from fedrouter.errors import FedRouterError
 from fedrouter.policy import kernels
+from fedrouter.policy.compilation import Array
 from fedrouter.policy.table import RoutingTable
-from fedrouter.router.audit.reader import find_unwritten_records, get_queries, read_records
+from fedrouter.router.audit.reader import find_erased_records, find_unwritten_records, get_queries, read_records
+from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.segments import (
+    HEADER_SIZE,
     Segment,
     SegmentHeader,
     SegmentState,
@@ -22,25 +26,28 @@ from fedrouter.router.audit.segments import (
     list_segments,
     read_header,
 )
+from fedrouter.router.table_loader import ErasedBlendError
 
 _CHUNK_RECORD_COUNT = 4096
 _MAX_LISTED_ID_COUNT = 20
 
 # Table version and blend digest ("" for none) -> the table as it was served.
 TableSource = Callable[[int, str], RoutingTable]
+GapCause = Literal["rotated", "dropped", "erased", "crash"]
 
 
 class Gap(msgspec.Struct, frozen=True):
     """Decisions without a record, from `first_sequence` on. `count` is None if it cannot be known.
 
     `rotated`: older than the log's size limit keeps. `dropped`: not written, or deleted from the middle.
+    `erased`: `client erase` has removed the query, or the blend that the decision used.
     `crash`: the writer did not close the stream. A killed process loses no record, but a power loss can.
     """
 
     stream_id: str
     first_sequence: int
     count: int | None
-    cause: Literal["rotated", "dropped", "crash"]
+    cause: GapCause
 
 
 class ReplayReport(msgspec.Struct):
@@ -80,8 +87,7 @@ def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: Tab
                         Gap(segment.stream_id, next_sequence, count, "rotated" if is_first else "dropped")
                     )
                 next_sequence = max(segment.first_sequence, header.end_sequence)
-                table = load_table(header.table_version, header.blend_digest)
-                next_sequence = segment.first_sequence + _replay_segment(file, segment, header, table, report)
+                next_sequence = segment.first_sequence + _replay_segment(file, segment, header, load_table, report)
         except FileNotFoundError:
             continue  # The running node has rotated it out since the listing.
         except FedRouterError as error:
@@ -97,9 +103,15 @@ def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: Tab
 
 
 def _replay_segment(
-    file: FileIO, segment: Segment, header: SegmentHeader, table: RoutingTable, report: ReplayReport
+    file: FileIO, segment: Segment, header: SegmentHeader, load_table: TableSource, report: ReplayReport
 ) -> int:
     """Return the record count."""
+    try:
+        table = load_table(header.table_version, header.blend_digest)
+    except ErasedBlendError:
+        record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // get_record_dtype(header.dimension).itemsize
+        report.gaps.append(Gap(segment.stream_id, segment.first_sequence, record_count, "erased"))
+        return record_count
     if (header.dimension, header.first_sequence) != (table.embedding_space.dimension, segment.first_sequence):
         raise FedRouterError(f"the header of audit segment {file.name} contradicts its name or its table")
     record_count = 0
@@ -111,16 +123,19 @@ def _replay_segment(
         # A query with NaN has no quantized form, and is recorded as the zero vector.
         recorded["status"][recorded["status"] == kernels.STATUS_NOT_FINITE] = kernels.STATUS_ZERO_VECTOR
         _, replayed = table.decide(get_queries(records, header.dimension), records["parameters"].copy())
-        is_mismatch = is_intact & (recorded.view("V16") != replayed.view("V16"))
+        is_erased = is_intact & find_erased_records(records, header.dimension)
+        is_mismatch = is_intact & ~is_erased & (recorded.view("V16") != replayed.view("V16"))
         is_unwritten = find_unwritten_records(records, is_intact, header.dimension)
         is_damaged = ~is_intact & ~is_unwritten
         report.table_versions.append(table.version)
-        report.replayed_count += int(is_intact.sum())
+        report.replayed_count += int((is_intact & ~is_erased).sum())
         report.mismatch_count += int(is_mismatch.sum())
         report.damaged_count += int(is_damaged.sum())
         indices = np.flatnonzero(is_mismatch | is_damaged)[: _MAX_LISTED_ID_COUNT - len(report.failed_decision_ids)]
         first_sequence = segment.first_sequence + record_count
         report.failed_decision_ids += [f"{segment.stream_id}-{first_sequence + index}" for index in indices.tolist()]
-        for start, end in np.flatnonzero(np.diff(is_unwritten, prepend=False, append=False)).reshape(-1, 2).tolist():
-            report.gaps.append(Gap(segment.stream_id, first_sequence + start, end - start, "crash"))
+        masks: dict[GapCause, Array] = {"crash": is_unwritten, "erased": is_erased}
+        for cause, is_gap in masks.items():
+            for start, end in np.flatnonzero(np.diff(is_gap, prepend=False, append=False)).reshape(-1, 2).tolist():
+                report.gaps.append(Gap(segment.stream_id, first_sequence + start, end - start, cause))
         record_count += len(records)

@@ -1,0 +1,66 @@
+"""The part of `fedrouter client erase` that joins the ledger with the files of routing nodes."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.erased_queries import ErasedQueries
+from fedrouter.client.erasure import Identifiers, hash_identifiers
+from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.errors import NotFoundError
+from fedrouter.router import erasure
+
+
+class CopyReport(msgspec.Struct):
+    """`served_blend_count` counts the blends that nodes had stored for replay."""
+
+    feedback_row_count: int = 0
+    audit_record_count: int = 0
+    served_blend_count: int = 0
+    blend_row_count: int = 0
+
+
+def check_data_directories(data_directories: Sequence[Path]) -> None:
+    for directory in data_directories:
+        if not any((directory / name).is_dir() for name in ("tables", "audit", "feedback")):
+            raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
+
+
+def erase_copies(
+    state_directory: Path,
+    identifiers: Identifiers,
+    data_directories: Sequence[Path],
+    blend_paths: Sequence[Path],
+    dry_run: bool,
+) -> CopyReport:
+    """Remove the queries with `identifiers`, and those of all earlier erasures, from the given nodes and blends."""
+    store, report = LedgerStore(state_directory), CopyReport()
+    with store.hold_lock():
+        ledger = store.load_ledger()
+    queries = ErasedQueries(ledger, {*ledger.header.erased_hashes, *hash_identifiers(identifiers)})
+
+    def has_identifier(row: erasure.FeedbackRow) -> bool:
+        return queries.has_identifier({"query_id": row.query_id, "client": row.client, "matter": row.matter})
+
+    def decode_embedding(row: erasure.FeedbackRow) -> NDArray[np.float32]:
+        return np.frombuffer(row.embedding, np.float32)[None].copy()
+
+    def is_erased(row: erasure.FeedbackRow) -> bool:
+        return has_identifier(row) or bool(queries.match_embeddings(decode_embedding(row))[0])
+
+    for directory in data_directories:
+        for *_, row in erasure.read_feedback_rows(directory):
+            if has_identifier(row):
+                queries.add_embeddings(decode_embedding(row))
+    for path in blend_paths:
+        report.blend_row_count += erasure.erase_blend_rows(path, queries.match_embeddings, dry_run)
+    for directory in data_directories:
+        report.audit_record_count += erasure.erase_audit_queries(directory, queries.match_embeddings, dry_run)
+        report.served_blend_count += erasure.erase_served_blends(directory, queries.match_embeddings, dry_run)
+    # Last, because only these rows link a query that the ledger has not read to its identifiers.
+    for directory in data_directories:
+        report.feedback_row_count += erasure.erase_feedback_rows(directory, is_erased, dry_run)
+    return report

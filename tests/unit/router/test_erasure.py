@@ -1,0 +1,88 @@
+"""`client erase` reaches the feedback, the audit log and the blends of a running node."""
+
+import json
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+import fedrouter
+from fedrouter.client.logs import open_log
+from fedrouter.errors import NotFoundError
+from fedrouter.policy.blend import Blend, BlendHeader, load_blend
+from fedrouter.policy.reference import quantize_embeddings
+from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.table_loader import load_served_table
+from tests.support.client_logs import MODELS, create_rows
+from tests.support.cluster import run_command
+
+ROWS = create_rows(200)
+ROWS.client[:3] = "Acme"
+NEW_EMBEDDINGS = create_rows(2, seed=1).embedding
+
+
+@pytest.fixture
+def erase_client(publisher, tmp_path):
+    publisher.publish_table(5, models=MODELS)
+    fedrouter.summarize_log(ROWS, firm_id="firm", models=MODELS, state_directory=tmp_path / "state")
+    options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data", "--client", "acme"
+    return lambda *arguments: json.loads(run_command("client", "erase", *options, *arguments, "--json").stdout)
+
+
+def replay_directory(publisher, directory):
+    report = replay_log(directory, lambda *key: load_served_table(directory, publisher.credentials, *key))
+    gaps = [(gap.first_sequence, gap.count, gap.cause) for gap in report.gaps]
+    return report.is_verified, report.replayed_count, gaps
+
+
+def test_erasure_removes_feedback_rows_and_audited_queries(erase_client, open_router, publisher, tmp_path):
+    router, directory = open_router(), tmp_path / "data"
+    ids = [router.route(embedding).decision_id for embedding in (*ROWS.embedding[:10], *NEW_EMBEDDINGS)]
+    # Index 0 is known only by its embedding, and index 10, which the ledger has not read, only by its label.
+    for index, client in ((0, None), (5, "Beta"), (10, "Acme")):
+        router.record_feedback(ids[index], quality=1, cost=0.01, client=client)
+    queries = [(find_record(directory, entry).query + 128).astype(np.uint8).tobytes() for entry in ids]
+
+    def find_stored_queries():
+        content = b"".join(path.read_bytes() for path in (directory / "audit").iterdir())
+        return [index for index, query in enumerate(queries) if query in content]
+
+    preview = erase_client("--dry-run")
+    assert find_stored_queries() == list(range(12))
+    for report in (preview, erase_client()):
+        assert (report["query_count"], report["feedback_row_count"], report["audit_record_count"]) == (3, 2, 4)
+    assert find_stored_queries() == [3, 4, 5, 6, 7, 8, 9, 11]
+    with pytest.raises(NotFoundError, match="erased"):
+        router.record_feedback(ids[1], quality=1, cost=0.01)
+    router.record_feedback(router.route(ROWS.embedding[20]).decision_id, quality=1, cost=0.01)
+    log = open_log(directory / "feedback")
+    assert sum(len(batch.cost) for batch in log.read_batches(MODELS, publisher.tables[5].embedding_space)) == 2
+    assert replay_directory(publisher, directory) == (True, 9, [(0, 3, "erased"), (10, 1, "erased")])
+
+
+def test_erasure_rewrites_a_blend_and_empties_its_stored_copy(erase_client, open_router, publisher, tmp_path):
+    header, path = BlendHeader(MODELS, publisher.tables[5].embedding_space), tmp_path / "firm.blend"
+    queries = quantize_embeddings(ROWS.embedding.astype("f4"))
+    Blend(header, queries, np.zeros(200, "u1"), ROWS.quality.astype("f4"), ROWS.cost.astype("f4")).save(path)
+    with open_router(blend_path=path) as router:
+        router.route_batch(NEW_EMBEDDINGS)
+    report = erase_client("--blend", path)
+    assert (report["blend_row_count"], report["served_blend_count"]) == (3, 1)
+    np.testing.assert_array_equal(load_blend(path).queries, queries[3:])
+    with open_router(blend_path=path) as router:
+        router.route(NEW_EMBEDDINGS[0])
+    assert not any(queries[0].tobytes() in entry.read_bytes() for entry in (tmp_path / "data/blends").iterdir())
+    assert replay_directory(publisher, tmp_path / "data") == (True, 1, [(0, 2, "erased")])
+
+
+@pytest.mark.parametrize(("retention_days", "expected_ages"), [(None, [40, 20, 0]), (30, [20, 0])])
+def test_feedback_files_expire_only_with_a_retention(open_router, publisher, tmp_path, retention_days, expected_ages):
+    publisher.publish_table(5)
+    router, directory = open_router(feedback_retention_days=retention_days), tmp_path / "data/feedback"
+    names = {age: f"{(datetime.now(UTC) - timedelta(days=age)).date()}.jsonl" for age in (40, 20, 0)}
+    directory.mkdir()
+    for age in (40, 20):
+        (directory / names[age]).touch()
+    router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)
+    assert sorted(path.name for path in directory.iterdir()) == [names[age] for age in expected_ages]
