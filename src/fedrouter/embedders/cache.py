@@ -36,10 +36,12 @@ def erase_cached_embeddings(directory: Path, hashes: Iterable[int]) -> None:
     """Delete from the cache in `directory`, if there is one, the vectors recorded with an identifier in `hashes`."""
     if (directory / FILE_NAME).exists():
         with _open_database(directory / FILE_NAME) as connection, connection:
-            connection.executemany(
-                "DELETE FROM embeddings WHERE key IN (SELECT key FROM identifiers WHERE hash = ?)",
-                ((value.to_bytes(8),) for value in hashes),
-            )
+            query = "SELECT key FROM identifiers WHERE hash = ?"
+            keys = {key for value in hashes for (key,) in connection.execute(query, (value.to_bytes(8),))}
+            connection.executemany("DELETE FROM embeddings WHERE key = ?", ((key,) for key in keys))
+            # A key is a hash of the text, so a remaining one would confirm a guess of the erased text.
+            connection.create_function("is_erased", 1, keys.__contains__)
+            connection.execute("DELETE FROM identifiers WHERE is_erased(key)")
 
 
 @contextmanager

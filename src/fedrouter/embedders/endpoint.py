@@ -4,7 +4,7 @@ import asyncio
 import functools
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -29,6 +29,13 @@ RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0, 15.0)
 MAX_RETRY_AFTER_SECONDS = 60
 # A live query waits for the async form, so it retries only briefly.
 ASYNC_RETRY_DELAYS_SECONDS = (0.05,)
+# How OpenAI and vLLM, llama.cpp, and Text Embeddings Inference report an input above the model's limit.
+_LENGTH_ERROR_MARKERS = (b"context length", b"context size", b"too large to process", b"must have less than")
+_MIN_SHORTENED_LENGTH = 32
+
+
+class _InputTooLongError(EmbedderError):
+    """A self-hosted model often takes only 512 tokens, which is far below `max_bytes`."""
 
 
 class _Embedding(msgspec.Struct):
@@ -77,11 +84,11 @@ class EndpointEmbedder(Embedder):
     def _start_vectors(self, texts: list[str]) -> PendingVectors:
         if len(texts) == 1:
             return functools.partial(self._read_vectors, texts, self._start_request(texts))
-        return functools.partial(self._compute_vectors_async, texts)
+        return functools.partial(self._send_requests_async, _split_requests(texts))
 
-    async def _compute_vectors_async(self, texts: list[str]) -> list[NDArray[np.float32]]:
+    async def _send_requests_async(self, requests: Iterable[list[str]]) -> list[NDArray[np.float32]]:
         vectors = []
-        for inputs in _split_requests(texts):
+        for inputs in requests:
             vectors += await self._read_vectors(inputs, self._start_request(inputs))
         return vectors
 
@@ -93,7 +100,9 @@ class EndpointEmbedder(Embedder):
                 response = self._client.post(self._url, content=self._encode_request(texts))
                 retry_after = response.headers.get("retry-after", "")
                 retry_after_seconds = int(retry_after) if retry_after.isdecimal() else 0
-                return self._decode_reply(response.status_code, response.content, len(texts))
+                return self._decode_reply(response.status_code, response.content, texts)
+            except _InputTooLongError:
+                return [vector for inputs in _shorten_request(texts) for vector in self._send_request(inputs)]
             except (httpx.RequestError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
         raise failure
@@ -108,7 +117,9 @@ class EndpointEmbedder(Embedder):
                 reply = self._start_request(texts)
             try:
                 body = await reply.read_body()
-                return self._decode_reply(reply.status, body, len(texts))
+                return self._decode_reply(reply.status, body, texts)
+            except _InputTooLongError:
+                return await self._send_requests_async(_shorten_request(texts))
             except (TransferError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
             finally:
@@ -125,8 +136,11 @@ class EndpointEmbedder(Embedder):
         # `dimensions` is not sent: many servers refuse it, and it is defined as the truncation that `Embedder` does.
         return msgspec.json.encode({"model": self._model, "input": texts, "encoding_format": "base64"})
 
-    def _decode_reply(self, status: int, body: bytes, text_count: int) -> list[NDArray[np.float32]]:
+    def _decode_reply(self, status: int, body: bytes, texts: list[str]) -> list[NDArray[np.float32]]:
         # The body of an error reply can quote the input, so only the status is reported.
+        is_length_error = status >= 400 and any(marker in body for marker in _LENGTH_ERROR_MARKERS)
+        if is_length_error and max(map(len, texts)) > _MIN_SHORTENED_LENGTH:
+            raise _InputTooLongError(f"http_status={status}")
         if status in (408, 409, 429) or status >= 500:
             raise RetryLaterError(f"http_status={status}")
         if not 200 <= status < 300:
@@ -136,11 +150,11 @@ class EndpointEmbedder(Embedder):
             )
         try:
             entries = sorted(_decode_reply_body(body).data, key=lambda entry: entry.index)
-            if [entry.index for entry in entries] == list(range(text_count)):
+            if [entry.index for entry in entries] == list(range(len(texts))):
                 return [_decode_vector(entry.embedding) for entry in entries]
         except (msgspec.DecodeError, ValueError):
             pass
-        raise EmbedderError(f"{self._name} did not return one embedding for each of {text_count} inputs")
+        raise EmbedderError(f"{self._name} did not return one embedding for each of {len(texts)} inputs")
 
 
 def _get_environment_proxy(url: URL) -> URL | None:
@@ -153,6 +167,11 @@ def _get_environment_proxy(url: URL) -> URL | None:
 
 def _decode_vector(embedding: bytes | list[float]) -> NDArray[np.float32]:
     return np.frombuffer(embedding, "<f4") if isinstance(embedding, bytes) else np.array(embedding, np.float32)
+
+
+def _shorten_request(texts: list[str]) -> list[list[str]]:
+    """A text is halved only when it fails alone, so that its vector does not depend on the other inputs."""
+    return [[text] for text in texts] if len(texts) > 1 else [[texts[0][: len(texts[0]) // 2]]]
 
 
 def _split_requests(texts: list[str]) -> Iterator[list[str]]:
