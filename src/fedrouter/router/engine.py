@@ -40,7 +40,7 @@ class DecisionEngine:
 
     def __init__(self, settings: NodeSettings, state: SharedState, loader: TableLoader, counters: Array) -> None:
         self._settings = settings
-        self._words = state.words
+        self._state = state
         self._loader = loader
         self._counters = counters
         self.audit_writer = AuditWriter(settings)
@@ -55,7 +55,7 @@ class DecisionEngine:
 
         Call this after receiving a request. Then no process of the node has served a higher version before.
         """
-        table, version = self._table, self._words[ACTIVE_VERSION]
+        table, version = self._table, self._state.get_word(ACTIVE_VERSION)
         if table is not None and table.version >= version:
             return table
         if version == 0:

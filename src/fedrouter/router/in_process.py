@@ -48,7 +48,7 @@ class _NodeMember:
 
     def __init__(self, settings: NodeSettings, loader: TableLoader, counters: Array | None) -> None:
         self._pid = os.getpid()
-        self._state = SharedState(settings.data_directory)
+        self._state = SharedState(settings)
         self.follower = TableFollower(settings, self._state, loader.prepare_table)
         counters = create_counters(1)[0] if counters is None else counters
         self.engine = DecisionEngine(settings, self._state, loader, counters)
@@ -62,8 +62,7 @@ class _NodeMember:
             return
         # A forked child only gives up its copies of the parent's locks.
         self.engine.audit_writer.abandon_segment()
-        if self.follower.lock_file is not None:
-            self.follower.lock_file.close()
+        self.follower.close_lock_files()
 
 
 class Router:

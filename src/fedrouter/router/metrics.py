@@ -24,19 +24,25 @@ _COUNTERS = {
 
 class _NodeCollector(Collector):
     def __init__(self, rows: counters.Array, state: SharedState, table: RoutingTable | None) -> None:
-        self._rows, self._words, self._table = rows, state.words, table
+        self._rows, self._get_word, self._table = rows, state.get_word, table
 
     def collect(self) -> Iterator[Metric]:
         totals, table = self._rows.sum(axis=0), self._table
         for index, (name, description) in _COUNTERS.items():
             yield CounterMetricFamily(_PREFIX + name, description, int(totals[index]))
         yield CounterMetricFamily(
-            _PREFIX + "sync_failures", "Polls that failed, and tables refused.", self._words[SYNC_FAILURE_COUNT]
+            _PREFIX + "sync_failures",
+            "Polls that failed, and tables refused.",
+            self._get_word(SYNC_FAILURE_COUNT),
         )
         for name, description, value in (
             ("ready", "1 if the node has a table that it may serve.", table is not None),
             ("table_version", "The version served: its publication time in Unix ms.", table.version if table else 0),
-            ("last_sync_timestamp_seconds", "Latest answer of a coordinator.", self._words[LAST_CONTACT_MS] / 1000),
+            (
+                "last_sync_timestamp_seconds",
+                "Latest answer of a coordinator.",
+                self._get_word(LAST_CONTACT_MS) / 1000,
+            ),
             ("workers", "Configured worker processes.", len(self._rows)),
         ):
             yield GaugeMetricFamily(_PREFIX + name, description, float(value))

@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import os
-import socket
 import ssl
 from pathlib import Path
 
@@ -52,13 +51,13 @@ class RouterServer:
             raise ConflictError(f"another routing node is serving from data_directory={str(directory)!r}")
         self.token_path = token_path or directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
-        self._state = SharedState(directory)
+        self._state = SharedState(settings)
         self._loader = TableLoader(settings)
         self._follower = TableFollower(settings, self._state, self._loader.prepare_table)
         self._counters = create_counters(worker_count)
         warm_up_kernels(is_http_server=True)
-        # The supervisor keeps every listener open, so connections to a killed worker wait for its replacement.
-        self._listeners: list[socket.socket] = bind_listeners(host, port, worker_count)
+        # The supervisor keeps the socket open, so connections wait while a killed worker is replaced.
+        self._listeners = bind_listeners(host, port, worker_count)
         authority = f"[{host}]" if ":" in host else host
         self.url = f"{'https' if tls_context else 'http'}://{authority}:{self._listeners[0].getsockname()[1]}"
 

@@ -7,6 +7,7 @@ Invariants:
 - The first version becomes active only after the second floor was found or the coordinator has answered.
 """
 
+import fcntl
 import logging
 import random
 import threading
@@ -36,7 +37,7 @@ _logger = logging.getLogger(__name__)
 
 
 class TableFollower:
-    """Any number of processes may run a follower for one data directory. The holder of a file lock does the work."""
+    """Any number of processes may run a follower for one data directory. The holder of the locks does the work."""
 
     def __init__(
         self, settings: NodeSettings, state: SharedState, prepare_table: Callable[[RoutingTable], None]
@@ -44,11 +45,11 @@ class TableFollower:
         """`prepare_table` is called with each stored table before it becomes active, and may refuse it."""
         self._prepare_table = prepare_table
         self._settings = settings
-        self._words = state.words
+        self._state = state
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
         self._floors = open_floors(settings)
         self._connection = CoordinatorConnection(settings.credentials, retry_seconds=0)
-        self.lock_file: FileIO | None = None
+        self._lock_files: list[FileIO] = []
         self._stop_event = threading.Event()
         # Held while the directory or the shared words change, so that nothing changes after `stop` returns.
         self._mutex = threading.Lock()
@@ -66,8 +67,7 @@ class TableFollower:
             with self._mutex:
                 if self._stop_event.is_set():
                     break
-                self.lock_file = self.lock_file or open_private_file(self._settings.data_directory / "sync.lock")
-                if poll_thread is not None or try_lock_file(self.lock_file):
+                if poll_thread is not None or self._try_locks():
                     if poll_thread is None:
                         run_flusher = SegmentFlusher(self._settings.data_directory).run
                         threading.Thread(target=run_flusher, args=[self._stop_event], daemon=True).start()
@@ -80,11 +80,23 @@ class TableFollower:
             self._connection.close()
 
     def stop(self) -> None:
-        """Release the lock at once. A poll in progress ends in the background, and its reply is discarded."""
+        """Release the locks at once. A poll in progress ends in the background, and its reply is discarded."""
         with self._mutex:
             self._stop_event.set()
-            if self.lock_file is not None:
-                self.lock_file.close()
+            self.close_lock_files()
+
+    def close_lock_files(self) -> None:
+        """Close this process's copies of the lock files, as a forked child must do with its parent's."""
+        while self._lock_files:
+            self._lock_files.pop().close()
+
+    def _try_locks(self) -> bool:
+        """Take both follower locks, or neither."""
+        self._lock_files = self._lock_files or list(map(open_private_file, self._state.follower_lock_paths))
+        if all(map(try_lock_file, self._lock_files)):
+            return True
+        fcntl.flock(self._lock_files[0], fcntl.LOCK_UN)
+        return False
 
     def _follow(self) -> None:
         with self._mutex:
@@ -109,8 +121,8 @@ class TableFollower:
         self._floor_proof = max(proofs, key=lambda proof: proof.version, default=None)
         # Without the first floor, any stored table may have been served, even one that is now damaged.
         floor_versions = [proof.version for proof in proofs] + (versions if first_proof is None else [])
-        self._min_version = max([self._words[ACTIVE_VERSION], *floor_versions])
-        self._is_confirmed = second_proof is not None or self._words[ACTIVE_VERSION] > 0
+        self._min_version = max([self._state.get_word(ACTIVE_VERSION), *floor_versions])
+        self._is_confirmed = second_proof is not None or self._state.get_word(ACTIVE_VERSION) > 0
         for version in (version for version in versions if version >= self._min_version):
             try:
                 table = self._store.load_table(version)
@@ -141,7 +153,7 @@ class TableFollower:
         with self._mutex:
             if self._stop_event.is_set():
                 return
-            self._words[LAST_CONTACT_MS] = get_time_ms()
+            self._state.set_word(LAST_CONTACT_MS, get_time_ms())
             if table is not None:
                 self._activate_table(table)
                 self._table, self._is_confirmed = table, True
@@ -168,8 +180,8 @@ class TableFollower:
         for floor in self._floors:
             floor.raise_to(table.proof)
         self._min_version = version
-        if version > self._words[ACTIVE_VERSION]:
-            self._words[ACTIVE_VERSION] = version
+        if version > self._state.get_word(ACTIVE_VERSION):
+            self._state.set_word(ACTIVE_VERSION, version)
             _logger.info("table activated", extra={"table_version": version})
 
     def _delete_old_files(self) -> None:
@@ -181,7 +193,9 @@ class TableFollower:
                 return
             self._directory_change_times = change_times
             segments = delete_old_segments(self._settings.data_directory, self._settings.audit_size_mib << 20)
-            self._store.delete_old_tables({self._words[ACTIVE_VERSION], *(entry.table_version for entry in segments)})
+            self._store.delete_old_tables(
+                {self._state.get_word(ACTIVE_VERSION), *(entry.table_version for entry in segments)}
+            )
         except OSError as error:
             self._count_failure(error)
 
@@ -191,7 +205,7 @@ class TableFollower:
                 self._count_failure(error)
 
     def _count_failure(self, error: FedRouterError | OSError) -> None:
-        self._words[SYNC_FAILURE_COUNT] += 1
+        self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
         if type(error) is not type(self.last_error):
             _logger.warning("table sync failed", extra={"error": str(error)})
         self.last_error = error

@@ -1,7 +1,9 @@
 """Real routing nodes that are killed, paused, stopped and overloaded."""
 
 import asyncio
+import collections
 import concurrent.futures
+import contextlib
 import json
 import signal
 import socket
@@ -74,6 +76,33 @@ def test_killed_supervisor_leaves_no_worker_and_restart_needs_no_coordinator(pub
     wait_until(lambda: all(map(has_exited, children)))
     node.start().wait_for_version(5)
     assert find_record(node.data_directory, decision_id).header.table_version == 5
+
+
+def test_connections_are_spread_over_workers_and_avoid_a_paused_one(publisher, start_node):
+    publisher.publish_table(5)
+    node = start_node("--workers=3").wait_for_version(5)
+    wait_until(lambda: node.get_metric("worker_starts_total") == 3)
+    request = encode_request(node)
+
+    def open_connections(stack, count):
+        """Return the number of connections that each worker took. A decision ID names the worker's audit stream."""
+        streams = [stack.enter_context(socket.create_connection(("127.0.0.1", node.port), 10)) for _ in range(count)]
+        for stream in streams:
+            stream.sendall(request)
+        decisions = [json.loads(stream.recv(65536).partition(b"\r\n\r\n")[2]) for stream in streams]
+        return sorted(collections.Counter(entry["decision_id"].split("-")[0] for entry in decisions).values())
+
+    def is_spread_evenly():
+        with contextlib.ExitStack() as stack:
+            return open_connections(stack, 24) == [8, 8, 8]
+
+    # A worker that the operating system does not run counts as paused, so one attempt may be uneven. With random
+    # assignment, three in a row are even once in 27,000 times.
+    wait_until(lambda: all(is_spread_evenly() for _ in range(3)))
+    worker = next(child for child in node.list_children() if any(c.status == "LISTEN" for c in child.net_connections()))
+    worker.suspend()
+    with contextlib.ExitStack() as stack:
+        assert len(open_connections(stack, 100)) <= 2
 
 
 def test_second_node_on_the_same_directory_or_port_and_plain_http_off_loopback_are_refused(start_node, tmp_path):

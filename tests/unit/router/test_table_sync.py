@@ -157,6 +157,26 @@ def test_deleted_files_are_repaired_under_a_running_node(publisher, open_router,
     assert get_version(open_router()) == 5
 
 
+@pytest.mark.parametrize("directory_name", ["data", "floor"])
+def test_router_that_starts_after_a_directory_was_replaced_joins_the_running_node(
+    publisher, open_router, tmp_path, directory_name
+):
+    publisher.publish_table(5)
+    first = open_router(name="first")
+    shutil.copytree(tmp_path / directory_name, tmp_path / "backup")
+    (tmp_path / directory_name).rename(tmp_path / "replaced")
+    (tmp_path / "backup").rename(tmp_path / directory_name)
+    second = open_router(name="second")
+    publisher.publish_table(6)
+    wait_until(lambda: get_version(first) == 6)
+    assert get_version(second) == 6
+    publisher.wait_for_polls(4)
+    assert {poll.node_name for poll in publisher.polls} == {"first"}
+    first.close()
+    publisher.publish_table(7)
+    wait_until(lambda: get_version(second) == 7)
+
+
 def test_routers_of_one_directory_share_the_version_and_hand_over_the_sync(publisher, open_router):
     publisher.publish_table(5)
     first, second = open_router(), open_router()

@@ -3,7 +3,6 @@
 import enum
 import mmap
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 
 import numpy as np
 from prometheus_client import generate_latest
@@ -13,6 +12,7 @@ from prometheus_client.registry import Collector
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router.counters import START_COUNT, Array, RequestCounters, create_counters
 from fedrouter.router.metrics import render_metrics
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_state import SharedState
 
 _PREFIX = "fedrouter_gateway_"
@@ -43,12 +43,12 @@ class GatewayMetrics(Collector):
         size = 8 * worker_count * (len(models) * _UPSTREAM_COUNTER_COUNT + 1)
         self._rows = np.frombuffer(mmap.mmap(-1, size), np.int64).reshape(worker_count, -1)
 
-    def start_worker(self, index: int, data_directory: Path) -> Array:
+    def start_worker(self, index: int, settings: NodeSettings) -> Array:
         """Return the row that this worker's `Router` counts in."""
         node_row: Array = self._node_rows[index]
         node_row[START_COUNT] += 1
         self.request_counters, self._values = RequestCounters(node_row), self._rows[index].data
-        self._state = SharedState(data_directory)
+        self._state = SharedState(settings)
         return node_row
 
     def count_upstream_call(self, model: str, outcome: Outcome, duration_seconds: float) -> None:

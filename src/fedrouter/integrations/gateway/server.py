@@ -1,7 +1,6 @@
 """The gateway as a server: a supervisor and HTTP workers, which together form one routing node."""
 
 import functools
-import socket
 import ssl
 from pathlib import Path
 from typing import Any
@@ -21,7 +20,7 @@ from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.http.application import HttpLimits, ServerState
-from fedrouter.router.http.listeners import bind_listeners, load_token
+from fedrouter.router.http.listeners import Listener, bind_listeners, load_token
 from fedrouter.router.http.server import serve_http
 from fedrouter.router.http.supervisor import Heartbeat, supervise_workers
 from fedrouter.router.in_process import Router
@@ -49,7 +48,10 @@ class GatewayServer:
         self._node_keywords: dict[str, Any] = msgspec.structs.asdict(config.node)
         self._node_keywords["allowed_models"] = tuple(config.upstreams)
         # A Router has threads, so each worker creates its own after the fork. This checks its settings beforehand.
-        TableLoader(NodeSettings(credentials=credentials, data_directory=self._data_directory, **self._node_keywords))
+        self._settings = NodeSettings(
+            credentials=credentials, data_directory=self._data_directory, **self._node_keywords
+        )
+        TableLoader(self._settings)
         self.embedder = create_embedder(config.embedder)
         self.token_path = token_path or self._data_directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
@@ -67,12 +69,12 @@ class GatewayServer:
     def _run_worker(self, index: int, heartbeat: Heartbeat) -> None:
         listener = self._listeners.pop(index)
         self._close_listeners()
-        counters = self._metrics.start_worker(index, self._data_directory)
+        counters = self._metrics.start_worker(index, self._settings)
         keywords: dict[str, Any] = self._node_keywords | {"timeout_seconds": 0, "counters": counters}
         with Router(self._credentials, self._data_directory, **keywords) as router:
             uvloop.run(self._serve_requests(router, listener, heartbeat))
 
-    async def _serve_requests(self, router: Router, listener: socket.socket, heartbeat: Heartbeat) -> None:
+    async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
         heartbeat.start_in_event_loop()
         text_router = TextRouter(router, self.embedder, self._config.cost_weight)
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)

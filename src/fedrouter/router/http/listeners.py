@@ -2,6 +2,8 @@
 
 import errno
 import hmac
+import mmap
+import os
 import resource
 import secrets
 import socket
@@ -35,8 +37,24 @@ def create_tls_context(host: str, certificate_path: Path | None, key_path: Path 
     return context
 
 
-def bind_listeners(host: str, port: int, count: int) -> list[socket.socket]:
-    """Return `count` sockets on one port, over which the kernel spreads connections. Port 0 picks a free one."""
+class Listener(socket.socket):
+    """One worker's descriptor of a shared listening socket. `connection_counts` is in memory that all workers share."""
+
+    worker_index: int
+    connection_counts: memoryview
+
+
+def bind_listeners(host: str, port: int, count: int) -> list[Listener]:
+    """Listen on one socket, and return a descriptor of it for each of `count` workers. Port 0 picks a free one."""
+    connection_counts = memoryview(mmap.mmap(-1, 8 * count)).cast("q")
+    with _bind_socket(host, port) as shared_socket:
+        listeners = [Listener(fileno=os.dup(shared_socket.fileno())) for _ in range(count)]
+    for index, listener in enumerate(listeners):
+        listener.worker_index, listener.connection_counts = index, connection_counts
+    return listeners
+
+
+def _bind_socket(host: str, port: int) -> socket.socket:
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if 0 <= soft_limit < _OPEN_FILE_LIMIT:
         new_limit = _OPEN_FILE_LIMIT if hard_limit < 0 else min(hard_limit, _OPEN_FILE_LIMIT)
@@ -45,14 +63,7 @@ def bind_listeners(host: str, port: int, count: int) -> list[socket.socket]:
     deadline = time.monotonic() + _BIND_TIMEOUT_SECONDS
     while True:
         try:
-            # Without this probe, SO_REUSEPORT would silently share the port with another server.
-            with socket.socket(family) as probe:
-                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                probe.bind((host, port))
-                address = probe.getsockname()
-            return [
-                socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=True) for _ in range(count)
-            ]
+            return socket.create_server((host, port), family=family, backlog=_BACKLOG)
         except OSError as error:
             # The workers of a killed server need a moment to exit.
             if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import signal
-import socket
 import ssl
 import time
 from typing import Any
 
+from fedrouter.router.http.acceptor import Acceptor
 from fedrouter.router.http.application import ServerState
-from fedrouter.router.http.connection import HttpConnection
+from fedrouter.router.http.listeners import Listener
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 # A busy client's next request arrives within this time, and its reply tells the client to disconnect.
@@ -18,7 +18,7 @@ _IDLE_GRACE_SECONDS = 0.1
 
 async def serve_http(
     state: ServerState,
-    listener: socket.socket,
+    listener: Listener,
     tls_context: ssl.SSLContext | None = None,
     shutdown_timeout_seconds: float = SHUTDOWN_TIMEOUT_SECONDS,
 ) -> None:
@@ -26,13 +26,7 @@ async def serve_http(
     loop, stop_event = asyncio.get_running_loop(), asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop_event.set)
     loop.set_exception_handler(_log_loop_error)
-    server = await loop.create_server(
-        lambda: HttpConnection(state),
-        sock=listener,
-        backlog=socket.SOMAXCONN,
-        ssl=tls_context,
-        ssl_handshake_timeout=state.limits.head_timeout_seconds if tls_context else None,
-    )
+    acceptor = Acceptor(state, listener, tls_context)
     while not stop_event.is_set():
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(stop_event.wait(), 1)
@@ -40,7 +34,8 @@ async def serve_http(
         state.seconds += 1
         for connection in list(state.connections):
             connection.check_deadline()
-    server.close()
+        acceptor.publish_connection_count()
+    acceptor.close()
     state.is_stopping = True
     state.cached_heads.clear()
     deadline = time.monotonic() + shutdown_timeout_seconds
