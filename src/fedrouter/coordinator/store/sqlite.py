@@ -6,15 +6,18 @@ import sqlite3
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
-from sqlalchemy import Connection, QueuePool, create_engine
+from sqlalchemy import Connection, CursorResult, Delete, QueuePool, create_engine, event
 from sqlalchemy.exc import DatabaseError, IntegrityError, ProgrammingError
 
 from fedrouter.coordinator.store.database import LockMode, StoreUnavailableError
+from fedrouter.coordinator.store.schema import upload_contents
 
 BUSY_TIMEOUT_SECONDS = 3.0
+CHECKPOINT_TIMEOUT_SECONDS = 0.05
 LOCK_POLL_SECONDS = 0.001
 _PRAGMAS = (
     "page_size = 16384",
@@ -41,6 +44,15 @@ class SqliteDatabase:
         )
         # SQLite's busy handler sleeps and retries. This lock hands over between threads without that delay.
         self._write_lock = threading.Lock()
+        # True at the start, because a recovered WAL may hold frames whose fsync failed. Linux then treats their pages
+        # as written, so a power loss would break the WAL there and lose every later commit.
+        self._must_empty_wal = True
+        event.listen(self._engine, "after_execute", self._record_statement, named=True)
+
+    def _record_statement(self, clauseelement: object, result: CursorResult[Any], **_: object) -> None:
+        """`secure_delete` writes its zeros to the WAL, so a deleted upload stays in both files until a checkpoint."""
+        if isinstance(clauseelement, Delete) and clauseelement.table is upload_contents and result.rowcount:
+            self._must_empty_wal = True
 
     def _connect(self) -> sqlite3.Connection:
         connection = sqlite3.connect(
@@ -64,6 +76,7 @@ class SqliteDatabase:
                         raise StoreUnavailableError(f"no write lock within timeout_seconds={timeout_seconds:g}")
                     stack.callback(self._write_lock.release)
                     stack.enter_context(self._exclude_other_processes(deadline))
+                    stack.callback(self._empty_wal)
                 connection = stack.enter_context(self._engine.begin())
                 connection.exec_driver_sql("BEGIN" if lock == "read" else "BEGIN IMMEDIATE")
                 yield connection
@@ -73,6 +86,17 @@ class SqliteDatabase:
             raise StoreUnavailableError(f"SQLite failed: {error}") from error
         except DatabaseError as error:
             raise StoreUnavailableError(f"SQLite failed: {error.orig}") from error
+
+    def _empty_wal(self) -> None:
+        """Copy the WAL to the database and truncate it, if that is due. After a failure, the next write tries again."""
+        if self._must_empty_wal:
+            # A short timeout, because the reader that it waits for may be a paused process.
+            with (
+                suppress(sqlite3.Error),
+                closing(sqlite3.connect(self._uri, uri=True, timeout=CHECKPOINT_TIMEOUT_SECONDS)) as connection,
+            ):
+                connection.execute("PRAGMA synchronous = FULL")
+                self._must_empty_wal = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0] != 0
 
     @contextmanager
     def _exclude_other_processes(self, deadline: float) -> Iterator[None]:
