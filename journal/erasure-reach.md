@@ -16,3 +16,19 @@ still reach the ledger and are recognized by their signature.
 
 Repeated rows count in `row_count`. If one query was evaluated several times on one model with different numbers of
 labels, they also weight that query's mean. Neither changes a floor.
+
+## Feedback, audit logs and blends
+
+These three were first left to the firm, because only feedback rows carry identifiers. But the ledger keeps each erased
+query's 256-bit signature, and a signature can be computed from the int8 query of an audit record or a blend. So `erase`
+matches by embedding, within 8 bits. Labeled feedback rows that the ledger has not read add their embeddings, and are
+deleted last, so that an interrupted run can be repeated. Tests: `tests/unit/router/test_erasure.py`.
+
+| Copy | Chosen | Rejected |
+|---|---|---|
+| Audit record | The query becomes the zero vector in place, with a new checksum. No served decision has that query, so the format is unchanged. | Deleting the segment: it loses thousands of other records, and which provider received the query. |
+| Feedback row | Overwritten with spaces, under the writers' lock | A new file and a rename: a node that already waits for the lock would append to the unlinked file and acknowledge the row. |
+| A node's copy of a blend | Emptied, and its decisions become a gap | Deleting it: a replay could not tell an erasure from damage, and a restart with the old file would store it again. |
+
+Feedback files get `--feedback-retention-days`, which is off by default. A row takes about 1.5 KB, so 10 a second fill
+1.3 GB a day. But they are acknowledged and cannot be recomputed, and a default would delete a firm's only evaluation log.

@@ -45,8 +45,8 @@ nothing, because of the cosine rule. That was wrong.
 
 **Noisy copies filled a floor.** Cells have no cosine rule: 40 copies of one query at cosine 0.999 were released as a
 model's only evaluations. In a group, 12 copies at 0.995 and 12 other queries passed the cosine rule. Now only members
-that are far from each other count toward a floor. The copies keep their votes, so an unchanged log gives an unchanged
-upload. Groups compare embeddings, after a filter on signatures. Cells can only compare signatures, and their limit
+that are far from each other count toward a floor. The copies kept their votes, so that an unchanged log gives an unchanged
+upload; [privacy-defaults.md](privacy-defaults.md) later limited them. Groups compare embeddings, after a filter on signatures. Cells can only compare signatures, and their limit
 depends on the cluster, because the origin magnifies angles by up to 2.5.
 
 | Limit between two members | Result |
