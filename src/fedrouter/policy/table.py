@@ -1,5 +1,6 @@
 """`RoutingTable`: a table with its decision function."""
 
+import functools
 import math
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
@@ -51,6 +52,16 @@ def create_status_error(status: int, subject: str = "embedding") -> FedRouterErr
         return NoEligibleModelError(f"no model satisfies allowed_models, min_quality and max_cost for {subject}")
     cause = "is the zero vector" if status == kernels.STATUS_ZERO_VECTOR else "contains NaN or infinity"
     return InvalidInputError(f"{subject} {cause}", "invalid_embedding")
+
+
+@functools.lru_cache(1024)
+def create_parameters(
+    cost_weight: float, min_quality: float, max_cost: float, mask: int, explore: bool
+) -> NDArray[Any]:
+    """Return one read-only PARAMETER_DTYPE record."""
+    parameters = np.array([(cost_weight, min_quality, max_cost, mask, explore)], kernels.PARAMETER_DTYPE)
+    parameters.flags.writeable = False
+    return parameters
 
 
 class RoutingTable:
@@ -115,19 +126,17 @@ class RoutingTable:
 
         With `explore`, choose the eligible model with the highest upper bound instead.
         """
-        parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
-        _, decisions = self.decide(
-            self.convert_embeddings(embedding, axis_count=1)[None], np.array([parameters], kernels.PARAMETER_DTYPE)
-        )
-        status, flags, region, ranking, quality, cost = decisions.item()
-        if status:
-            raise create_status_error(status)
-        model, *fallback_models = self.get_ranked_models(ranking)
-        is_unfamiliar, is_exploration = bool(flags & kernels.FLAG_UNFAMILIAR), bool(flags & kernels.FLAG_EXPLORED)
-        return Decision(
-            model, fallback_models, self.version, region, quality, cost, None, is_unfamiliar, is_exploration,
-            self.blend_digest,
-        )  # fmt: skip
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
+        try:
+            buffers = self._idle_buffers.pop()
+        except IndexError:
+            buffers = self.allocate_buffers(1)
+        try:
+            self.decide_into(embeddings, create_parameters(*fields), 1, buffers)
+            return self.create_decision(buffers.decisions)
+        finally:
+            self._idle_buffers.append(buffers)
 
     def route_batch(
         self,
@@ -139,10 +148,8 @@ class RoutingTable:
         max_cost: float | None = None,
     ) -> BatchDecision:
         """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch."""
-        parameters = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
-        _, decisions = self.decide(
-            self.convert_embeddings(embeddings, axis_count=2), np.array([parameters], kernels.PARAMETER_DTYPE)
-        )
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        _, decisions = self.decide(self.convert_embeddings(embeddings, axis_count=2), create_parameters(*fields))
         return self.create_batch_decision(decisions)
 
     def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
@@ -193,6 +200,17 @@ class RoutingTable:
         """Return the names in a decision's `ranking`: the chosen model, then its fallbacks."""
         indices = ranking.to_bytes(kernels.RANKING_LENGTH, "little")
         return [self.models[index] for index in indices if index != kernels.NO_MODEL]
+
+    def create_decision(self, decisions: NDArray[Any], decision_id: str | None = None) -> Decision:
+        """Convert the first DECISION_DTYPE record, or raise its error."""
+        status, flags, region, ranking, quality, cost = decisions.item(0)
+        if status:
+            raise create_status_error(status)
+        models = self.get_ranked_models(ranking)
+        return Decision(
+            models.pop(0), models, self.version, region, quality, cost, decision_id,
+            flags & kernels.FLAG_UNFAMILIAR != 0, flags & kernels.FLAG_EXPLORED != 0, self.blend_digest,
+        )  # fmt: skip
 
     def create_batch_decision(self, decisions: NDArray[Any]) -> BatchDecision:
         """Convert DECISION_DTYPE records, or raise the error of the first failed one."""
@@ -249,6 +267,7 @@ class RoutingTable:
         self.embedding_space = header.embedding_space
         self.blend_digest = header.blend_digest or None
         self._model_array = np.array(self.models, object)
+        self._idle_buffers: list[DecisionBuffers] = []  # For single queries; one per concurrent call.
         self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
 
     def _pack_table(self) -> PackedTable:

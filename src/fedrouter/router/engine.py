@@ -2,7 +2,6 @@
 
 import functools
 import logging
-import struct
 import time
 from collections.abc import Callable
 
@@ -10,10 +9,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidInputError, RetryLaterError
-from fedrouter.policy import kernels
+from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, RetryLaterError
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
-from fedrouter.policy.table import DecisionBuffers, RoutingTable, create_status_error
+from fedrouter.policy.table import DecisionBuffers, RoutingTable, create_parameters
 from fedrouter.router.audit.writer import AuditWriter
 from fedrouter.router.counters import AUDIT_FAILURE_COUNT, Array, assign_model_counters, load_decision_counting
 from fedrouter.router.exploration import ExplorationSchedule
@@ -23,9 +21,6 @@ from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.table_loader import TableLoader
 
-_PARAMETER_STRUCT = struct.Struct("<dddQQ")
-_DECISION_STRUCT = struct.Struct("<BBHIff")
-_MAX_CACHE_SIZE = 4096
 _INITIAL_BUFFER_ROW_COUNT = 128
 _LOAD_RETRY_SECONDS = 0.25
 
@@ -48,7 +43,6 @@ class DecisionEngine:
         self._table: RoutingTable | None = None
         self._load_retry_time = 0.0
         self._node_mask = 0
-        self._models_by_ranking: dict[int, tuple[str, list[str]]] = {}
 
     def get_table(self) -> RoutingTable:
         """Return the active table, or raise RetryLaterError.
@@ -78,18 +72,7 @@ class DecisionEngine:
 
     def pack_parameters(self, table: RoutingTable, options: RouteOptions) -> bytes:
         """Check `options` against `table`, and return one PARAMETER_DTYPE record."""
-        cost_weight = DEFAULT_COST_WEIGHT if options.cost_weight is None else options.cost_weight
-        *limits, allowed_mask, _ = table.parse_parameters(
-            cost_weight, options.min_quality, options.max_cost, options.allowed_models, explore=False
-        )
-        if options.embedding_space not in (None, table.embedding_space.name):
-            raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
-        if table.version < (options.min_table_version or 0):
-            raise RetryLaterError(
-                f"table_version={table.version} is below min_table_version={options.min_table_version}",
-                "table_too_old",
-            )
-        return _PARAMETER_STRUCT.pack(*limits, allowed_mask & self._node_mask, 0)
+        return self._convert_options(table, options).tobytes()
 
     def decide_rows(
         self, table: RoutingTable, embeddings: NDArray[np.float32], parameters: Array, row_count: int
@@ -109,36 +92,13 @@ class DecisionEngine:
             table, parameters, buffers.decisions, buffers.queries, row_count
         )
 
-    def route_queries(
-        self, table: RoutingTable, embeddings: NDArray[np.float32], packed_parameters: bytearray
-    ) -> list[Decision | FedRouterError]:
-        """Route independent queries, each with its own parameters. An invalid one does not affect the others.
-
-        Decisions share their `fallback_models` lists, so a caller must not change them.
-        """
-        parameters = np.frombuffer(packed_parameters, kernels.PARAMETER_DTYPE)
-        decisions, sequence = self.decide_rows(table, embeddings, parameters, len(embeddings))
-        stream_id, version, blend_digest = self.audit_writer.stream_id, table.version, table.blend_digest
-        models_by_ranking = self._models_by_ranking
-        results: list[Decision | FedRouterError] = []
-        content = decisions[: len(embeddings)].tobytes()
-        for status, flags, region, ranking, quality, cost in _DECISION_STRUCT.iter_unpack(content):
-            if status:
-                results.append(create_status_error(status))
-            else:
-                model, fallback_models = models_by_ranking.get(ranking) or self._cache_ranking(table, ranking)
-                results.append(
-                    Decision(
-                        model, fallback_models, version, region, quality, cost, f"{stream_id}-{sequence}",
-                        flags & kernels.FLAG_UNFAMILIAR != 0, flags & kernels.FLAG_EXPLORED != 0, blend_digest,
-                    )
-                )  # fmt: skip
-            sequence += 1
-        return results
+    def route_query(self, table: RoutingTable, embedding: NDArray[np.float32], options: RouteOptions) -> Decision:
+        decisions, sequence = self.decide_rows(table, embedding[None], self._convert_options(table, options), 1)
+        return table.create_decision(decisions, f"{self.audit_writer.stream_id}-{sequence}")
 
     def route_batch(self, table: RoutingTable, embeddings: NDArray[np.float32], options: RouteOptions) -> BatchDecision:
         """Route the rows of one request. One invalid row fails the batch, and then nothing is recorded."""
-        parameters = np.frombuffer(self.pack_parameters(table, options), kernels.PARAMETER_DTYPE)
+        parameters = self._convert_options(table, options)
         if self._exploration is not None:
             parameters = self._exploration.mark_rows(parameters, len(embeddings))
         queries, decisions = table.decide(embeddings, parameters)
@@ -148,12 +108,25 @@ class DecisionEngine:
         first_sequence = self._record_decisions(table, parameters, decisions, queries, len(decisions))
         return msgspec.structs.replace(batch, first_decision_id=f"{self.audit_writer.stream_id}-{first_sequence}")
 
+    def _convert_options(self, table: RoutingTable, options: RouteOptions) -> Array:
+        cost_weight = DEFAULT_COST_WEIGHT if options.cost_weight is None else options.cost_weight
+        cost_weight, min_quality, max_cost, allowed_mask, _ = table.parse_parameters(
+            cost_weight, options.min_quality, options.max_cost, options.allowed_models, explore=False
+        )
+        if options.embedding_space not in (None, table.embedding_space.name):
+            raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
+        if table.version < (options.min_table_version or 0):
+            raise RetryLaterError(
+                f"table_version={table.version} is below min_table_version={options.min_table_version}",
+                "table_too_old",
+            )
+        return create_parameters(cost_weight, min_quality, max_cost, allowed_mask & self._node_mask, False)
+
     def _switch_table(self, table: RoutingTable) -> RoutingTable:
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)
         self._buffers = table.allocate_buffers(_INITIAL_BUFFER_ROW_COUNT)
-        self._models_by_ranking = {}
         unknown_models = sorted(set(self._settings.allowed_models or ()) - set(table.models))
         if unknown_models:
             _logger.warning("allowed models are not in the table's pool", extra={"models": unknown_models})
@@ -171,10 +144,3 @@ class DecisionEngine:
                 raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
         self._count_decisions(decisions, row_count)
         return first_sequence
-
-    def _cache_ranking(self, table: RoutingTable, ranking: int) -> tuple[str, list[str]]:
-        if len(self._models_by_ranking) >= _MAX_CACHE_SIZE:
-            self._models_by_ranking.clear()
-        model, *fallback_models = table.get_ranked_models(ranking)
-        self._models_by_ranking[ranking] = model, fallback_models
-        return model, fallback_models

@@ -9,7 +9,6 @@ from collections.abc import Collection
 from numbers import Real
 from typing import Self, Unpack
 
-import msgspec
 from numpy.typing import ArrayLike
 
 from fedrouter.errors import (
@@ -144,11 +143,7 @@ class Router:
         with self._mutex:
             engine = (self._member or self._join_node()).engine
             table = engine.get_table()
-            embeddings = table.convert_embeddings(embedding, axis_count=1)[None]
-            result = engine.route_queries(table, embeddings, bytearray(engine.pack_parameters(table, options)))[0]
-        if isinstance(result, FedRouterError):
-            raise result
-        return msgspec.structs.replace(result, fallback_models=result.fallback_models.copy())
+            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]

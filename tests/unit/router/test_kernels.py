@@ -1,15 +1,39 @@
 """The compiled decision function equals its NumPy specification, bit for bit, on every path."""
 
 import dataclasses
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy import kernels, matrix_product, reference
+from fedrouter.policy import kernels, matrix_product, packing, reference
+from fedrouter.policy import table as table_module
 from fedrouter.policy.table import RoutingTable
 from tests.support.routing import create_embeddings
 from tests.support.samples import create_table_data
+
+
+@pytest.fixture(params=["search", "product"])
+def batch_path(request, monkeypatch):
+    """Large batches take each path on every CPU. Unsigned weights are exact without VNNI too."""
+    create_product = matrix_product.create_onnx_product
+    monkeypatch.setattr(table_module, "has_fast_product", lambda: request.param == "product")
+    monkeypatch.setattr(matrix_product, "create_onnx_product", lambda matrix, is_signed: create_product(matrix, False))
+
+
+def create_table_with_regions(vectors):
+    data = create_table_data(1, ["a", "b"], *vectors.shape, feature_count=1)
+    return TableData(data.header, dataclasses.replace(data.arrays, region_vectors=vectors.astype(np.int8)))
+
+
+def find_regions(data, embeddings):
+    """Return the regions from the pruned search, whatever the CPU."""
+    table = RoutingTable(data)
+    buffers, parameters = table.allocate_buffers(len(embeddings)), table_module.create_parameters(0, 0, 1, 3, False)
+    table.decide_into(np.ascontiguousarray(embeddings, np.float32), parameters, len(embeddings), buffers)
+    return buffers.decisions["region"]
 
 
 def create_difficult_table(model_count, dimension, feature_count):
@@ -23,7 +47,7 @@ def create_difficult_table(model_count, dimension, feature_count):
 
 @pytest.mark.parametrize("shape", [(14, 256, 12), (1, 3, 0), (17, 385, 33), (64, 1536, 2)])
 @pytest.mark.parametrize("limits", [{}, {"min_quality": 0.55, "max_cost": 0.02}])
-def test_decisions_equal_the_reference_at_every_batch_size(shape, limits):
+def test_decisions_equal_the_reference_at_every_batch_size(batch_path, shape, limits):
     data = create_difficult_table(*shape)
     table, embeddings = RoutingTable(data), create_embeddings(400, shape[1])
     embeddings[:4] = np.float32([1, -1, 1e-40, 3e38])[:, None]
@@ -45,6 +69,88 @@ def test_decisions_equal_the_reference_at_every_batch_size(shape, limits):
         table.route(embeddings[rows[0]], 7, allowed_models=allowed_models, **limits).region
         == estimates.regions[rows[0]]
     )
+
+
+@pytest.mark.parametrize("term_count", [8, 32, 96])
+@pytest.mark.parametrize(
+    ("dimension", "rank", "noise"), [(2, 2, 0), (40, 5, 0), (256, 20, 3), (256, 90, 20), (4096, 6, 1)]
+)
+def test_pruning_keeps_the_best_region_among_near_ties(monkeypatch, term_count, dimension, rank, noise):
+    """Regions in a subspace have tight bounds, and a query between two regions scores almost equally with both."""
+    monkeypatch.setattr(packing, "_TERM_COUNTS", (term_count,))
+    rng = np.random.default_rng(dimension + term_count)
+    vectors = rng.normal(size=(700, rank)) @ rng.normal(size=(rank, dimension))
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    vectors = np.clip(np.rint(127 * vectors / np.abs(vectors).max() + rng.normal(0, noise, vectors.shape)), -128, 127)
+    data, pairs = create_table_with_regions(vectors), vectors[rng.integers(700, size=(2, 500))]
+    embeddings = np.concatenate([pairs[0], pairs[0] + pairs[1] + 0.1, -pairs[1], create_embeddings(500, dimension)])
+    assert np.array_equal(find_regions(data, embeddings), reference.compute_estimates(data, embeddings).regions)
+
+
+@pytest.mark.parametrize("term_count", [8, 96])
+def test_region_whose_bound_is_rounded_below_its_score_wins_its_tie(monkeypatch, term_count):
+    """Each of the first 100 regions has a tight bound, and 6 copies whose residuals raise their bounds only."""
+    monkeypatch.setattr(packing, "_TERM_COUNTS", (term_count,))
+    rng = np.random.default_rng(0)
+    vectors, embeddings = np.zeros((7, 100, 512)), np.zeros((1000, 512))
+    vectors[:, :, :4], vectors[1:4, :, 4:256] = rng.integers(-127, 128, (100, 4)), rng.choice([-4, 4], (3, 100, 252))
+    vectors[4:, :, 4:] = -vectors[1:4, :, 4:]
+    embeddings[:, :4], embeddings[:, 256:] = rng.normal(0, 100, (1000, 4)), rng.normal(0, 20, (1000, 256))
+    data = create_table_with_regions(vectors.reshape(700, 512))
+    expected_regions = reference.compute_estimates(data, embeddings).regions
+    assert expected_regions.max() < 100
+    assert np.array_equal(find_regions(data, embeddings), expected_regions)
+
+
+@pytest.mark.parametrize("vectors", [np.zeros((40, 9)), np.full((40, 4096), -128), np.ones((1, 2))])
+def test_equal_regions_give_the_lowest_index(vectors):
+    embeddings = np.concatenate([create_embeddings(20, vectors.shape[1]), np.ones((1, vectors.shape[1]))])
+    assert not find_regions(create_table_with_regions(vectors), embeddings).any()
+
+
+def test_fallbacks_are_the_choices_without_the_earlier_models():
+    data, embeddings = create_difficult_table(14, 64, 5), create_embeddings(200, 64)
+    table, estimates = RoutingTable(data), reference.compute_estimates(data, embeddings)
+    for row, embedding in enumerate(embeddings):
+        row_estimates = reference.Estimates(*(values[row : row + 1] for values in estimates))
+        known_models = [
+            name
+            for name, margin in zip(table.models, estimates.margins[row], strict=True)
+            if margin < NO_EVIDENCE_MARGIN
+        ]
+        expected_models = []
+        while known_models and len(expected_models) < kernels.RANKING_LENGTH:
+            expected_models.append(table.models[reference.choose_models(data, row_estimates, 7, known_models)[0]])
+            known_models.remove(expected_models[-1])
+        decision = table.route(embedding, 7)
+        assert [decision.model, *decision.fallback_models] == expected_models
+
+
+def test_threads_share_a_table(batch_path):
+    data, embeddings = create_difficult_table(14, 64, 5), create_embeddings(8 * 600, 64).reshape(8, 600, 64)
+    table, expected_table = RoutingTable(data), RoutingTable(data)
+
+    def route_rows(source, rows):
+        return [source.route(row) for row in rows], source.route_batch(rows)
+
+    switch_interval = sys.getswitchinterval()
+    sys.setswitchinterval(1e-6)
+    try:
+        with ThreadPoolExecutor(8) as executor:
+            results = list(executor.map(route_rows, [table] * 8, embeddings))
+    finally:
+        sys.setswitchinterval(switch_interval)
+    assert results == [route_rows(expected_table, rows) for rows in embeddings]
+
+
+@pytest.mark.parametrize(("shape", "parameter_count"), [((2, 64), 3), ((3, 63), 3), ((3, 64), 2), ((3, 64), 0)])
+def test_kernels_refuse_arrays_that_are_too_small(shape, parameter_count):
+    table, parameters = (
+        RoutingTable(create_difficult_table(3, 64, 5)),
+        np.zeros(parameter_count, kernels.PARAMETER_DTYPE),
+    )
+    with pytest.raises(ValueError, match="row_count"):
+        table.decide_into(np.ones(shape, np.float32), parameters, 3, table.allocate_buffers(3))
 
 
 @pytest.mark.parametrize("saturating_kinds", [(), (True,), (True, False)])
