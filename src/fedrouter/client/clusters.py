@@ -23,10 +23,9 @@ _MAX_CENTER_NORM = 0.9885
 _SPARE_CENTER_FRACTION = 0.25
 _SAMPLE_ROWS_PER_CENTER = 24
 _MIN_ROWS_PER_SEED = 4
-_LLOYD_ITERATION_COUNT = 2
-# After this many fits in a pass, a doubled mass only updates the centers. More fits stall the other threads and lower
-# the inertia of 2 million rows by under 0.01%. A new topic always causes a fit.
-_MAX_ROUTINE_FIT_COUNT = 2
+# A fit stalls the other threads, and the later ones of a pass only have to find new topics. They run one iteration,
+# and a doubled mass no longer causes one. The inertia stays within 0.01%. See journal/client-pipeline.md.
+_FIRST_FIT_ITERATION_COUNT = 2
 # After a firm's first window, a cluster may start below the floor, and its rows wait until it fills. Merging such
 # clusters at once raised the regret after ten rounds by a sixth. See journal/streaming-clusters.md.
 _MIN_LATER_MASS = 2
@@ -50,7 +49,7 @@ class ClusterSet:
         self._sums: Array = ledger.cluster_centers.values * self._masses[:, None]
         # Any thread may use this to prepare a proposal.
         self.assigner: CenterAssigner | None = None
-        self._fit_count = 0
+        self._has_fitted = False
         self._rng = np.random.default_rng(ledger.queries.count)
 
     def assign_queries(self, embeddings: Array, indices: NDArray[np.intp], proposal: Proposal | None) -> Array:
@@ -63,13 +62,12 @@ class ClusterSet:
             centers = self._sums / self._masses[:, None]
             self.assigner = self.assigner or self._create_assigner(centers)
             if not proposal or proposal.assignment.assigner is not self.assigner:
-                proposal = create_proposal(
-                    embeddings, indices, self.assigner.assign_rows(embeddings, indices, self._executor)
-                )
+                assignment = self.assigner.assign_rows(embeddings, indices, self._executor)
+                proposal = create_proposal(embeddings, indices, assignment)
             _, labels, distances, _ = proposal.assignment
             has_doubled = total_mass >= 2 * self._ledger.header.cluster_mass_at_fit
             if (
-                (has_doubled and self._fit_count < _MAX_ROUTINE_FIT_COUNT)
+                (has_doubled and not self._has_fitted)
                 or self._get_target_count(total_mass) > 1.05 * target_count
                 or has_new_topic(proposal.outliers, centers, self._masses, has_room=len(centers) < target_count)
             ):
@@ -99,7 +97,6 @@ class ClusterSet:
         return int(np.clip(total_mass // cluster_mass, 1, settings.max_centroid_count))
 
     def _fit_clusters(self, embeddings: Array, indices: NDArray[np.intp], distances: Array | None) -> Array:
-        self._fit_count += 1
         old_count, total_mass = len(self._masses), self._masses.sum() + len(indices)
         target_count = self._get_target_count(total_mass)
         is_first_window = self._masses.sum() < _MAX_FIRST_WINDOW_OLD_SHARE * total_mass
@@ -125,6 +122,7 @@ class ClusterSet:
         targets = _find_merge_targets(sums, masses, target_count, min_mass)
         self._commit_merge(sums, masses, targets)
         self.assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
+        self._has_fitted = True
         return np.asarray(targets[labels])
 
     def _draw_priorities(self, distances: Array | None, row_count: int) -> Array:
@@ -133,7 +131,7 @@ class ClusterSet:
 
     def _run_lloyd(self, embeddings: Array, indices: Array, centers: Array) -> tuple[Array, Array, Array, Array]:
         """Return labels, squared distances, sums and masses, without the new centers that attracted no row."""
-        for _ in range(_LLOYD_ITERATION_COUNT):
+        for _ in range(1 if self._has_fitted else _FIRST_FIT_ITERATION_COUNT):
             assignment = self._create_assigner(centers).assign_rows(embeddings, indices, self._executor)
             sums, masses = self._add_totals(assignment)
             is_used = masses > 0

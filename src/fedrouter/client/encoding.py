@@ -1,6 +1,7 @@
 """Embeddings in the three forms that the client computes with: fixed point, int8 and signature."""
 
 import hashlib
+import itertools
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import cache
@@ -14,6 +15,7 @@ from fedrouter.client.encoding_kernels import SCORE_SCALE, Centers
 from fedrouter.client.int8_product import NO_PRODUCT, Int8Product
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array
 from fedrouter.client.log_source import DeferredEmbeddings
+from fedrouter.client.ordered_tasks import map_row_ranges
 from fedrouter.client.windows import EmbeddingPart
 from fedrouter.errors import InvalidLogError
 
@@ -23,7 +25,7 @@ _MAX_ORIGIN_NORM = 0.6
 # Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to this, that cannot saturate.
 _MAX_WEIGHT = 63
 _ORIGIN_SAMPLE_SIZE = 1024
-# One thread assigns at least this many rows.
+# The rows of one task, when threads share a window.
 _TASK_ROW_COUNT = 4096
 _NO_CENTERS: Centers = (NO_PRODUCT, np.float32(0), np.empty(0, np.float32))
 
@@ -89,23 +91,35 @@ class RowEncoder:
         self._signatures = np.empty((max_row_count, SIGNATURE_WORD_COUNT), np.uint64)
         self._projection = _get_projection(len(origin))
 
-    def encode_rows(self, parts: list[EmbeddingPart], assigner: "CenterAssigner | None" = None) -> EncodedRows:
+    def encode_rows(
+        self, parts: list[EmbeddingPart], assigner: "CenterAssigner | None" = None, executor: Executor | None = None
+    ) -> EncodedRows:
         """With `assigner`, also assign each tile while it is in the cache."""
-        centers, end = assigner.centers if assigner else _NO_CENTERS, 0
-        labels, distances, sums = _allocate_assignment(sum(map(len, parts)), len(centers[2]), len(self._origin))
-        for part in parts:
-            part_start = end
+        centers = assigner.centers if assigner else _NO_CENTERS
+        if executor:
+            step = _TASK_ROW_COUNT
+            parts = [part[start : start + step] for part in parts for start in range(0, len(part), step)]
+        *starts, row_count = itertools.accumulate(map(len, parts), initial=0)
+        labels, distances, sums = _allocate_assignment(row_count, len(centers[2]), len(self._origin))
+
+        def encode_part(part: EmbeddingPart, start: int) -> Array:
+            end, own_sums = start, np.zeros_like(sums) if executor else sums
             for values in _read_tiles(part):
                 rows = slice(end, end + len(values))
-                outputs = (self._embeddings[rows], self._signatures[rows]), (labels[rows], distances[rows], sums)
+                outputs = (self._embeddings[rows], self._signatures[rows]), (labels[rows], distances[rows], own_sums)
                 invalid_row = kernels.encode_rows(values, self._origin, self._projection.handle, centers, *outputs)
                 if invalid_row != NO_INDEX:
                     if isinstance(part, DeferredEmbeddings):
-                        raise part.create_error(part.rows[end - part_start + invalid_row], values[invalid_row])
+                        raise part.create_error(part.rows[end - start + invalid_row], values[invalid_row])
                     raise InvalidLogError("the log source yielded an embedding that is zero or not finite")
                 end = rows.stop
+            return own_sums
+
+        for own_sums in (executor.map if executor and len(parts) > 1 else map)(encode_part, parts, starts):
+            if own_sums is not sums:
+                sums += own_sums
         assignment = Assignment(assigner, labels, distances, sums) if assigner else None
-        return EncodedRows(self._embeddings[:end], self._signatures[:end], assignment)
+        return EncodedRows(self._embeddings[:row_count], self._signatures[:row_count], assignment)
 
 
 def compute_signatures(embeddings: NDArray[np.float32], origin: NDArray[np.int16]) -> NDArray[np.uint64]:
@@ -136,15 +150,12 @@ class CenterAssigner:
     def assign_rows(self, embeddings: Array, indices: NDArray[np.intp], executor: Executor | None) -> Assignment:
         """Assign the fixed-point `embeddings[indices]`."""
         labels, distances, sums = _allocate_assignment(len(indices), len(self.centers[2]), len(self._origin))
-        step = _TASK_ROW_COUNT if executor else len(indices)
 
-        def assign_range(start: int) -> Array:
-            rows, own_sums = slice(start, start + step), np.zeros_like(sums)
-            outputs = (labels[rows], distances[rows], own_sums)
+        def assign_range(rows: slice) -> Array:
+            outputs = (labels[rows], distances[rows], np.zeros_like(sums))
             kernels.assign_rows(embeddings, indices[rows], self._origin, self.centers, outputs)
-            return own_sums
+            return outputs[2]
 
-        starts = range(0, len(indices), step)
-        for own_sums in (executor.map if executor and len(starts) > 1 else map)(assign_range, starts):
+        for own_sums in map_row_ranges(assign_range, len(indices), _TASK_ROW_COUNT, executor):
             sums += own_sums
         return Assignment(self, labels, distances, sums)

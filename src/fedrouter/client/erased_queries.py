@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 from fedrouter.client.encoding import compute_signatures
 from fedrouter.client.ledger import SIGNATURE_WORD_COUNT, Array, GrowableArray, Ledger
 from fedrouter.client.log_source import IdentifierKind, hash_identifier
-from fedrouter.client.missing_queries import compute_distance
 from fedrouter.client.retirement import find_tagged_queries
+from fedrouter.client.signature_search import compute_distance
 
 # The query index allows 6 bits. Quantizing an embedding to int8 changes up to about 2 on average.
 _MAX_DISTANCE = 8

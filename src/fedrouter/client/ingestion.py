@@ -96,11 +96,11 @@ class _Ingestion:
         bar_queries: bool,
     ) -> None:
         self._ledger, self._pool, self._settings, self._now_ms = ledger, pool, settings, now_ms
-        self._bar_queries, self._thread_state = bar_queries, threading.local()
+        self._bar_queries, self._executor, self._thread_state = bar_queries, executor, threading.local()
         self._window_row_count = get_window_row_count(ledger.group_means.buffer.shape[1])
         self._min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
-        self._index = QueryIndex(ledger, total_row_count, is_missing)
+        self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
         self._clusters = ClusterSet(ledger, settings, executor)
         self._expects_new_rows = True
         self._repeated_queries: list[Array] = []
@@ -126,7 +126,8 @@ class _Ingestion:
         if not hasattr(state, "encoder"):
             state.encoder = RowEncoder(ledger.origin.values, self._window_row_count)
         assigner = self._clusters.assigner if self._expects_new_rows else None
-        rows = state.encoder.encode_rows(window.embedding_parts, assigner)
+        # Every later window waits for the first, which in most later rounds is the only one.
+        rows = state.encoder.encode_rows(window.embedding_parts, assigner, self._executor if ticket.is_first else None)
         window.embedding_parts.clear()
         with ticket.enter_section(_REGISTERING):
             if ledger.queries.count + len(window.cost) > len(ledger.queries.buffer):

@@ -9,7 +9,7 @@ import numpy as np
 from numba import njit
 
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array
-from fedrouter.client.missing_queries import compute_distance
+from fedrouter.client.signature_search import compute_distance
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
 MIN_COPY_COSINE = 0.985

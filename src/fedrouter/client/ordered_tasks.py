@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import TypeVar
 
@@ -16,6 +16,7 @@ class Ticket:
     def __init__(self, section_count: int, previous: "Ticket | None") -> None:
         self._exits: list[Future[None]] = [Future() for _ in range(section_count)]
         self._previous_exits: list[Future[None]] = previous._exits if previous else []
+        self.is_first = previous is None
 
     def wait_for_earlier_tasks(self, section: int) -> None:
         """Return once every earlier task has left `section`."""
@@ -32,6 +33,14 @@ class Ticket:
         for section_exit in self._exits:
             if not section_exit.done():
                 section_exit.set_exception(error)
+
+
+def map_row_ranges(
+    function: Callable[[slice], ResultT], row_count: int, step: int, executor: Executor | None
+) -> list[ResultT]:
+    """Return `function` of each consecutive slice of `step` rows, computed on `executor` if there are several."""
+    ranges = [slice(start, min(start + step, row_count)) for start in range(0, row_count, step)]
+    return list((executor.map if executor and len(ranges) > 1 else map)(function, ranges))
 
 
 def map_ordered_tasks(

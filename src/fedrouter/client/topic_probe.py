@@ -11,6 +11,8 @@ from numba import njit
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array
 
 _SAMPLE_SIZE, _CENTER_COUNT = 384, 16
+# Fixed draws keep the result independent of the thread that computes it.
+_DRAWS = np.random.default_rng(0).random(_CENTER_COUNT)
 _MIN_TOPIC_ROW_COUNT = 3
 
 
@@ -23,8 +25,7 @@ class OutlierClusters(NamedTuple):
 def cluster_outliers(embeddings: Array, indices: Array, distances: Array) -> OutlierClusters:
     """Cluster the fixed-point `embeddings[indices]` with the largest `distances`."""
     sample = np.sort(np.argpartition(distances, max(len(indices) - _SAMPLE_SIZE, 0))[-_SAMPLE_SIZE:])
-    draws = np.random.default_rng(sample).random(_CENTER_COUNT)
-    return OutlierClusters(*_fit_centers(embeddings, indices[sample], draws), float(distances[sample].max()))
+    return OutlierClusters(*_fit_centers(embeddings, indices[sample], _DRAWS), float(distances[sample].max()))
 
 
 def has_new_topic(outliers: OutlierClusters, centers: Array, masses: Array, *, has_room: bool) -> bool:
