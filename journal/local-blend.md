@@ -57,7 +57,7 @@ root mean square of the firm's fitted preferences. Same world:
 
 ## Calibration runs
 
-No margin can both win every firm and keep the mean, because the log says nothing about untried models. Nor can any
+No margin wins every firm and keeps the mean, because the log says nothing about untried models. Nor does a perfect
 shared table: on `heterogeneous` with 36 full-size firms (seed 1), a router that knows the truth except for each firm's
 preferences wins 27 firms. The missing evidence is cheap, though. A preference is one number per model, and the shared
 table supplies everything else.
