@@ -17,14 +17,24 @@ from pathlib import Path
 
 import msgspec
 
+from fedrouter.cluster.info import ProcessInfo, load_cluster_info
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.cluster.ports import allocate_port
+from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.checker import print_report
 from tests.faults.firm_faults import ClientFaults, RouterFaults
-from tests.faults.firms import BASE_MODELS
+from tests.faults.firms import ALL_MODELS, BASE_MODELS
+from tests.faults.history import load_history
+from tests.faults.node_state import record_node_state
 from tests.faults.processes import ProcessControl, create_trigger_environment
+from tests.faults.provider import create_embedding_space, create_provider
+from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.faults.service_faults import ServiceFaults
-from tests.faults.workload import Workload
+from tests.faults.workload import MARKER, Workload
 from tests.support.cluster import run_cluster
+
+DIMENSION = 32
 
 
 def find_marker(marker, paths):
@@ -33,17 +43,46 @@ def find_marker(marker, paths):
     return [file for file in files if marker.encode() in file.read_bytes()]
 
 
+def add_embedded_nodes(cluster):
+    """Add a gateway and an application with a `Router` to cluster.json, not started. Return them as nodes."""
+    directory, nodes = Path(cluster.directory), []
+    cluster, token = load_cluster_info(directory), cluster.routers[0].token
+    for kind in ("gateway", "application"):
+        port, credentials_path = allocate_port(directory), directory / "credentials" / f"{kind}.json"
+        with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
+            admin.add_node(kind).save(credentials_path)
+        if kind == "gateway":
+            argv = [*FEDROUTER_COMMAND, "gateway", "serve", "--config", directory / "gateway.toml", "--workers", 2]
+            argv += ["--credentials", credentials_path, "--data-directory", directory / kind, "--port", port]
+            argv += ["--token-file", directory / "credentials" / "router-token"]
+        else:
+            argv = [sys.executable, "-m", "tests.faults.application", credentials_path, directory / kind]
+            argv += ["127.0.0.1", port, directory / "floors"]
+        paths = {"data_directory": str(directory / kind), "log_path": str(directory / "logs" / f"{kind}.log")}
+        cluster.processes.append(
+            ProcessInfo(name=kind, role="router", argv=list(map(str, argv)), ports=[port], **paths)
+        )
+        url = f"http://127.0.0.1:{port}"
+        nodes.append({"name": kind, "kind": kind, "url": url, "token": token, "credentials": str(credentials_path)})
+    cluster.save()
+    return nodes
+
+
 def inject_faults(cluster, workload, arguments):
     """Inject `arguments.faults` faults into the service, and as many into routers and clients as fit beside them."""
     options = (cluster, workload, arguments.seed, threading.Lock(), arguments.packet_filter)
     stop_event = threading.Event()
 
-    def run_injector(injector, fault_count=None, chosen_faults=None):
+    def run_injector(injector, fault_count=None):
+        roles = {role for role, _ in injector.list_faults()}
+        chosen_faults = [entry.split(":") for entry in arguments.only if entry.split(":")[0] in roles]
+        if not fault_count:
+            chosen_faults = chosen_faults and itertools.cycle(chosen_faults)
         try:
-            for role, kind in chosen_faults or itertools.islice(injector.generate_schedule(), fault_count):
+            for role, kind, *node_names in chosen_faults or itertools.islice(injector.generate_schedule(), fault_count):
                 if stop_event.is_set():
                     break
-                injector.inject_fault(role, kind)
+                injector.inject_fault(role, kind, *node_names)
                 for info in cluster.processes if fault_count else ():
                     assert info.role == "router" or injector.control.is_running(info.name), f"{info.name} has exited"
         except Exception:
@@ -53,34 +92,47 @@ def inject_faults(cluster, workload, arguments):
     with ThreadPoolExecutor() as executor:
         for injector_class in (RouterFaults, ClientFaults):
             executor.submit(run_injector, injector_class(*options))
-        run_injector(ServiceFaults(*options), arguments.faults, [entry.split(":") for entry in arguments.only])
+        run_injector(ServiceFaults(*options), arguments.faults)
 
 
 def run_campaign(arguments):
     directory = arguments.directory.resolve()
     os.environ.update(create_trigger_environment(directory / "triggers"))
-    settings = {"router_count": 2, "worker_count": 2, "dimension": 32, "replicated": arguments.replicated}
+    settings = {"router_count": 2, "worker_count": 2, "dimension": DIMENSION, "replicated": arguments.replicated}
     settings |= {"coordinator_count": 3 if arguments.replicated else 2}
-    settings |= {"router_arguments": ["--floor-directory", directory / "cluster" / "floors"]}
+    settings |= {"embedding_space": create_embedding_space(DIMENSION).name}
+    floor_directory = directory / "cluster" / "floors"
+    settings |= {"router_arguments": ["--floor-directory", floor_directory]}
     with run_cluster(directory / "cluster", BASE_MODELS, **settings) as cluster:
-        credentials, routers = load_credentials(cluster.admin_credentials), msgspec.to_builtins(cluster.routers)
-        workload = Workload(credentials, routers, directory / "history", arguments.seed)
-        control = ProcessControl(cluster.directory)
-        for router in cluster.routers:
-            control.kill(router.name)
-            workload.route_through_proxies(load_credentials(router.credentials)).save(router.credentials)
-            control.start(router.name)
+        nodes, control = (
+            msgspec.to_builtins(cluster.routers) + add_embedded_nodes(cluster),
+            ProcessControl(cluster.directory),
+        )
+        workload = Workload(load_credentials(cluster.admin_credentials), nodes, directory / "history", arguments.seed)
+        config_path = control.directory / "gateway.toml"
+        provider = create_provider(workload.queries, 0, config_path, floor_directory=str(floor_directory))
+        threading.Thread(target=provider.serve_forever, daemon=True).start()
+        for node in nodes:
+            control.kill(node["name"])
+            workload.route_through_proxies(load_credentials(node["credentials"])).save(node["credentials"])
+            control.start(node["name"])
         try:
-            workload.start(arguments.requests_per_second)
-            inject_faults(cluster, workload, arguments)
+            workload.start()
+            rate = arguments.requests_per_second
+            with RoutingLoad(RoutingLoadSettings(directory / "history", nodes, ALL_MODELS, rate, marker=MARKER)):
+                inject_faults(cluster, workload, arguments)
+                workload.wait_for_recovery()
             workload.finish()
         finally:
             workload.stop()
+    history = load_history(directory / "history")
+    for node in nodes:
+        record_node_state(node["name"], control.list_disks(node["name"]), history, workload.writer)
     # Only the logs of the firms may contain query text.
     private_paths = [*directory.glob("history/client-*/state"), *directory.glob("history/client-*/client.log")]
-    for path in find_marker(workload.marker, [directory / "cluster", *private_paths]):
+    for path in find_marker(MARKER, [directory / "cluster", *private_paths]):
         workload.record_anomaly(f"{path} contains query text")
-    assert find_marker(workload.marker, directory.glob("history/client-*/log.parquet")), "the marker was not planted"
+    assert find_marker(MARKER, directory.glob("history/client-*/log.parquet")), "the marker was not planted"
     return print_report(directory / "history")
 
 
@@ -89,7 +141,7 @@ def main():
     parser.add_argument("--directory", type=Path, required=True, help="new directory for the cluster and the history")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", type=int, default=30, help="faults on coordinators and the store")
-    parser.add_argument("--only", nargs="+", default=[], metavar="ROLE:KIND", help="these, in place of a random choice")
+    parser.add_argument("--only", nargs="+", default=[], metavar="ROLE:KIND[:NODE]", help="in place of a random choice")
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--requests-per-second", type=float, default=1000, help="upper limit per routing node")
     parser.add_argument("--packet-filter", action="store_true", help="also partition the store; needs `unshare --net`")

@@ -1,18 +1,21 @@
 """Checks a recorded history against the promises in docs/guarantees.md.
 
-Usage: python -m tests.faults.checker HISTORY_DIRECTORY
+Usage: python -m tests.faults.checker HISTORY_DIRECTORY ...
 """
 
 import json
 import sys
 from collections import Counter
 
-from tests.faults import decision_checks, privacy_checks, round_checks
+import numpy as np
+
+from tests.faults import audit_checks, decision_checks, privacy_checks, round_checks
 from tests.faults.history import (
     STATUS_NO_REPLY,
     Anomaly,
     ClientRun,
     Fault,
+    Feedback,
     RoundRead,
     TableRead,
     Upload,
@@ -30,6 +33,8 @@ MIN_ACTIVITY = {
     "published_rounds": 2,
     "refused_rounds": 1,
     "client_uploads": 2,
+    "audit_records": 1000,
+    "acknowledged_feedback": 1,
 }
 
 
@@ -37,13 +42,13 @@ def count_activity(history):
     uploads, client_runs = history.get_events(Upload), history.get_events(ClientRun)
     acknowledgements = Counter((upload.round_id, upload.firm_id) for upload in uploads if upload.receipt)
     states = Counter(read.state for read in history.get_events(RoundRead) if read.is_final)
-    answered = [records[records["status"] == 200] for records in history.decisions.values()]
+    answered = decision_checks.get_answered_decisions(history).values()
     client_firm_ids = {run.firm_id for run in client_runs}
     return {
         "faults": len(history.get_events(Fault)),
         "decisions": sum(map(len, answered)),
         "unanswered_requests": sum(int((r["status"] == STATUS_NO_REPLY).sum()) for r in history.decisions.values()),
-        "served_versions": len({version for records in answered for version in set(records["table_version"].tolist())}),
+        "served_versions": len({version for records in answered for version in np.unique(records["table_version"])}),
         "tables": len({read.version for read in history.get_events(TableRead)}),
         "acknowledged_uploads": len(acknowledgements),
         "repeated_acknowledgements": acknowledgements.total() - len(acknowledgements),
@@ -52,6 +57,8 @@ def count_activity(history):
         "published_rounds": states["published"],
         "refused_rounds": states["refused"],
         "client_uploads": sum(firm_id in client_firm_ids for _, firm_id in acknowledgements),
+        "audit_records": sum(map(len, history.audit_records.values())),
+        "acknowledged_feedback": len({feedback.decision_id for feedback in history.get_events(Feedback)}),
     }
 
 
@@ -60,6 +67,9 @@ def check_activity(history):
     for name, minimum in MIN_ACTIVITY.items():
         if activity[name] < minimum:
             yield f"{name}={activity[name]}, expected >= {minimum}"
+    for name, records in decision_checks.get_answered_decisions(history).items():
+        if len(np.unique(records["table_version"])) < MIN_ACTIVITY["served_versions"]:
+            yield f"{name} served fewer than {MIN_ACTIVITY['served_versions']} versions"
 
 
 def check_anomalies(history):
@@ -67,7 +77,8 @@ def check_anomalies(history):
         yield f"{anomaly.description} (time={anomaly.end_time:.3f})"
 
 
-CHECKS = (*round_checks.CHECKS, *decision_checks.CHECKS, *privacy_checks.CHECKS, check_activity, check_anomalies)
+CHECKS = (*round_checks.CHECKS, *decision_checks.CHECKS, *audit_checks.CHECKS, *privacy_checks.CHECKS)
+CHECKS += (check_activity, check_anomalies)
 
 
 def check_history(history, checks=CHECKS):
@@ -85,12 +96,12 @@ def create_report(history):
     return {"activity": count_activity(history), "faults": dict(sorted(faults.items())), "violations": violations}
 
 
-def print_report(history_directory):
+def print_report(*history_directories):
     """Print the report as JSON, and return whether the history is valid."""
-    report = create_report(load_history(history_directory))
+    report = create_report(load_history(*history_directories))
     print(json.dumps(report, indent=1))
     return not report["violations"]
 
 
 if __name__ == "__main__":
-    sys.exit(not print_report(sys.argv[1]))
+    sys.exit(not print_report(*sys.argv[1:]))

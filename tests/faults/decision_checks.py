@@ -9,17 +9,29 @@ from fedrouter.formats.table import decode_table
 from fedrouter.policy import reference
 from tests.faults.history import (
     BATCH_REGION,
-    COST_WEIGHTS,
-    FAILOVER_CLIENT_NAME,
+    FAILOVER_CLIENT_PREFIX,
+    GATEWAY_REGION,
+    NO_MODEL_INDEX,
+    ORDERED_CLIENT_PREFIX,
+    ROUTE_OPTIONS,
     STATUS_NO_REPLY,
     Fault,
     LatestVersionRead,
     TableRead,
 )
-from tests.faults.timeline import find_decreases, get_surviving_events, group_by
+from tests.faults.timeline import find_decreases, get_surviving_events, group_by, overlaps_fault
 
-# Replies state estimates as decimal text of float32 values.
-_RELATIVE_TOLERANCE = 1e-6
+# A node must answer every request during these faults. `partition` cuts it off from the coordinators only.
+_HARMLESS_KINDS = {"partition", "full_disk", "clock_step"}
+# The fields that a kind of reply does not state.
+_ABSENT_FIELDS_BY_REGION = {
+    BATCH_REGION: ("region", "expected_quality", "expected_cost", "fallback_index"),
+    GATEWAY_REGION: ("region", "fallback_index"),
+}
+
+
+def get_answered_decisions(history):
+    return {name: records[records["status"] == 200] for name, records in history.decisions.items()}
 
 
 def decode_tables(history):
@@ -53,6 +65,16 @@ def check_tables_form_one_chain(history):
             yield f"table version={version} does not have version={parent_version} as its parent"
 
 
+def check_only_pool_changes_alter_the_pool(history):
+    """Neither a round that was open meanwhile nor a republish undoes the addition or the retirement of a model."""
+    tables = decode_tables(history)
+    causes = {read.version: read.cause for read in get_surviving_events(history, TableRead) if read.cause}
+    for parent_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
+        is_changed = tables[version][0].header.models != tables[parent_version][0].header.models
+        if is_changed and causes[version].startswith(("round", "republish", "recover")):
+            yield f"table version={version} with cause={causes[version]} has another pool than its parent"
+
+
 def check_latest_version_never_falls(history):
     reads = get_surviving_events(history, LatestVersionRead)
     columns = ([getattr(read, name) for read in reads] for name in ("start_time", "end_time", "version"))
@@ -61,10 +83,10 @@ def check_latest_version_never_falls(history):
 
 
 def check_node_version_never_falls(history):
-    for node_name, records in history.decisions.items():
-        if node_name == FAILOVER_CLIENT_NAME:
+    """Nor does that of a client that sends `min_table_version`."""
+    for node_name, answered in get_answered_decisions(history).items():
+        if node_name.startswith(FAILOVER_CLIENT_PREFIX):
             continue
-        answered = records[records["status"] == 200]
         decreases = find_decreases(answered["start_time"], answered["end_time"], answered["table_version"])
         for index, highest_version in decreases:
             yield (
@@ -77,8 +99,7 @@ def check_decisions_replay(history):
     """Every decision equals that of the NumPy reference on the table version that it carries."""
     tables = decode_tables(history)
     expected_by_version = {}
-    for node_name, records in history.decisions.items():
-        answered = records[records["status"] == 200]
+    for node_name, answered in get_answered_decisions(history).items():
         answered = answered[np.argsort(answered["table_version"], kind="stable")]
         versions, start_indices = np.unique(answered["table_version"], return_index=True)
         for version, decisions in zip(versions.tolist(), np.split(answered, start_indices[1:]), strict=False):
@@ -87,24 +108,35 @@ def check_decisions_replay(history):
                 continue
             if version not in expected_by_version:
                 expected_by_version[version] = compute_expected_decisions(history, tables[version][0])
-            expected = expected_by_version[version]
-            indices = decisions["cost_weight_index"], decisions["query_index"]
-            is_equal = np.ones(len(decisions), bool)
-            for name, values in expected.items():
-                is_absent = (decisions["region"] == BATCH_REGION) & (name != "model_index")
-                is_equal &= is_absent | np.isclose(decisions[name], values[indices], rtol=_RELATIVE_TOLERANCE, atol=0)
-            if not is_equal.all():
+            indices = decisions["option_index"], decisions["query_index"]
+            expected = {name: values[indices] for name, values in expected_by_version[version].items()}
+            if not (is_equal := compare_decisions(decisions, expected)).all():
                 yield f"{node_name}: {(~is_equal).sum()} decisions differ from their replay: {decisions[~is_equal][0]}"
 
 
+def compare_decisions(decisions, expected):
+    """Return whether each decision has the values {field: array} of `expected`, in the fields that its reply states."""
+    is_equal = np.ones(len(decisions), bool)
+    for name, values in expected.items():
+        absent_regions = [region for region, names in _ABSENT_FIELDS_BY_REGION.items() if name in names]
+        is_equal &= (decisions[name] == values) | np.isin(decisions["region"], absent_regions)
+    return is_equal
+
+
 def compute_expected_decisions(history, table):
-    """Return {field of DECISION_DTYPE: values [cost weight index, query index]}."""
-    estimates = reference.compute_estimates(table, history.queries)
-    choices = np.stack([reference.choose_models(table, estimates, cost_weight) for cost_weight in COST_WEIGHTS])
-    model_indices = np.array([history.setup.models.index(model.name) for model in table.header.models])
+    """Return {field of DECISION_DTYPE: values [option index, query index]}."""
+    estimates, names = reference.compute_estimates(table, history.queries), [m.name for m in table.header.models]
+    choices = np.stack([reference.choose_models(table, estimates, **options) for options in ROUTE_OPTIONS])
+    fallbacks = np.empty_like(choices)
+    for (option_index, options), (index, name) in itertools.product(enumerate(ROUTE_OPTIONS), enumerate(names)):
+        other_models = set(options.get("allowed_models", names)) - {name}
+        other_choices = reference.choose_models(table, estimates, **options | {"allowed_models": other_models})
+        np.copyto(fallbacks[option_index], other_choices, where=choices[option_index] == index)
+    model_indices = np.array([*map(history.setup.models.index, names), NO_MODEL_INDEX])
     query_indices = np.arange(len(history.queries))
     return {
         "model_index": model_indices[choices],
+        "fallback_index": model_indices[fallbacks],
         "region": np.broadcast_to(estimates.regions, choices.shape),
         "expected_quality": estimates.quality[query_indices, choices],
         "expected_cost": estimates.cost[query_indices, choices],
@@ -112,19 +144,17 @@ def compute_expected_decisions(history, table):
 
 
 def check_routing_continues(history):
-    """A node fails a request only during a fault on that node, and `RouterClient` only during faults on all nodes."""
-    node_names = [name for name in history.decisions if name != FAILOVER_CLIENT_NAME]
-    faults_by_target = group_by(history.get_events(Fault), "target")
+    """A node fails a request only during a fault that stops it, and a failover client only if all nodes are stopped.
+
+    A client that sends `min_table_version` may fail if one node is stopped, since the others may lag.
+    """
+    kinds = {fault.kind for fault in history.get_events(Fault)} - _HARMLESS_KINDS
     for name, records in history.decisions.items():
         failures = records[records["status"] != 200]
-        is_excused = np.isin(failures["status"], (STATUS_NO_REPLY, 503))
-        for node_name in node_names if name == FAILOVER_CLIENT_NAME else [name]:
-            overlaps_fault = np.zeros(len(failures), bool)
-            for fault in faults_by_target.get(node_name, ()):
-                overlaps_fault |= (failures["end_time"] >= fault.start_time) & (
-                    failures["start_time"] <= fault.end_time
-                )
-            is_excused &= overlaps_fault
+        node_names = history.setup.failover_nodes if "-client" in name else [name]
+        combine = np.any if name.startswith(ORDERED_CLIENT_PREFIX) else np.all
+        is_excused = combine([overlaps_fault(history, node_name, failures, kinds) for node_name in node_names], axis=0)
+        is_excused &= np.isin(failures["status"], (STATUS_NO_REPLY, 503))
         if not is_excused.all():
             yield f"{name} failed {(~is_excused).sum()} requests without cause: {failures[~is_excused][0]}"
 
@@ -132,6 +162,7 @@ def check_routing_continues(history):
 CHECKS = (
     check_tables_are_whole_and_immutable,
     check_tables_form_one_chain,
+    check_only_pool_changes_alter_the_pool,
     check_latest_version_never_falls,
     check_node_version_never_falls,
     check_decisions_replay,

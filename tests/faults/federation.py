@@ -5,13 +5,14 @@ import socket
 from urllib.parse import urlsplit
 
 import msgspec
+import numpy as np
 
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.proofs import Receipt
 from fedrouter.transport import CoordinatorConnection
+from tests.faults.node_requests import get_served_version
 from tests.faults.processes import ProcessControl
-from tests.faults.routing_load import get_served_version
 from tests.support.cluster import wait_until
 from tests.support.samples import create_summary
 
@@ -72,7 +73,7 @@ class Federation:
         return self.wait_until_served(self.admin.close_round(report.round_id).table_version)
 
     def get_served_version(self, router_index=0):
-        return get_served_version(self.routers[router_index], self.cluster.settings.dimension)
+        return get_served_version(self.routers[router_index], np.ones((1, self.cluster.settings.dimension)))
 
     def wait_until_served(self, version):
         wait_until(lambda: all(self.get_served_version(index) == version for index in range(len(self.routers))))

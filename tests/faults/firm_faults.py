@@ -14,12 +14,13 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.version_floor import open_floors
 from tests.faults.injector import FaultInjector
-from tests.faults.processes import is_ready
+from tests.faults.processes import discard_unsynced_writes, is_ready, mark_written_back, step_clocks
 from tests.faults.recording_proxy import LinkFault
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import wait_until
 
-_COMMON_KINDS = ("kill", "pause", "partition", "full_disk", "old_disk", "empty_disk")
+_COMMON_KINDS = ("kill", "pause", "partition", "full_disk", "old_disk", "empty_disk", "power_loss", "clock_step")
+_CLOCK_OFFSETS_SECONDS = (-2 * 86400, -30, 30, 2 * 86400)
 
 
 class RouterFaults(FaultInjector):
@@ -27,18 +28,19 @@ class RouterFaults(FaultInjector):
 
     def list_faults(self):
         kinds = ("restart", "kill_child", "pause_child", "kill_supervisor", "reboot", "corrupt_disk", "full_disk_kill")
-        return [("router", kind) for kind in (*_COMMON_KINDS, *kinds, "old_disk_while_running")]
+        kinds += ("old_disk_while_running", "corrupt_disk_while_running", "full_disk_kill_child")
+        return [("router", kind) for kind in (*_COMMON_KINDS, *kinds)]
 
     def choose_names(self, role):
-        return [self.rng.choice(self.cluster.routers).name]
+        return [self.rng.choice(self.workload.nodes)["name"]]
 
     def choose_duration(self, role):
         return self.rng.choice([0.1, 1, 3])
 
     def wait_until_recovered(self, names):
         # Each call opens a new connection, which any worker may get.
-        router = next(router for router in self.workload.routers if router["name"] == names[0])
-        wait_until(lambda: all(self.workload.get_served_version(router) for _ in range(12)), RECOVERY_TIMEOUT_SECONDS)
+        node = self._get_node(names[0])
+        wait_until(lambda: all(self.workload.get_served_version(node) for _ in range(12)), RECOVERY_TIMEOUT_SECONDS)
 
     def inject_kill(self, names, seconds, change_disks=lambda: None):
         with self.partition_party(names[0]):
@@ -68,6 +70,15 @@ class RouterFaults(FaultInjector):
     def inject_reboot(self, names, seconds):
         self.inject_kill(names, seconds, lambda: self._erase_second_floor(names[0]))
 
+    def inject_power_loss(self, names, seconds):
+        self._lose_disk(
+            names[0], seconds, lambda name: discard_unsynced_writes(self.control.directory / name, self.rng)
+        )
+
+    def inject_clock_step(self, names, seconds):
+        with step_clocks(names, self.rng.choice(_CLOCK_OFFSETS_SECONDS)):
+            self.workload.wait_for_progress()
+
     def inject_old_disk(self, names, seconds):
         self.control.copy_disk(names[0])
         self.workload.wait_for_progress()
@@ -90,11 +101,23 @@ class RouterFaults(FaultInjector):
         def corrupt_files(name):
             directory = self._get_settings(name).data_directory
             for path in [max(directory.glob("tables/*.table")), directory / "floor.json"][: self.rng.randint(1, 2)]:
-                content = bytearray(path.read_bytes())
-                content[int(self.rng.random() * len(content))] ^= 1
-                path.write_bytes(content)
+                self._flip_bit(path)
 
         self._lose_disk(names[0], seconds, corrupt_files)
+
+    def inject_corrupt_disk_while_running(self, names, seconds):
+        """The replacement of a killed child finds the packed copy of its table damaged."""
+        self.control.pause(names[0])
+        for path in (self.control.directory / names[0]).glob("prepared/[!.]*"):
+            self._flip_bit(path)
+        self.control.resume(names[0])
+        self.inject_kill_child(names, seconds)
+
+    def inject_full_disk_kill_child(self, names, seconds):
+        """The replacement inherits the full disk, so its stream starts with decisions that have no record."""
+        with self.fill_disks(names):
+            self.inject_kill_child(names, seconds)
+            time.sleep(seconds + 1)
 
     def inject_full_disk_kill(self, names, seconds):
         with self.fill_disks(names):
@@ -113,11 +136,16 @@ class RouterFaults(FaultInjector):
             self.inject_kill([name], seconds, change_disks)
             self.wait_until_recovered([name])
 
+    def _flip_bit(self, path):
+        content = bytearray(path.read_bytes())
+        content[int(self.rng.random() * len(content))] ^= 1
+        path.write_bytes(content)
+
+    def _get_node(self, name):
+        return next(node for node in self.workload.nodes if node["name"] == name)
+
     def _get_settings(self, name):
-        credentials = load_credentials(
-            next(router for router in self.cluster.routers if router.name == name).credentials
-        )
-        directory = self.control.directory
+        credentials, directory = load_credentials(self._get_node(name)["credentials"]), self.control.directory
         return NodeSettings(
             credentials=credentials, data_directory=directory / name, floor_directory=directory / "floors"
         )
@@ -126,15 +154,16 @@ class RouterFaults(FaultInjector):
         open_floors(self._get_settings(name))[1].path.unlink()
 
     def _wait_until_listening(self, name):
-        url = next(router.url for router in self.cluster.routers if router.name == name)
-        wait_until(lambda: is_ready(url, "/healthz"), RECOVERY_TIMEOUT_SECONDS)
+        wait_until(lambda: is_ready(self._get_node(name)["url"], "/healthz"), RECOVERY_TIMEOUT_SECONDS)
 
 
 class ClientFaults(FaultInjector):
     """Every attempt of a client is a new process, so each fault also covers a restart."""
 
     def list_faults(self):
-        return [("client", kind) for kind in (*_COMMON_KINDS, "kill", "kill_at_request", "lose_replies")]
+        return [
+            ("client", kind) for kind in (*_COMMON_KINDS, "kill_at_request", "power_loss_at_request", "lose_replies")
+        ]
 
     def choose_names(self, role):
         self._firm = self.rng.choice(self.workload.client_firms)
@@ -144,8 +173,7 @@ class ClientFaults(FaultInjector):
         return self.rng.choice([0.5, 2])
 
     def wait_until_recovered(self, names):
-        success_count = self._firm.success_count
-        wait_until(lambda: self._firm.success_count > success_count, RECOVERY_TIMEOUT_SECONDS)
+        self._firm.wait_for_success(RECOVERY_TIMEOUT_SECONDS)
 
     def inject_kill(self, names, seconds):
         send_signal(self._wait_for_attempt(), signal.SIGKILL)
@@ -179,6 +207,17 @@ class ClientFaults(FaultInjector):
             proxy.before_reply = kill_client
         wait_until(lambda: killed_pids, RECOVERY_TIMEOUT_SECONDS)
 
+    def inject_power_loss(self, names, seconds):
+        self._lose_power(self.inject_kill, names, seconds)
+
+    def inject_power_loss_at_request(self, names, seconds):
+        self._lose_power(self.inject_kill_at_request, names, seconds)
+
+    def inject_clock_step(self, names, seconds):
+        with step_clocks(names, self.rng.choice(_CLOCK_OFFSETS_SECONDS)):
+            for _ in range(2):
+                self.wait_until_recovered(names)
+
     def inject_full_disk(self, names, seconds):
         firm = self._firm
         with firm.lock:
@@ -189,26 +228,34 @@ class ClientFaults(FaultInjector):
 
     def inject_old_disk(self, names, seconds):
         copy_path = self._firm.state_directory.with_name("state-copy")
-        with self.state_loss_lock:
-            with self._firm.lock:
-                shutil.copytree(self._firm.state_directory, copy_path)
-            for _ in range(self.rng.randint(2, 3)):
-                self.wait_until_recovered(names)
-            self._replace_state(lambda: copy_path.rename(self._firm.state_directory))
+        with self._firm.lock:
+            shutil.copytree(self._firm.state_directory, copy_path)
+        mark_written_back(copy_path)
+        for _ in range(self.rng.randint(2, 3)):
+            self.wait_until_recovered(names)
+        self._replace_state(lambda: copy_path.rename(self._firm.state_directory))
 
     def inject_empty_disk(self, names, seconds):
-        with self.state_loss_lock:
-            self._replace_state(lambda: None)
+        self._replace_state(lambda: None)
+
+    def _lose_power(self, kill_client, names, seconds):
+        kill_client(names, seconds)
+        with self._firm.lock:
+            discard_unsynced_writes(self._firm.state_directory, self.rng)
+            self._firm.checkpoint_path.unlink(missing_ok=True)
 
     def _replace_state(self, create_state):
         """The client must refuse to upload until its ledger is reset."""
-        firm = self._firm
-        with firm.lock:
-            firm.may_be_refused, firm.error_code = True, None
-            shutil.rmtree(firm.state_directory)
-            create_state()
-        wait_until(lambda: "ledger" in (firm.error_code or ""), RECOVERY_TIMEOUT_SECONDS)
-        wait_until(firm.reset_ledger, RECOVERY_TIMEOUT_SECONDS, 1)
+        firm, is_rebooted = self._firm, self.rng.random() < 0.5
+        with self.state_loss_lock if is_rebooted else contextlib.nullcontext():
+            with firm.lock:
+                firm.may_be_refused, firm.error_code = True, None
+                shutil.rmtree(firm.state_directory)
+                create_state()
+                if is_rebooted:
+                    firm.checkpoint_path.unlink()
+            wait_until(lambda: "ledger" in (firm.error_code or ""), RECOVERY_TIMEOUT_SECONDS)
+            wait_until(firm.reset_ledger, RECOVERY_TIMEOUT_SECONDS, 1)
         firm.may_be_refused = False
 
     def _wait_for_attempt(self):

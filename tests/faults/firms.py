@@ -1,6 +1,7 @@
 """The firms of the workload: real clients with ledgers, and raw uploaders that repeat and contradict themselves."""
 
 import contextlib
+import dataclasses
 import json
 import multiprocessing
 import multiprocessing.connection
@@ -15,13 +16,19 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fedrouter.client.checkpoint import get_checkpoint_path
 from fedrouter.errors import FedRouterError
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.policy.reference import quantize_embeddings
 from fedrouter.transport import CoordinatorConnection
-from tests.faults.history import Anomaly, ClientRun, LedgerReset
+from tests.faults.history import Anomaly, ClientRun, ClientState, LedgerReset
 from tests.faults.routing_load import PROCESS_TABLE_LOCK
+from tests.support.cluster import wait_until
 from tests.support.samples import create_summary
 
-BASE_MODELS = ("a", "b", "c")
+BASE_MODELS, EXTRA_MODEL = ("a", "b", "c"), "d"
+ALL_MODELS = (*BASE_MODELS, EXTRA_MODEL)
+QUERY_COUNT = 1024
 # The only refusals that a valid upload may get.
 _EXPECTED_REFUSAL_CODES = ("round_closed", "upload_conflict")
 _FORK_SERVER = multiprocessing.get_context("forkserver")
@@ -33,16 +40,17 @@ _FORK_SERVER.set_forkserver_preload(
 class RawFirm:
     """Sends prepared summaries, so that it can send what the real client never would."""
 
-    def __init__(self, credentials, dimension, writer):
-        self._credentials, self._dimension, self._writer = credentials, dimension, writer
+    def __init__(self, credentials, embedding_space, writer):
+        self._credentials, self._space, self._writer = credentials, embedding_space, writer
         self._sent_uploads = []
 
     def plan_uploads(self, round_id, models, rng):
         """Return the (round ID, bytes) to send at about the same time in a round."""
 
         def encode_upload():
-            arguments = {"centroid_count": 32, "dimension": self._dimension, "seed": rng.getrandbits(32)}
-            return round_id, create_summary(self._credentials.name, models, round_id=round_id, **arguments).to_bytes()
+            arguments = {"centroid_count": 32, "dimension": self._space.dimension, "seed": rng.getrandbits(32)}
+            summary = create_summary(self._credentials.name, models, round_id=round_id, **arguments)
+            return round_id, dataclasses.replace(summary, embedding_space=self._space).to_bytes()
 
         uploads = [encode_upload()]
         if rng.random() < 0.3:
@@ -82,9 +90,18 @@ def create_log_rows(row_count, dimension, marker, rng):
     )
 
 
-def _run_command_line(arguments, output_pipe, file_size_limit):
+def create_queries(dimension):
+    """Return the routing queries. None is near a rounding boundary, so normalizing it changes no decision."""
+    rng = np.random.default_rng(1)
+    levels = quantize_embeddings(np.stack(create_log_rows(QUERY_COUNT, dimension, "", rng)["embedding"].to_numpy()))
+    offsets = rng.uniform(-0.49, 0.49, levels.shape) * (np.abs(levels) < 127)
+    return ((levels + offsets) * rng.uniform(0.001, 0.01, (QUERY_COUNT, 1))).astype(np.float32)
+
+
+def _run_command_line(name, arguments, output_pipe, file_size_limit):
     from fedrouter.cli.main import main
 
+    os.environ["FEDROUTER_TEST_PROCESS_NAME"] = name
     for descriptor in (1, 2):
         os.dup2(output_pipe.fileno(), descriptor)
     # The inherited stream remembers whether the earlier descriptor was seekable.
@@ -97,13 +114,18 @@ def _run_command_line(arguments, output_pipe, file_size_limit):
 class ClientFirm:
     """Runs `fedrouter client upload` in a new process for each attempt, over a log that grows by a few rows."""
 
-    def __init__(self, credentials, directory, dimension, marker, writer, seed):
+    def __init__(self, credentials, directory, embedding_space, marker, writer, seed, state_directory=None):
+        """An existing log in `directory` is continued, so `seed` must differ from that of its rows."""
         self.name = credentials.name
-        self.state_directory = directory / "state"
+        self.state_directory = state_directory or directory / "state"
+        dimension = embedding_space.dimension
         self.process = None
         self.file_size_limit = resource.RLIM_INFINITY
         # True while a fault makes a refusal the right outcome.
         self.may_be_refused = False
+        # True once the store was restored. After a reboot the firm must then confirm its ledger.
+        self.may_be_unconfirmed = False
+        self.checkpoint_path = get_checkpoint_path(credentials)
         self.success_count, self.error_code, self.upload_seconds = 0, None, 10.0
         # Consecutive attempts that ended with "retry later".
         self.postponed_count = 0
@@ -111,48 +133,63 @@ class ClientFirm:
         self.lock = threading.Lock()
         self._directory, self._dimension, self._marker, self._writer = directory, dimension, marker, writer
         self._rng = np.random.default_rng(seed)
-        self._rows = create_log_rows(1000, dimension, marker, self._rng)
-        directory.mkdir()
+        self._log_path = path = directory / "log.parquet"
+        self._log_arguments = (path, "--log-config", directory / "log.toml")
+        self._rows = pq.read_table(path) if path.exists() else create_log_rows(1000, dimension, marker, self._rng)
+        directory.mkdir(exist_ok=True)
         credentials.save(directory / "credentials.json")
+        (directory / "log.toml").write_text(f'embedding_space = "{embedding_space.name}"')
 
     def append_rows(self, row_count):
         rows = create_log_rows(row_count, self._dimension, self._marker, self._rng)
-        self._rows = pa.concat_tables([self._rows, rows])
-        pq.write_table(self._rows, self._directory / "log.parquet", compression="none", use_dictionary=False)
+        self._rows, temporary_path = pa.concat_tables([self._rows, rows]), self._log_path.with_suffix(".tmp")
+        pq.write_table(self._rows, temporary_path, compression="none", use_dictionary=False)
+        temporary_path.rename(self._log_path)
 
     def upload_log(self):
         with self.lock:
             self.append_rows(random.choice([1, 3, 10, 30]))
             start_time, is_excused = time.monotonic(), self.may_be_refused
-            exit_status, error_code, output = self._run_command("upload")
+            self._writer.record_event(ClientRun(firm_id=self.name, query_count=len(self._rows), start_time=start_time))
+            exit_status, error_code, output = self._run_command("upload", *self._log_arguments)
+            if error_code == "ledger_unconfirmed" and self.may_be_unconfirmed and not self.may_be_refused:
+                exit_status, error_code, output = self._run_command("confirm-ledger")
+                exit_status = exit_status or 75
             self.error_code = error_code
             self.postponed_count = self.postponed_count + 1 if exit_status == 75 else 0
             if exit_status == 0:
                 self.success_count += 1
                 self.upload_seconds = min(self.upload_seconds, time.monotonic() - start_time)
-            fields = {"firm_id": self.name, "exit_status": exit_status, "error_code": error_code}
-            times = {"start_time": start_time, "end_time": time.monotonic()}
-            self._writer.record_event(ClientRun(query_count=len(self._rows), **fields, **times))
-            is_expected = exit_status in (0, 75, -9) or error_code == "round_closed"
+            is_expected = exit_status in (0, 75, -9) or error_code == "round_closed" or "No space left" in output
             if not (is_expected or is_excused or self.may_be_refused) or "Traceback" in output:
                 description = f"{self.name} ended with exit_status={exit_status}: {output[-600:]}"
-                self._writer.record_event(Anomaly(description=description, **times))
+                self._writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
+
+    def wait_for_success(self, timeout_seconds):
+        success_count = self.success_count
+        wait_until(lambda: self.success_count > success_count, timeout_seconds)
+
+    def record_state(self):
+        digests = tuple(compute_digest(path.read_bytes()) for path in self.state_directory.glob("uploads/*.summary"))
+        self._writer.record_event(ClientState(firm_id=self.name, upload_digests=digests))
+        self.checkpoint_path.unlink(missing_ok=True)
 
     def reset_ledger(self):
         """Return whether the reset succeeded."""
         with self.lock:
             # An attempt with an unknown outcome may have reset the ledger too.
             self._writer.record_event(LedgerReset(firm_id=self.name, end_time=time.monotonic()))
-            is_reset = self._run_command("reset-ledger", "--force")[0] == 0
+            is_reset = self._run_command("reset-ledger", *self._log_arguments, "--force")[0] == 0
             if is_reset:
                 self.append_rows(300)
             return is_reset
 
     def _run_command(self, command, *options):
-        arguments = ["client", command, self._directory / "log.parquet", *options]
+        arguments = ["client", command, *options]
         arguments += ["--credentials", self._directory / "credentials.json", "--state-directory", self.state_directory]
         reader, writer = _FORK_SERVER.Pipe(duplex=False)
-        process = _FORK_SERVER.Process(target=_run_command_line, args=(arguments, writer, self.file_size_limit))
+        process_arguments = (self.name, arguments, writer, self.file_size_limit)
+        process = _FORK_SERVER.Process(target=_run_command_line, args=process_arguments)
         with PROCESS_TABLE_LOCK:
             process.start()
         self.process = process

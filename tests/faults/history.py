@@ -1,10 +1,14 @@
 """The record of a run: what each party sent and received, and which faults were in force.
 
-Times are seconds of `time.monotonic()`, so every recording process must run on one machine. A call has a start and
-an end time, and took effect, if at all, between them.
+A call has a start and an end time, and took effect, if at all, between them. Times are recorded in seconds of
+`time.monotonic()`, which no clock step changes. Each machine writes its own directory, and `load_history` moves all
+times to Unix time as it was when that directory was created. The order of two calls is exact only within a machine, so
+one machine must record all uploads and reads, and one machine all decisions of a node.
 """
 
 import threading
+import time
+import zlib
 from dataclasses import dataclass, field
 from functools import cache, cached_property
 from pathlib import Path
@@ -18,26 +22,49 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 
 STATUS_NO_REPLY = 0
-# The `region` of a row of a batch, whose reply states only the model.
-BATCH_REGION = -2
-COST_WEIGHTS = (0.0, 10.0, 200.0)
-# One routing request. `status` is the HTTP status, and `model_index` is an index into `Setup.models`.
+# The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.
+BATCH_REGION, GATEWAY_REGION = -2, -3
+NO_MODEL_INDEX = 255
+# The parameters of a request. Every table of the workloads has an eligible model for each entry.
+ROUTE_OPTIONS = (
+    {"cost_weight": 0.0},
+    {"cost_weight": 10.0},
+    {"cost_weight": 200.0},
+    {"cost_weight": 10.0, "allowed_models": ["b", "c", "d"]},
+    {"cost_weight": 0.0, "max_cost": 0.02},
+)
+_DECISION_FIELDS = [
+    ("stream", "u8"),
+    ("sequence", "u4"),
+    ("table_version", "i8"),
+    ("expected_quality", "f4"),
+    ("expected_cost", "f4"),
+    ("region", "i4"),
+    ("query_index", "u2"),
+    ("model_index", "u1"),
+]
+# One audit record. `stream` and `sequence` are the parts of the decision ID. `model_index` indexes `Setup.models`.
+AUDIT_DTYPE = np.dtype(_DECISION_FIELDS)
+# One routing request, with its HTTP status, its index into ROUTE_OPTIONS and the index of its first fallback model.
 DECISION_DTYPE = np.dtype(
     [
+        *_DECISION_FIELDS,
+        ("fallback_index", "u1"),
+        ("option_index", "u1"),
+        ("status", "u2"),
         ("start_time", "f8"),
         ("end_time", "f8"),
-        ("table_version", "i8"),
-        ("expected_quality", "f4"),
-        ("expected_cost", "f4"),
-        ("region", "i4"),
-        ("query_index", "u2"),
-        ("status", "u2"),
-        ("cost_weight_index", "u1"),
-        ("model_index", "u1"),
     ]
 )
-# The name under which the decisions of `RouterClient`, which fails over between all nodes, are recorded.
-FAILOVER_CLIENT_NAME = "failover-client"
+# Decisions are recorded under a node's name, or under one of these prefixes for a client of all failover nodes.
+FAILOVER_CLIENT_PREFIX = "failover-client"
+# This client sends the highest version that it has seen as `min_table_version`.
+ORDERED_CLIENT_PREFIX = "ordered-client"
+
+
+@cache
+def hash_stream_id(stream_id):
+    return zlib.crc32(stream_id[:12].encode()) << 32 | zlib.crc32(stream_id[12:].encode())
 
 
 class Event(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -46,12 +73,13 @@ class Event(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
 
 class Setup(Event):
-    """`models` lists every model that the run may add to the pool."""
+    """`models` lists every model that the run may add to the pool, and `failover_nodes` the nodes behind a client."""
 
     public_key: str
     models: tuple[str, ...]
     sample_weights: dict[str, int]
     marker: str = ""
+    failover_nodes: tuple[str, ...] = ()
 
 
 class Upload(Event):
@@ -78,6 +106,7 @@ class RoundRead(Event):
     registered_weight: int
     acknowledged_weight: int
     manifest: tuple[ManifestEntry, ...]
+    manifest_digest: str = ""
     table_version: int | None = None
     refusal_reason: str | None = None
     flagged_firm_count: int = 0
@@ -85,11 +114,15 @@ class RoundRead(Event):
 
 
 class TableRead(Event):
-    """Table bytes that a coordinator returned. `is_derived` marks a republish or a change of the pool."""
+    """Table bytes that a coordinator returned. `cause` is that of `admin table list`, or "" if it was not read."""
 
     version: int
     digest: str
-    is_derived: bool = False
+    cause: str = ""
+
+    @property
+    def is_derived(self):
+        return self.cause not in ("", "round")
 
 
 class LatestVersionRead(Event):
@@ -99,12 +132,40 @@ class LatestVersionRead(Event):
 
 
 class ClientRun(Event):
-    """One `fedrouter client upload`, over a log of `query_count` distinct queries that only grows."""
+    """The start of one `fedrouter client upload`, over a log of `query_count` distinct queries that only grows."""
 
     firm_id: str
     query_count: int
-    exit_status: int
-    error_code: str | None = None
+
+
+class ClientState(Event):
+    """The digests of the uploads in a client's state directory, after its last run."""
+
+    firm_id: str
+    upload_digests: tuple[str, ...]
+
+
+class Feedback(Event):
+    """Feedback that a node acknowledged."""
+
+    node_name: str
+    decision_id: str
+
+
+class AuditGap(msgspec.Struct, frozen=True):
+    stream: int
+    first_sequence: int
+    count: int | None
+    cause: str
+
+
+class NodeState(Event):
+    """One data directory of a node after the run: the outcome of `audit replay`, and the rows of its feedback log."""
+
+    node_name: str
+    replay_errors: tuple[str, ...] = ()
+    gaps: tuple[AuditGap, ...] = ()
+    feedback_ids: tuple[str, ...] = ()
 
 
 class LedgerReset(Event):
@@ -130,16 +191,20 @@ class Anomaly(Event):
 
 
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
-EVENT_TYPE |= StoreRestore | Anomaly
+EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState
 
 
 @dataclass
 class History:
-    """`contents` maps a SHA-256 digest to the bytes of an upload or a table, and `decisions` a node to its records."""
+    """`contents` maps a SHA-256 digest to the bytes of an upload or a table.
+
+    `decisions` and `audit_records` map a name to an array of DECISION_DTYPE and AUDIT_DTYPE.
+    """
 
     events: list = field(default_factory=list)
     contents: dict = field(default_factory=dict)
     decisions: dict = field(default_factory=dict)
+    audit_records: dict = field(default_factory=dict)
     queries: np.ndarray | None = None
 
     def get_events(self, event_type):
@@ -160,8 +225,10 @@ class HistoryWriter:
 
     def __init__(self, directory):
         self.directory = Path(directory)
-        for name in ("contents", "decisions"):
+        for name in ("contents", "decisions", "audit_records"):
             (self.directory / name).mkdir(parents=True, exist_ok=True)
+        if not (path := self.directory / "clock_offset").exists():
+            path.write_text(str(time.time() - time.monotonic()))
         self._lock = threading.Lock()
 
     def record_event(self, event):
@@ -178,12 +245,29 @@ class HistoryWriter:
         return digest
 
 
-def load_history(directory):
-    directory = Path(directory)
-    events = msgspec.json.Decoder(EVENT_TYPE).decode_lines((directory / "events.jsonl").read_bytes())
-    contents = {path.name: path.read_bytes() for path in (directory / "contents").iterdir()}
-    parts_by_node = {}
-    for path in (directory / "decisions").iterdir():  # NODE.PROCESS_INDEX
-        parts_by_node.setdefault(path.stem, []).append(np.fromfile(path, DECISION_DTYPE))
-    decisions = {node_name: np.concatenate(parts) for node_name, parts in parts_by_node.items()}
-    return History(events, contents, decisions, np.load(directory / "queries.npy"))
+def load_history(*directories):
+    """Merge the directories of several machines. The first one holds the setup and the queries."""
+    history = History(queries=np.load(Path(directories[0], "queries.npy")))
+    for directory in map(Path, directories):
+        offset = float((directory / "clock_offset").read_text())
+        for path in directory.glob("events.jsonl"):
+            history.events += [
+                msgspec.structs.replace(event, start_time=event.start_time + offset, end_time=event.end_time + offset)
+                for event in msgspec.json.Decoder(EVENT_TYPE).decode_lines(path.read_bytes())
+            ]
+        history.contents |= {path.name: path.read_bytes() for path in directory.glob("contents/*")}
+        history.audit_records |= _load_arrays(directory / "audit_records", AUDIT_DTYPE)
+        for name, records in _load_arrays(directory / "decisions", DECISION_DTYPE).items():
+            assert name not in history.decisions, f"several machines recorded decisions of name={name}"
+            records["start_time"] += offset
+            records["end_time"] += offset
+            history.decisions[name] = records
+    return history
+
+
+def _load_arrays(directory, dtype):
+    """Return {NAME: the records of all files NAME.INDEX}."""
+    parts_by_name = {}
+    for path in directory.glob("*"):
+        parts_by_name.setdefault(path.stem, []).append(np.fromfile(path, dtype))
+    return {name: np.concatenate(parts) for name, parts in parts_by_name.items()}

@@ -21,7 +21,7 @@ class FaultInjector:
     """
 
     def __init__(self, cluster, workload, seed, state_loss_lock, has_packet_filter):
-        """`state_loss_lock` keeps the store and a firm from both losing their state, which no promise covers."""
+        """`state_loss_lock` keeps a store restore apart from a reboot on an old disk. No promise covers both."""
         self.cluster, self.workload = cluster, workload
         self.state_loss_lock, self.has_packet_filter = state_loss_lock, has_packet_filter
         self.control = ProcessControl(Path(cluster.directory))
@@ -32,8 +32,8 @@ class FaultInjector:
         for faults in itertools.repeat(self.list_faults()):
             yield from self.rng.sample(faults, len(faults))
 
-    def inject_fault(self, role, kind):
-        names, seconds = self.choose_names(role), self.choose_duration(role)
+    def inject_fault(self, role, kind, node_name=None):
+        names, seconds = [node_name] if node_name else self.choose_names(role), self.choose_duration(role)
         time.sleep(self.rng.uniform(0, 1))
         start_time = time.monotonic()
         print(f"{start_time:.3f} {time.strftime('%T')} {role}:{kind} {names} for {seconds} s", flush=True)

@@ -34,16 +34,14 @@ class Observer:
         start_time = time.monotonic()
         digest = self._writer.record_content(self._admin.download_table(record.version))
         times = {"start_time": start_time, "end_time": time.monotonic()}
-        self._writer.record_event(
-            TableRead(version=record.version, digest=digest, is_derived=record.cause != "round", **times)
-        )
+        self._writer.record_event(TableRead(version=record.version, digest=digest, cause=record.cause, **times))
         self._read_versions.add(record.version)
 
     def _read_round(self, round_id, is_final=False):
         start_time = time.monotonic()
         report = self._admin.get_round(round_id)
-        uploads = self._admin.get_manifest(round_id).uploads
-        manifest = tuple(ManifestEntry(entry.firm_id, entry.upload_digest, entry.credited_weight) for entry in uploads)
+        reply = self._admin.get_manifest(round_id)
+        manifest = tuple(ManifestEntry(row.firm_id, row.upload_digest, row.credited_weight) for row in reply.uploads)
         # An open round may gain uploads between the two calls.
         manifest_weight = sum(entry.credited_weight for entry in manifest)
         read = RoundRead(
@@ -52,6 +50,7 @@ class Observer:
             registered_weight=report.registered_weight,
             acknowledged_weight=manifest_weight if report.state == "open" else report.credited_weight,
             manifest=manifest,
+            manifest_digest=reply.manifest_digest,
             table_version=report.table_version,
             refusal_reason=report.refusal_reason,
             flagged_firm_count=len(report.flagged_firms),

@@ -12,7 +12,7 @@ from collections import Counter
 import numpy as np
 import safetensors.numpy
 
-from tests.faults.history import ClientRun, LedgerReset, TableRead, Upload
+from tests.faults.history import ClientRun, ClientState, LedgerReset, TableRead, Upload
 from tests.faults.timeline import group_by
 
 _CONTAINER_PREFIX_SIZE = 10
@@ -74,6 +74,17 @@ def check_ledger_sequence_has_one_content(history):
                 yield f"firm_id={firm_id} sent {count} contents with ledger_sequence={sequence}"
 
 
+def check_clients_keep_their_uploads(history):
+    """The bytes of an upload are on the firm's disk before they are sent. Only a lost ledger takes them along."""
+    resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
+    uploads_by_firm = get_client_uploads(history)
+    for state in history.get_events(ClientState):
+        reset_time = max((reset.end_time for reset in resets_by_firm.get(state.firm_id, ())), default=0)
+        for upload, _ in uploads_by_firm.get(state.firm_id, ()):
+            if upload.start_time > reset_time and upload.digest not in state.upload_digests:
+                yield f"the state directory lacks the bytes of {upload}"
+
+
 def check_tables_name_no_firm(history):
     for digest in {read.digest for read in history.get_events(TableRead)}:
         for firm_id in history.setup.sample_weights:
@@ -92,6 +103,7 @@ CHECKS = (
     check_uploads_meet_the_floors,
     check_upload_differences_meet_the_floors,
     check_ledger_sequence_has_one_content,
+    check_clients_keep_their_uploads,
     check_tables_name_no_firm,
     check_marker_stays_in_the_firm,
 )

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import httpx
@@ -20,11 +21,14 @@ from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.status import fetch_store_status
 from tests.support.cluster import wait_until
 
+_WRITEBACK_SECONDS = 30
+
 
 def create_trigger_environment(directory):
-    """Return the variables under which a coordinator obeys `ProcessControl.arm_trigger`."""
+    """Return the variables that `arm_trigger`, `step_clocks` and `discard_unsynced_writes` need in each process."""
     directory.mkdir(parents=True, exist_ok=True)
-    paths = [str(Path(__file__).with_name("injection")), *filter(None, [os.environ.get("PYTHONPATH")])]
+    paths = [str(Path(__file__).with_name("injection")), str(Path(__file__).parents[2])]
+    paths += [*filter(None, [os.environ.get("PYTHONPATH")])]
     return {"PYTHONPATH": os.pathsep.join(paths), "FEDROUTER_TEST_TRIGGER_DIRECTORY": str(directory)}
 
 
@@ -35,6 +39,44 @@ def limit_file_size(processes, limit):
             # A process's own user may change its soft limit.
             owner = {"user": process.uids().real, "group": process.gids().real} if os.geteuid() == 0 else {}
             subprocess.run(["prlimit", f"--pid={process.pid}", f"--fsize={limit}:"], capture_output=True, **owner)
+
+
+def discard_unsynced_writes(directory, rng):
+    """Cut each recently written file below `directory` as a power loss may: at or after the end of its last fsync."""
+    for path in filter(Path.is_file, Path(directory).rglob("*")):
+        status, synced_size = path.stat(), 0
+        with contextlib.suppress(FileNotFoundError):
+            size, change_time, synced_path = os.readlink(_get_trigger_directory() / f"{status.st_ino}.synced").split(
+                " ", 2
+            )
+            # The inode may have belonged to another file, and a synced file may have been renamed.
+            synced_size = int(size) if int(change_time) == status.st_mtime_ns or synced_path == str(path) else 0
+        if status.st_mtime > time.time() - _WRITEBACK_SECONDS and synced_size < status.st_size:
+            page_size = rng.randint(synced_size, status.st_size) // 4096 * 4096
+            os.truncate(path, rng.choice([synced_size, max(synced_size, page_size), status.st_size]))
+
+
+def mark_written_back(directory):
+    """Exempt a copy that the harness has made from `discard_unsynced_writes`."""
+    for path in Path(directory).rglob("*"):
+        os.utime(path, (time.time() - _WRITEBACK_SECONDS,) * 2)
+
+
+@contextlib.contextmanager
+def step_clocks(names, offset_seconds):
+    """Shift the wall clocks of the named Python processes, also across their restarts, and then step them back."""
+    paths = [_get_trigger_directory() / f"{name}.clock" for name in names]
+    for path in paths:
+        path.symlink_to(str(offset_seconds))
+    try:
+        yield
+    finally:
+        for path in paths:
+            path.unlink()
+
+
+def _get_trigger_directory():
+    return Path(os.environ["FEDROUTER_TEST_TRIGGER_DIRECTORY"])
 
 
 def is_ready(url, path="/readyz"):
@@ -104,12 +146,24 @@ class ProcessControl:
         finally:
             for paused_name in names:
                 self.resume(paused_name)
+        if self.get_info(name).role == "router":
+            mark_written_back(self.get_copy_path(name))
 
     def get_copy_path(self, name):
         return self.directory / "copies" / name
 
     def erase_disk(self, name):
-        shutil.rmtree(self.get_info(name).data_directory)
+        """A routing node's disk is only put aside, so that its audit log can be checked."""
+        info = self.get_info(name)
+        if info.role == "router":
+            Path(info.data_directory).rename(f"{info.data_directory}.{time.monotonic_ns()}")
+        else:
+            shutil.rmtree(info.data_directory)
+
+    def list_disks(self, name):
+        """Return the data directory of a routing node, and those that it has lost."""
+        path = Path(self.get_info(name).data_directory)
+        return [path, *path.parent.glob(f"{path.name}.[0-9]*")]
 
     def restore_disk(self, name):
         self.erase_disk(name)
@@ -130,7 +184,7 @@ class ProcessControl:
         self._get_trigger_path(name).with_suffix(".armed").unlink(missing_ok=True)
 
     def _get_trigger_path(self, name):
-        return Path(os.environ["FEDROUTER_TEST_TRIGGER_DIRECTORY"], str(self.get_info(name).pid))
+        return _get_trigger_directory() / str(self.get_info(name).pid)
 
     def fetch_store_status(self):
         return fetch_store_status(load_node_configuration(get_store_directory(self.directory) / "store-0"))

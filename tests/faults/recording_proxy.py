@@ -3,10 +3,8 @@
 import contextlib
 import enum
 import re
-import ssl
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
 import msgspec
@@ -16,6 +14,8 @@ from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
 from fedrouter.transport import decode_error_reply
 from tests.faults.history import Anomaly, TableRead, Upload
+from tests.faults.json_server import QuietHandler, ThreadedServer
+from tests.faults.node_requests import create_tls_context
 
 _UPLOAD_PATH = re.compile(r"/v1/rounds/(\d+)/upload")
 _HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "content-encoding", "date", "server"}
@@ -29,10 +29,7 @@ class LinkFault(enum.Enum):
     LOSING_REPLIES = enum.auto()
 
 
-class _Handler(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-
+class _Handler(QuietHandler):
     def forward_request(self):
         proxy, size = self.server, int(self.headers.get("content-length", 0))
         body = self.rfile.read(size)
@@ -57,36 +54,28 @@ class _Handler(BaseHTTPRequestHandler):
 
     do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = forward_request  # noqa: N815
 
-    def handle(self):
-        try:
-            super().handle()
-        except ConnectionError:
-            self.close_connection = True
 
-    def log_message(self, *arguments):
-        pass
+class RecordingProxy(ThreadedServer):
+    """An upload is recorded as the coordinator answered it, even if the reply is then lost."""
 
-
-class RecordingProxy(ThreadingHTTPServer):
-    """Listens on loopback. An upload is recorded as the coordinator answered it, even if the reply is then lost."""
-
-    request_queue_size = 128
-
-    def __init__(self, party_name, coordinator_url, writer, marker="", ca_certificate=None):
-        super().__init__(("127.0.0.1", 0), _Handler)
+    def __init__(self, party_name, coordinator_url, writer, marker="", ca_certificate=None, listener=None):
+        """`listener` is (host, port, TLS context) for a party on another machine. The default is loopback."""
+        host, port, server_context = listener or ("127.0.0.1", 0, None)
+        super().__init__((host, port), _Handler)
+        if server_context:
+            self.socket = server_context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
         self.party_name = party_name
         self.coordinator_url = coordinator_url
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"{'https' if server_context else 'http'}://{host}:{self.server_port}"
         self.faults = []
         self.before_reply = lambda path: None
         self.pending_upload_count = 0
         self._writer, self._marker, self._lock = writer, marker.encode(), threading.Lock()
-        is_secure = coordinator_url.startswith("https")
-        context = (
-            ssl.create_default_context(cadata=ca_certificate) if is_secure else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        )
         self._client = httpx.Client(
-            base_url=coordinator_url, verify=context, trust_env=False, timeout=_UPSTREAM_TIMEOUT
+            base_url=coordinator_url,
+            verify=create_tls_context(ca_certificate),
+            trust_env=False,
+            timeout=_UPSTREAM_TIMEOUT,
         )
         threading.Thread(target=self.serve_forever, args=(0.2,), daemon=True).start()
 

@@ -134,6 +134,8 @@ def check_tables_come_from_published_rounds(history):
             yield f"table version={version} is unreadable or belongs to {len(reads)} published rounds"
             continue
         table, expected_counts = tables[version][0], {}
+        if table.header.manifest_digest != reads[0].manifest_digest:
+            yield f"table version={version} lacks the manifest_digest of round_id={reads[0].round_id}"
         for entry in reads[0].manifest:
             if entry.upload_digest in history.contents:
                 summary = history.decode_summary(entry.upload_digest)

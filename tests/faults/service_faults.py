@@ -1,8 +1,10 @@
 """Faults on the coordinators and on the replicated store. Each returns when the failed part serves again."""
 
 import contextlib
+import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
@@ -10,12 +12,13 @@ from fedrouter.cluster.layout import get_coordinator_directory
 from fedrouter.cluster.processes import poll_until, send_signal
 from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
-from tests.faults.processes import is_ready
+from tests.faults.processes import is_ready, step_clocks
 from tests.faults.recording_proxy import LinkFault
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import run_command, wait_until
 
 _COORDINATOR_KINDS = ("kill", "pause", "restart", "partition", "full_disk", "lose_replies", "kill_all")
+_CLOCK_KINDS = ("clock_step", "clock_step_crash")
 _TRANSACTION_KINDS = ("crash_in_transaction", "pause_in_transaction")
 _DISK_KINDS = ("old_disk", "empty_disk")
 _STORE_KINDS = ("kill", "pause", "restart", "partition", "full_disk", *_DISK_KINDS)
@@ -27,12 +30,13 @@ class ServiceFaults(FaultInjector):
     """The role `machine` is the coordinator, PostgreSQL server and etcd member of one index together."""
 
     def list_faults(self):
-        faults = [("coordinator", kind) for kind in (*_COORDINATOR_KINDS, *_TRANSACTION_KINDS)]
+        faults = [("coordinator", kind) for kind in (*_COORDINATOR_KINDS, *_TRANSACTION_KINDS, *_CLOCK_KINDS)]
         if not self.cluster.settings.replicated:
             return faults + [("coordinator", kind) for kind in (*_DISK_KINDS, *_TRANSACTION_KINDS)]
         faults += [(role, kind) for role in ("postgres", "etcd", "machine") for kind in _STORE_KINDS]
         faults += [("postgres", "pause_patroni"), ("postgres", "kill_child"), ("machine", "kill_all")]
         faults += [("postgres", kind) for kind in ("old_disk_beside_lag", "empty_disk_beside_lag")]
+        faults += [("machine", "stacked")] * 6
         return [
             fault for fault in faults if self.has_packet_filter or fault[1] != "partition" or fault[0] == "coordinator"
         ]
@@ -90,6 +94,50 @@ class ServiceFaults(FaultInjector):
         time.sleep(0.1 + 2 * seconds)
         self.control.resume(names[0])
 
+    def inject_clock_step(self, names, seconds):
+        with self._step_clocks(names):
+            time.sleep(seconds + 3)
+
+    def inject_clock_step_crash(self, names, seconds):
+        """The coordinator that claims the next build dies at once, and then the clocks are set right."""
+        names = [info.name for info in self.cluster.get_processes("coordinator")]
+        with self._step_clocks(names, is_forward=True):
+            for name in names:
+                self.control.arm_trigger(name, 0, signal.SIGKILL, "after commit of update rounds, update rounds$")
+            wait_until(lambda: any(map(self.control.get_fired_step, names)), RECOVERY_TIMEOUT_SECONDS)
+            for name in names:
+                self.control.disarm_trigger(name)
+        self.inject_kill(list(filter(self.control.get_fired_step, names)), seconds)
+        self.workload.wait_for_progress()
+
+    def inject_stacked(self, names, seconds):
+        """Each of the three machines gets its own series of faults, and none waits for the store to recover.
+
+        One machine may lose its disk, which is as much as the store tolerates.
+        """
+        disk_index, disk_kind = self.rng.randrange(3), self.rng.choice(_DISK_KINDS)
+        disk_names = [f"{role}-{disk_index}" for role in ("postgres", "etcd")]
+        for name in disk_names if disk_kind == "old_disk" else ():
+            self.control.copy_disk(name)
+        change_disk = self.control.restore_disk if disk_kind == "old_disk" else self.control.erase_disk
+        kinds = ["kill", "pause", "pause_patroni", "full_disk", *["partition"] * 2 * self.has_packet_filter]
+
+        def inject_series(index, rng):
+            disk_step = rng.randrange(3) if index == disk_index else None
+            for step in range(3):
+                time.sleep(rng.uniform(0, 12))
+                roles, kind = rng.choice([("postgres",), ("postgres", "etcd")]), rng.choice(kinds)
+                names, seconds = [f"{role}-{index}" for role in roles], rng.choice([0.5, 3, 8, 14])
+                kind = disk_kind if step == disk_step else kind
+                print(f"{time.monotonic():.3f} {time.strftime('%T')}   {kind} {names} for {seconds} s", flush=True)
+                if step == disk_step:
+                    self.inject_kill(disk_names, seconds, lambda: list(map(change_disk, disk_names)))
+                else:
+                    getattr(self, f"inject_{kind}")(names, seconds)
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(inject_series, range(3), [random.Random(self.rng.random()) for _ in range(3)]))
+
     def inject_old_disk(self, names, seconds):
         if self.cluster.settings.replicated:
             return super().inject_old_disk(self._omit_coordinators(names), seconds, killed_names=names)
@@ -133,6 +181,8 @@ class ServiceFaults(FaultInjector):
     def _lose_recent_writes(self, coordinator_names, seconds):
         time.sleep(seconds)
         self.workload.is_store_restored = True
+        for firm in self.workload.client_firms:
+            firm.may_be_unconfirmed = True
         self.control.kill(*coordinator_names)
 
     @contextlib.contextmanager
@@ -150,6 +200,9 @@ class ServiceFaults(FaultInjector):
             self.workload.admin.recover()
             self.workload.wait_for_progress()
             self.workload.is_store_restored = False
+
+    def _step_clocks(self, names, is_forward=False):
+        return step_clocks(names, self.rng.choice([30, 2 * 86400]) * (1 if is_forward else self.rng.choice([-1, 1])))
 
     def _fire_trigger(self, name, signal_number):
         """Another coordinator may do all the work of the chosen kind; then the next step of any kind is taken."""

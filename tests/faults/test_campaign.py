@@ -13,7 +13,7 @@ STORE_FAULTS = ["postgres:pause_patroni", "machine:old_disk", "coordinator:pause
 @pytest.mark.parametrize(
     "arguments",
     [
-        pytest.param(["--seed", "1", "--faults", "13"], id="sqlite"),
+        pytest.param(["--seed", "1", "--faults", "15"], id="sqlite"),
         pytest.param(
             ["--seed", "1", "--replicated", "--only", *STORE_FAULTS], id="replicated", marks=pytest.mark.replicated
         ),

@@ -6,23 +6,31 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.table import RoutingTable
 from tests.faults.checker import CHECKS, check_activity, check_history
 from tests.faults.history import (
+    AUDIT_DTYPE,
     BATCH_REGION,
-    COST_WEIGHTS,
     DECISION_DTYPE,
-    FAILOVER_CLIENT_NAME,
+    FAILOVER_CLIENT_PREFIX,
+    GATEWAY_REGION,
+    ORDERED_CLIENT_PREFIX,
+    ROUTE_OPTIONS,
     Anomaly,
+    AuditGap,
     ClientRun,
+    ClientState,
     Fault,
+    Feedback,
     History,
     LatestVersionRead,
     LedgerReset,
     ManifestEntry,
+    NodeState,
     RoundRead,
     Setup,
     StoreRestore,
@@ -33,6 +41,8 @@ from tests.support.samples import create_summary, create_table_data
 
 PRIVATE_KEY = generate_private_key()
 MODELS = ("a", "b", "c")
+NODES = ("node-0", "node-1")
+STREAM = 7
 WEIGHTS = {"large": 60, "small": 40}
 SAFETY_CHECKS = [check for check in CHECKS if check is not check_activity]
 
@@ -47,10 +57,17 @@ class ExampleHistory(History):
     def __init__(self):
         super().__init__(queries=np.random.default_rng(0).normal(size=(8, 256)).astype(np.float32))
         self.events.append(
-            Setup(public_key=derive_public_key(PRIVATE_KEY), models=MODELS, sample_weights=WEIGHTS, marker="MARKER")
+            Setup(
+                public_key=derive_public_key(PRIVATE_KEY),
+                models=MODELS,
+                sample_weights=WEIGHTS,
+                marker="MARKER",
+                failover_nodes=NODES,
+            )
         )
-        self.events.append(ClientRun(firm_id="large", query_count=1000, exit_status=0))
-        self.tables = {}
+        self.events.append(ClientRun(firm_id="large", query_count=1000))
+        self.tables, self.next_sequence = {}, 0
+        self.audit_records["node-0"] = np.empty(0, AUDIT_DTYPE)
         self.uploads = [
             self.add_upload(1, "large", 1),
             self.add_upload(2, "large", 11),
@@ -59,9 +76,11 @@ class ExampleHistory(History):
         self.add_table(10, 5)
         self.add_table(20, 15, parent_version=10)
         self.reads = [self.add_read(upload, 100, is_final=True) for upload in self.uploads]
-        for node_name in ("node-0", "node-1", FAILOVER_CLIENT_NAME):
+        for node_name in (*NODES, FAILOVER_CLIENT_PREFIX, ORDERED_CLIENT_PREFIX):
             self.add_decision(node_name, 10, 6)
             self.add_decision(node_name, 20, 16)
+        self.node_state = NodeState(node_name="node-0", feedback_ids=("s-1",))
+        self.events += [self.node_state, Feedback(node_name="node-0", decision_id="s-1")]
 
     def add_content(self, content):
         self.contents[compute_digest(content)] = content
@@ -75,7 +94,7 @@ class ExampleHistory(History):
         self.events.append(Upload(digest=digest, **fields, **during(time)))
         return self.events[-1]
 
-    def add_table(self, version, time, parent_version=None, seed=0, sample_count=264, is_derived=False, **fields):
+    def add_table(self, version, time, parent_version=None, seed=0, sample_count=264, cause="round", **fields):
         data = create_table_data(version, seed=seed + version)
         parent_digest = decode_table(self.tables[parent_version].to_bytes())[1].digest if parent_version else ""
         arrays = dataclasses.replace(data.arrays, sample_counts=np.full_like(data.arrays.sample_counts, sample_count))
@@ -84,7 +103,7 @@ class ExampleHistory(History):
         )
         self.tables[version] = RoutingTable.from_bytes(content)
         digest = self.add_content(content)
-        self.events.append(TableRead(version=version, digest=digest, is_derived=is_derived, **during(time)))
+        self.events.append(TableRead(version=version, digest=digest, cause=cause, **during(time)))
 
     def add_read(self, upload, time, **changes):
         weight = WEIGHTS[upload.firm_id]
@@ -100,28 +119,44 @@ class ExampleHistory(History):
         self.events.append(replace(read, **changes))
         return self.events[-1]
 
-    def add_decision(self, node_name, version, time, end_time=None, **changes):
-        decision = self.tables[version].route(self.queries[3], COST_WEIGHTS[1])
+    def add_decision(self, node_name, version, time, end_time=None, is_audited=True, **changes):
+        decision = self.tables[version].route(self.queries[3], **ROUTE_OPTIONS[1])
+        self.next_sequence += 1
         fields = {
+            "stream": STREAM,
+            "sequence": self.next_sequence,
             "table_version": version,
             "expected_quality": decision.expected_quality,
             "expected_cost": decision.expected_cost,
             "region": decision.region,
             "query_index": 3,
             "status": 200,
-            "cost_weight_index": 1,
+            "option_index": 1,
+            "fallback_index": MODELS.index(decision.fallback_models[0]),
             "model_index": MODELS.index(decision.model),
             **during(time, end_time),
             **changes,
         }
         record = np.array([tuple(fields[name] for name in DECISION_DTYPE.names)], DECISION_DTYPE)
         self.decisions[node_name] = np.concatenate([self.decisions.get(node_name, record[:0]), record])
+        if is_audited:
+            audit_record = np.array([tuple(fields[name] for name in AUDIT_DTYPE.names)], AUDIT_DTYPE)
+            self.audit_records["node-0"] = np.concatenate([self.audit_records["node-0"], audit_record])
+
+    def lose_audit_record(self, fault_kind, cause, count=None, name="node-0", time=31):
+        """Add a decision without a record, a fault from time 30 to 32, and a gap that starts at the decision."""
+        self.add_decision(name, 20, time, is_audited=False)
+        self.add_fault("node-0", fault_kind)
+        self.change_event(self.node_state, gaps=(AuditGap(STREAM, self.next_sequence, count, cause),))
+
+    def add_client_state(self, uploads):
+        self.events.append(ClientState(firm_id="large", upload_digests=tuple(upload.digest for upload in uploads)))
 
     def change_event(self, event, **changes):
         self.events[self.events.index(event)] = replace(event, **changes)
 
-    def add_fault(self, target):
-        self.events.append(Fault(kind="kill", role="router", target=target, **during(30, 32)))
+    def add_fault(self, target, kind="kill"):
+        self.events.append(Fault(kind=kind, role="router", target=target, **during(30, 32)))
 
     def add_unanswered_upload(self, **arrays):
         self.add_upload(3, "large", 22, is_acknowledged=False, **arrays)
@@ -147,7 +182,17 @@ VALID_CHANGES = {
     "lagging node": lambda h: h.add_decision("node-2", 10, 50),
     "batch row": lambda h: h.add_decision("node-0", 20, 50, region=BATCH_REGION, expected_cost=0),
     "failure during a fault": lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 31, status=503)),
-    "republished table": lambda h: h.add_table(30, 40, parent_version=20, is_derived=True),
+    "gateway reply": lambda h: h.add_decision("node-0", 20, 50, region=GATEWAY_REGION, fallback_index=255),
+    "lagging reply to a client": lambda h: h.add_decision(FAILOVER_CLIENT_PREFIX, 10, 50),
+    "refusal of an old version": lambda h: (
+        h.add_fault("node-0"),
+        h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503),
+    ),
+    "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
+    "record lost with the power": lambda h: h.lose_audit_record("power_loss", "crash", time=25),
+    "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
+    "retired model": lambda h: h.add_table(30, 40, 20, cause="retire c", models=parse_model_pool(("a", "b", "d"))),
+    "republished table": lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10"),
     "upload lost by a restore": lambda h: (
         h.add_upload(4, "small", 41),
         h.events.append(StoreRestore(**during(40, 45))),
@@ -195,31 +240,59 @@ VIOLATIONS = {
         lambda h: h.add_table(30, 25, parent_version=20),
         lambda h: h.change_event(h.reads[1], table_version=10),
         lambda h: h.replace_second_table(parent_version=10, sample_count=2 * 264),
+        lambda h: h.change_event(h.reads[1], manifest_digest="0" * 64),
     ],
     "check_derived_tables_come_from_published_rounds": [
-        lambda h: h.add_table(30, 40, parent_version=20, is_derived=True, manifest_digest="0" * 64),
+        lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10", manifest_digest="0" * 64),
     ],
     "check_tables_are_whole_and_immutable": [
         lambda h: h.add_table(10, 50, seed=1),
         lambda h: h.events.append(TableRead(version=30, digest=h.add_content(h.tables[20].to_bytes()[:-1]))),
         lambda h: h.events.append(TableRead(version=30, digest=h.add_content(create_table_data(30).to_bytes()))),
     ],
-    "check_tables_form_one_chain": [lambda h: h.add_table(30, 40, parent_version=10, is_derived=True)],
+    "check_tables_form_one_chain": [lambda h: h.add_table(30, 40, parent_version=10, cause="republish 10")],
+    "check_only_pool_changes_alter_the_pool": [
+        lambda h: h.add_table(30, 40, 20, cause="republish 10", models=parse_model_pool(("a", "b", "d"))),
+    ],
     "check_latest_version_never_falls": [
         lambda h: h.events.extend(LatestVersionRead(version=20 - 10 * i, **during(50 + i)) for i in range(2)),
     ],
-    "check_node_version_never_falls": [lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 10, 31))],
+    "check_node_version_never_falls": [
+        lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 10, 31)),
+        lambda h: h.add_decision(ORDERED_CLIENT_PREFIX, 10, 31),
+    ],
     "check_decisions_replay": [
         lambda h: h.add_decision("node-0", 10, 50, table_version=20),
         lambda h: h.add_decision("node-0", 20, 50, table_version=21),
         lambda h: h.add_decision("node-0", 20, 50, expected_cost=1.0),
         lambda h: h.add_decision("node-0", 20, 50, region=BATCH_REGION, model_index=255),
+        lambda h: h.add_decision("node-0", 20, 50, region=GATEWAY_REGION, expected_quality=0.125),
+        lambda h: h.add_decision("node-0", 20, 50, fallback_index=255),
     ],
     "check_routing_continues": [
         lambda h: (h.add_fault("coordinator-0"), h.add_decision("node-0", 20, 31, status=503)),
         lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 33, status=0)),
         lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 31, status=500)),
-        lambda h: (h.add_fault("node-0"), h.add_decision(FAILOVER_CLIENT_NAME, 20, 31, status=503)),
+        lambda h: (h.add_fault("node-0"), h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 31, status=503)),
+        lambda h: (h.add_fault("node-0", "partition"), h.add_decision("node-0", 20, 31, status=503)),
+        lambda h: (h.add_fault("node-0", "full_disk"), h.add_decision("node-0", 20, 31, status=503)),
+        lambda h: h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503),
+    ],
+    "check_decision_ids_are_unique": [lambda h: h.add_decision("node-1", 20, 50, sequence=1, is_audited=False)],
+    "check_audit_logs_replay": [lambda h: h.change_event(h.node_state, replay_errors=("damaged header",))],
+    "check_decisions_are_audited": [
+        lambda h: h.add_decision("node-0", 20, 50, is_audited=False),
+        lambda h: h.add_decision("node-0", 20, 50, is_audited=False, stream=STREAM + 1),
+        lambda h: h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 50, is_audited=False),
+        lambda h: h.audit_records["node-0"]["query_index"].fill(4),
+        lambda h: h.lose_audit_record("kill", "crash"),
+        lambda h: h.lose_audit_record("power_loss", "rotated"),
+        lambda h: h.lose_audit_record("power_loss", "crash", time=50),
+        lambda h: h.lose_audit_record("full_disk", "dropped", count=0),
+    ],
+    "check_feedback_is_stored_once": [
+        lambda h: h.change_event(h.node_state, feedback_ids=()),
+        lambda h: h.change_event(h.node_state, feedback_ids=("s-1", "s-1")),
     ],
     "check_uploads_meet_the_floors": [
         lambda h: h.add_unanswered_upload(sizes=np.full(8, 19)),
@@ -233,6 +306,7 @@ VIOLATIONS = {
         lambda h: h.events.append(LedgerReset(firm_id="large", **during(8))),
     ],
     "check_ledger_sequence_has_one_content": [lambda h: h.add_unanswered_upload(ledger_sequence=2)],
+    "check_clients_keep_their_uploads": [lambda h: h.add_client_state(h.uploads[:1])],
     "check_tables_name_no_firm": [lambda h: h.replace_second_table(parent_version=10, blend_digest="large")],
     "check_marker_stays_in_the_firm": [lambda h: h.add_content(b"... MARKER ...")],
     "check_anomalies": [lambda h: h.events.append(Anomaly(description="router-0 did not recover"))],

@@ -39,19 +39,17 @@ def federation(create_cluster, tmp_path):
 def record_routing(federation, directory, requests_per_second):
     """Yield the HistoryWriter of a routing load that lasts for the block."""
     writer = HistoryWriter(directory)
-    writer.record_event(Setup(public_key=federation.admin.credentials.public_key, models=MODELS, sample_weights={}))
+    public_key, names = federation.admin.credentials.public_key, ("router-0", "router-1")
+    writer.record_event(Setup(public_key=public_key, models=MODELS, sample_weights={}, failover_nodes=names))
     np.save(directory / "queries.npy", np.random.default_rng(0).normal(size=(1024, DIMENSION)).astype(np.float32))
-    load = RoutingLoad(RoutingLoadSettings(directory, federation.routers, MODELS, requests_per_second))
-    try:
+    with RoutingLoad(RoutingLoadSettings(directory, federation.routers, MODELS, requests_per_second)):
         yield writer
-    finally:
-        load.stop()
     Observer(federation.admin.credentials, writer, retry_seconds=60).read_final_state()
 
 
 def wait_for_decisions(directory):
     """Wait until every node and the failover client have recorded further decisions."""
-    for name in ("router-0.0", "router-1.0", "failover-client.0"):
+    for name in ("router-0.0", "router-1.0", "failover-client-0.0"):
         path = directory / "decisions" / name
         wait_until(path.exists)
         for _ in range(2):

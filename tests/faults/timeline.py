@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.faults.history import StoreRestore
+from tests.faults.history import Fault, StoreRestore
 
 
 def group_by(events, *field_names):
@@ -35,3 +35,13 @@ def find_decreases(start_times, end_times, values):
     running_maxima = np.concatenate([[values.min()], np.maximum.accumulate(values[order])])
     floors = running_maxima[np.searchsorted(end_times[order], start_times, side="left")]
     return [(index, floors[index]) for index in np.flatnonzero(values < floors)]
+
+
+def overlaps_fault(history, target, calls, kinds, seconds_before=0, seconds_after=0):
+    """Return whether each of `calls`, an array of records, overlaps a fault of one of `kinds` on `target`."""
+    overlaps = np.zeros(len(calls), bool)
+    for fault in history.get_events(Fault):
+        if fault.target == target and fault.kind in kinds:
+            start_time, end_time = fault.start_time - seconds_before, fault.end_time + seconds_after
+            overlaps |= (calls["end_time"] >= start_time) & (calls["start_time"] <= end_time)
+    return overlaps

@@ -1,21 +1,10 @@
-"""Runs rounds, uploads and routing against a deployment, and records the history.
+"""Runs rounds and uploads against a federation that has no firms and the models a, b and c, and records them."""
 
-Usage: python -m tests.faults.workload --cluster-file FILE --history-directory DIR --seconds N [--failing NAME ...]
-
-FILE needs only the keys `admin_credentials` and `routers` of cluster.json. The federation must have no firms, and the
-models a, b and c. Inject faults by any means meanwhile, and end them before the workload does.
-"""
-
-import argparse
-import json
 import random
-import secrets
-import sys
 import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -23,68 +12,70 @@ import numpy as np
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
-from fedrouter.formats.credentials import load_credentials
-from tests.faults.checker import print_report
-from tests.faults.firms import BASE_MODELS, ClientFirm, RawFirm, create_log_rows
-from tests.faults.history import Anomaly, Fault, HistoryWriter, Setup
+from tests.faults.firms import ALL_MODELS, EXTRA_MODEL, ClientFirm, RawFirm, create_queries
+from tests.faults.history import Anomaly, HistoryWriter, Setup
+from tests.faults.node_requests import get_node_kind, get_served_version
 from tests.faults.observer import Observer
 from tests.faults.recording_proxy import RecordingProxy
-from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings, get_served_version
 from tests.support.cluster import wait_until
 
-EXTRA_MODEL = "d"
 RAW_FIRM_COUNT = 12
 # These raw firms send within RACE_SECONDS of the seal. Whether they count often decides the outcome.
 LATE_FIRM_COUNT, RACE_SECONDS = 3, 0.1
 CLIENT_FIRM_COUNT = 2
-QUERY_COUNT = 1024
 RECOVERY_TIMEOUT_SECONDS = 150.0
+# Every query text holds it.
+MARKER = "PRIVILEGED-5c1e8f30a9d47b62"
 
 
 class Workload:
     """Construction enrols the firms. `start` begins the load, and `finish` ends it and reads the final state."""
 
-    def __init__(self, admin_credentials, routers, directory, seed):
+    def __init__(self, admin_credentials, nodes, directory, seed, remote_firm_names=()):
+        """`remote_credentials` gets one entry for each of `remote_firm_names`, whose clients run elsewhere."""
         self.writer = HistoryWriter(directory)
-        self.routers = routers
+        self.nodes = nodes
         self.proxies = []
-        self.marker = f"PRIVILEGED-{secrets.token_hex(8)}"
         # True from a restore of the store until `admin recover`.
         self.is_store_restored = False
         self.admin = AdminClient(admin_credentials)
         self._rng = random.Random(seed)
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(8 * RAW_FIRM_COUNT)
-        self._threads, self._routing_load = [], None
+        self._threads = []
         self._open_round_id, self._client_round_ids, self._round_count = None, {}, 0
-        self._dimension = dimension = self.admin.get_status().embedding_space.dimension
+        space = self.admin.get_status().embedding_space
+        self.queries = create_queries(space.dimension)
+        np.save(directory / "queries.npy", self.queries)
 
         # A raw upload summarizes 3,200 samples, so some credits are capped.
         raw_weights = {f"raw-{index}": self._rng.randint(2000, 3800) for index in range(RAW_FIRM_COUNT)}
         weights = raw_weights | {f"client-{index}": 3000 for index in range(CLIENT_FIRM_COUNT)}
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
-        self.raw_firms = [RawFirm(credentials[name], dimension, self.writer) for name in raw_weights]
+        remote_weights = dict.fromkeys(remote_firm_names, 1000)
+        self.remote_credentials = list(self.admin.add_firms(remote_weights).values()) if remote_weights else []
+        self.raw_firms = [RawFirm(credentials[name], space, self.writer) for name in raw_weights]
         self.client_firms = [
-            ClientFirm(
-                credentials[name], directory / name, dimension, self.marker, self.writer, self._rng.getrandbits(32)
-            )
+            ClientFirm(credentials[name], directory / name, space, MARKER, self.writer, self._rng.getrandbits(32))
             for name in weights
             if name not in raw_weights
         ]
         self._operator = AdminClient(self.route_through_proxies(admin_credentials), retry_seconds=5)
-        self._models = (*BASE_MODELS, EXTRA_MODEL)
+        failover_nodes = tuple(node["name"] for node in nodes if get_node_kind(node) == "server")
         self.writer.record_event(
             Setup(
-                public_key=admin_credentials.public_key, models=self._models, sample_weights=weights, marker=self.marker
+                public_key=admin_credentials.public_key,
+                models=ALL_MODELS,
+                sample_weights=weights | remote_weights,
+                marker=MARKER,
+                failover_nodes=failover_nodes,
             )
         )
-        rows = create_log_rows(QUERY_COUNT, dimension, "", np.random.default_rng(seed))
-        np.save(directory / "queries.npy", np.stack(rows["embedding"].to_numpy()))
 
-    def route_through_proxies(self, credentials):
+    def route_through_proxies(self, credentials, create_listener=lambda: None):
         """Return credentials whose every link to a coordinator is recorded and can fail."""
         proxies = [
-            RecordingProxy(credentials.name, url, self.writer, self.marker, credentials.ca_certificate)
+            RecordingProxy(credentials.name, url, self.writer, MARKER, credentials.ca_certificate, create_listener())
             for url in credentials.coordinator_urls
         ]
         self.proxies += proxies
@@ -93,7 +84,8 @@ class Workload:
     def record_anomaly(self, description):
         self.writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
 
-    def start(self, requests_per_second, process_count=1):
+    def start(self):
+        """Return once every node serves a table."""
         self._start_loop(self._run_round)
         for firm in self.client_firms:
             self._start_loop(lambda firm=firm: self._run_client(firm))
@@ -101,15 +93,9 @@ class Workload:
             observer = Observer(msgspec.structs.replace(self.admin.credentials, coordinator_urls=(url,)), self.writer)
             self._start_loop(observer.read_latest_state, interval_seconds=0.2)
         self.wait_for_progress()
-        ca_certificate = self.admin.credentials.ca_certificate
-        self._routing_load = RoutingLoad(
-            RoutingLoadSettings(
-                self.writer.directory, self.routers, self._models, requests_per_second, process_count, ca_certificate
-            )
-        )
 
-    def get_served_version(self, router):
-        return get_served_version(router, self._dimension, self.admin.credentials.ca_certificate)
+    def get_served_version(self, node):
+        return get_served_version(node, self.queries, self.admin.credentials.ca_certificate)
 
     def wait_for_progress(self):
         """Wait until a round that starts from now on is published and every node serves its table."""
@@ -121,27 +107,28 @@ class Workload:
             return max((entry.table_version or 0 for entry in rounds if entry.round_id > previous_round_id), default=0)
 
         version = wait_until(find_new_version, RECOVERY_TIMEOUT_SECONDS, 0.2)
-        for router in self.routers:
-            wait_until(lambda router=router: self.get_served_version(router) >= version, RECOVERY_TIMEOUT_SECONDS)
+        for node in self.nodes:
+            wait_until(lambda node=node: self.get_served_version(node) >= version, RECOVERY_TIMEOUT_SECONDS)
 
-    def finish(self):
+    def wait_for_recovery(self):
+        """After the last fault, rounds, nodes and clients must all make progress without an operator."""
         try:
             self.wait_for_progress()
             for firm in self.client_firms:
-                success_count = firm.success_count
-                wait_until(lambda f=firm, count=success_count: f.success_count > count, RECOVERY_TIMEOUT_SECONDS)
+                firm.wait_for_success(RECOVERY_TIMEOUT_SECONDS)
         except (TimeoutError, RetryLaterError):
             self.record_anomaly(f"no progress after the last fault: {traceback.format_exc(4)}")
+
+    def finish(self):
         self.stop()
+        for firm in self.client_firms:
+            firm.record_state()
         wait_until(lambda: not any(proxy.pending_upload_count for proxy in self.proxies), RECOVERY_TIMEOUT_SECONDS)
         self.admin.close_round(timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
         Observer(self.admin.credentials, self.writer, retry_seconds=60).read_final_state()
 
     def stop(self):
         self._stop_event.set()
-        if routing_load := self._routing_load:
-            self._routing_load = None
-            routing_load.stop()
         for thread in self._threads:
             thread.join()
         self._executor.shutdown()
@@ -216,34 +203,3 @@ class Workload:
         if (round_id := self._open_round_id) not in (None, self._client_round_ids.get(firm.name)):
             self._client_round_ids[firm.name] = round_id
             firm.upload_log()
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--cluster-file", type=Path, required=True)
-    parser.add_argument("--history-directory", type=Path, required=True)
-    parser.add_argument("--seconds", type=float, required=True)
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--requests-per-second", type=float, default=2000, help="upper limit per routing node")
-    parser.add_argument("--processes", type=int, default=1, help="processes that send the routing requests")
-    parser.add_argument("--failing", nargs="+", default=["coordinator"], help="only these nodes may fail requests")
-    arguments = parser.parse_args()
-    cluster = json.loads(arguments.cluster_file.read_text())
-    credentials = load_credentials(cluster["admin_credentials"])
-    workload = Workload(credentials, cluster["routers"], arguments.history_directory, arguments.seed)
-    try:
-        workload.start(arguments.requests_per_second, arguments.processes)
-        start_time = time.monotonic()
-        print("the load has started", flush=True)
-        time.sleep(arguments.seconds)
-        times = {"start_time": start_time, "end_time": time.monotonic()}
-        for name in arguments.failing:
-            workload.writer.record_event(Fault(kind="external", role="unknown", target=name, **times))
-        workload.finish()
-    finally:
-        workload.stop()
-    sys.exit(not print_report(arguments.history_directory))
-
-
-if __name__ == "__main__":
-    main()

@@ -1,7 +1,11 @@
-"""Kills or pauses a coordinator at a chosen step of its write transactions, without a hook in the product.
+"""Injects faults into Python processes, without a hook in the product.
 
-Python imports this module at start-up when its directory is on PYTHONPATH. A test arms a coordinator by creating
-`$FEDROUTER_TEST_TRIGGER_DIRECTORY/PID.armed` with the JSON object {"step_index", "signal", "pattern"}. The steps are
+Python imports this module at start-up when its directory is on PYTHONPATH. The files named below are in
+`$FEDROUTER_TEST_TRIGGER_DIRECTORY`. The symbolic link `NAME.clock` holds the offset in seconds of a process's wall
+clock. Each fsync leaves the link `INODE.synced`, which holds the file's size, modification time and path.
+
+A test kills or pauses a coordinator at a step of its write transactions by creating
+`PID.armed` with the JSON object {"step_index", "signal", "pattern"}. The steps are
 the moments before each SQL statement that writes, and before and after the COMMIT that follows one. Only steps that
 match `pattern` count. At the chosen step, the coordinator or its build process adds the key "step", renames the file to
 `PID.fired`, and signals its own process group.
@@ -9,11 +13,13 @@ match `pattern` count. At the chosen step, the coordinator or its build process 
 
 import contextlib
 import fcntl
+import functools
 import json
 import os
 import re
 import sys
 import threading
+import time
 from pathlib import Path
 
 _WRITE_STATEMENT = re.compile(r"\s*(INSERT INTO|UPDATE|DELETE FROM) (?!commit_barriers)(\w+)")
@@ -60,6 +66,35 @@ def install_trigger(directory):
     DefaultDialect.do_commit = commit_transaction
 
 
+def install_clock(directory):
+    def get_time_ns(get_real_time_ns=time.time_ns):
+        # The launcher gives each process its log path, and a client is forked with its name.
+        name = os.environ.get("FEDROUTER_TEST_PROCESS_NAME") or process_name
+        try:
+            return get_real_time_ns() + int(os.readlink(f"{directory}/{name}.clock")) * 10**9
+        except FileNotFoundError:
+            return get_real_time_ns()
+
+    process_name = Path(os.environ.get("FEDROUTER_CLUSTER_PROCESS", "")).stem
+    time.time_ns, time.time = get_time_ns, lambda: get_time_ns() / 1e9
+
+
+def install_sync_recorder(directory):
+    def record_sync(sync_file, file):
+        descriptor = file if isinstance(file, int) else file.fileno()
+        status, path = os.fstat(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")
+        sync_file(descriptor)
+        temporary_path = directory / f"{threading.get_native_id()}.tmp"
+        temporary_path.unlink(missing_ok=True)
+        temporary_path.symlink_to(f"{status.st_size} {status.st_mtime_ns} {path}")
+        temporary_path.rename(directory / f"{status.st_ino}.synced")
+
+    os.fsync, os.fdatasync = functools.partial(record_sync, os.fsync), functools.partial(record_sync, os.fdatasync)
+
+
 _IS_COORDINATOR = re.search(r" coordinator serve |fedrouter\.coordinator\.", " ".join(sys.orig_argv))
-if _IS_COORDINATOR and "FEDROUTER_TEST_TRIGGER_DIRECTORY" in os.environ:
-    install_trigger(Path(os.environ["FEDROUTER_TEST_TRIGGER_DIRECTORY"]))
+if (_DIRECTORY := os.environ.get("FEDROUTER_TEST_TRIGGER_DIRECTORY")) and "patroni" not in " ".join(sys.orig_argv[:3]):
+    install_clock(Path(_DIRECTORY))
+    install_sync_recorder(Path(_DIRECTORY))
+    if _IS_COORDINATOR:
+        install_trigger(Path(_DIRECTORY))

@@ -1,0 +1,96 @@
+"""Checks of what a node keeps on its disk: one audit record per decision, visible gaps, and feedback."""
+
+from collections import Counter
+
+import numpy as np
+
+from tests.faults.decision_checks import compare_decisions, get_answered_decisions
+from tests.faults.history import Feedback, NodeState
+from tests.faults.timeline import group_by, overlaps_fault
+
+# A node flushes its audit log every second. This leaves room for a slow disk and a busy machine.
+_MAX_UNFLUSHED_SECONDS = 10
+# After a failed write, the audit writer drops records for a moment before it tries again.
+_RETRY_SECONDS = 1
+_FULL_DISK_KINDS = ("full_disk", "full_disk_kill", "full_disk_kill_child")
+
+
+def _split_streams(records):
+    """Return {stream: its records in the order of their sequence numbers}."""
+    records = records[np.lexsort((records["sequence"], records["stream"]))]
+    streams, start_indices = np.unique(records["stream"], return_index=True)
+    return dict(zip(streams.tolist(), np.split(records, start_indices[1:]), strict=False))
+
+
+def check_decision_ids_are_unique(history):
+    parts = [records[["stream", "sequence"]] for records in get_answered_decisions(history).values()]
+    for stream, records in _split_streams(np.concatenate(parts)).items() if parts else ():
+        if len(repeats := np.flatnonzero(np.diff(records["sequence"]) == 0)):
+            yield f"stream={stream} gave sequence={records['sequence'][repeats[0]]} and {len(repeats) - 1} more twice"
+
+
+def check_audit_logs_replay(history):
+    for state in history.get_events(NodeState):
+        if state.replay_errors:
+            yield f"{state.node_name}: {len(state.replay_errors)} errors, the first {state.replay_errors[:2]}"
+
+
+def check_decisions_are_audited(history):
+    """Each decision equals its audit record. Without one, it lies in a listed gap whose cause did occur."""
+    answered_by_name = get_answered_decisions(history)
+    client_parts = [records for name, records in answered_by_name.items() if "-client" in name]
+    for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
+        gaps_by_stream = group_by([gap for state in states for gap in state.gaps], "stream")
+        records_by_stream = _split_streams(history.audit_records[node_name])
+        streams = np.array([*records_by_stream, *gaps_by_stream], np.uint64)
+        parts = [answered_by_name[node_name], *(part[np.isin(part["stream"], streams)] for part in client_parts)]
+        for stream, decisions in _split_streams(np.concatenate(parts)).items():
+            records = records_by_stream.get(stream, history.audit_records[node_name][:0])
+            is_recorded = np.isin(decisions["sequence"], records["sequence"])
+            recorded = decisions[is_recorded]
+            expected = records[np.searchsorted(records["sequence"], recorded["sequence"])]
+            is_equal = compare_decisions(recorded, {name: expected[name] for name in expected.dtype.names})
+            if not is_equal.all():
+                yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {expected[~is_equal][0]}"
+            missing = decisions[~is_recorded]
+            is_explained = np.zeros(len(missing), bool)
+            for gap in gaps_by_stream.get(stream, ()):
+                is_explained |= _is_in_gap(missing, gap) & _has_cause(history, node_name, missing, gap.cause)
+            if not is_explained.all():
+                yield (
+                    f"{node_name}: {(~is_explained).sum()} decisions have no record, and no gap with a cause: "
+                    f"{missing[~is_explained][0]}, gaps={gaps_by_stream.get(stream)}"
+                )
+
+
+def _is_in_gap(decisions, gap):
+    end_sequence = np.inf if gap.count is None else gap.first_sequence + gap.count
+    return (decisions["sequence"] >= gap.first_sequence) & (decisions["sequence"] < end_sequence)
+
+
+def _has_cause(history, node_name, decisions, cause):
+    """The workloads keep every audit log below its size limit, so no record is rotated out."""
+    return (cause != "rotated") & (
+        overlaps_fault(history, node_name, decisions, _FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
+        | overlaps_fault(history, node_name, decisions, ("power_loss",), seconds_before=_MAX_UNFLUSHED_SECONDS)
+    )
+
+
+def check_feedback_is_stored_once(history):
+    feedback_by_node = group_by(history.get_events(Feedback), "node_name")
+    for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
+        stored_ids = {decision_id for state in states for decision_id in state.feedback_ids}
+        for decision_id in {feedback.decision_id for feedback in feedback_by_node.get(node_name, ())} - stored_ids:
+            yield f"{node_name} has lost the acknowledged feedback on decision_id={decision_id}"
+        for state in states:
+            for decision_id, count in Counter(state.feedback_ids).items():
+                if count > 1:
+                    yield f"{node_name} has {count} rows of feedback on decision_id={decision_id}"
+
+
+CHECKS = (
+    check_decision_ids_are_unique,
+    check_audit_logs_replay,
+    check_decisions_are_audited,
+    check_feedback_is_stored_once,
+)

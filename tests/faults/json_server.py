@@ -1,0 +1,44 @@
+"""A threaded HTTP server for a function from JSON to JSON."""
+
+import contextlib
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import msgspec
+
+
+class QuietHandler(BaseHTTPRequestHandler):
+    """Keeps connections alive, and logs neither requests nor lost connections."""
+
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def handle(self):
+        with contextlib.suppress(OSError):
+            super().handle()
+
+    def log_message(self, *arguments):
+        pass
+
+
+class ThreadedServer(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
+def create_json_server(host, port, handle_request):
+    """`handle_request(path, fields)` returns the status and the reply of a POST. Every GET gets 200."""
+
+    class Handler(QuietHandler):
+        def do_GET(self):
+            self.send_reply(200, {})
+
+        def do_POST(self):
+            size = int(self.headers["content-length"])
+            if len(body := self.rfile.read(size)) == size:
+                self.send_reply(*handle_request(self.path, msgspec.json.decode(body)))
+
+        def send_reply(self, status, reply):
+            body = msgspec.json.encode(reply)
+            head = f"HTTP/1.1 {status} -\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
+            self.wfile.write(head.encode() + body)
+
+    return ThreadedServer((host, port), Handler)

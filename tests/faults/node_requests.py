@@ -1,0 +1,112 @@
+"""The HTTP requests that each kind of node takes. A node is an entry of `routers` in cluster.json.
+
+Its optional key `kind` is "server" (the default), "gateway" or "application", which hosts an in-process `Router`.
+"""
+
+import base64
+import json
+import ssl
+from typing import NamedTuple
+from urllib.parse import urlencode
+
+import httpx
+import msgspec
+import numpy as np
+
+from tests.faults.decision_file import Reply
+from tests.faults.history import ROUTE_OPTIONS
+
+BATCH_ROW_COUNT = 16
+# Long enough for a table swap to fall inside a batch now and then.
+RAW_BATCH_ROW_COUNT = 256
+
+
+class Request(NamedTuple):
+    """`row_count` is 0 for a request that must be refused without affecting its neighbors."""
+
+    query_index: int
+    option_index: int
+    row_count: int
+    content: bytes
+
+
+class _Completion(msgspec.Struct):
+    """`model` is the name that the upstream received."""
+
+    model: str
+    fedrouter: Reply
+
+
+_decode_decision, _decode_completion = msgspec.json.Decoder(Reply).decode, msgspec.json.Decoder(_Completion).decode
+
+
+def get_node_kind(node):
+    return node.get("kind", "server")
+
+
+def create_tls_context(ca_certificate):
+    """Without `ca_certificate` the context trusts nobody, and takes no time to load the system's CAs."""
+    if ca_certificate is None:
+        return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    return ssl.create_default_context(cadata=ca_certificate)
+
+
+def decode_reply(node, body):
+    if get_node_kind(node) != "gateway":
+        return _decode_decision(body)
+    completion = _decode_completion(body)
+    assert completion.model == completion.fedrouter.model, f"the gateway called another model: {completion}"
+    return completion.fedrouter
+
+
+def create_query(node, queries, query_index, options, marker=""):
+    """Return the path and the JSON fields of a request for one decision."""
+    if get_node_kind(node) == "gateway":
+        messages = [{"role": "user", "content": f"{marker} {query_index}"}]
+        return "/v1/chat/completions", {"model": "auto", "messages": messages, "fedrouter": options}
+    query = queries[query_index]
+    return "/v1/route", {
+        "embedding": base64.b64encode(query).decode() if query_index % 16 else query.tolist()
+    } | options
+
+
+def encode_requests(node, queries, marker):
+    """Return the Requests for single queries, and those for batches."""
+
+    def encode_request(query_index, row_count, path, body):
+        content_type = "octet-stream" if isinstance(body, bytes) else "json"
+        body = body if isinstance(body, bytes) else json.dumps(body).encode()
+        head = f"POST {path} HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer {node['token']}\r\n"
+        head += f"Content-Type: application/{content_type}\r\nContent-Length: {len(body)}\r\n\r\n"
+        return Request(query_index, query_index % len(ROUTE_OPTIONS), row_count, head.encode() + body)
+
+    def get_options(query_index):
+        return ROUTE_OPTIONS[query_index % len(ROUTE_OPTIONS)]
+
+    singles = [
+        encode_request(index, 1, *create_query(node, queries, index, get_options(index), marker))
+        for index in range(len(queries))
+    ]
+    invalid_queries = [np.zeros_like(queries[0]), np.full_like(queries[0], np.nan), queries[0, :-1]]
+    for query in invalid_queries * 4 if get_node_kind(node) != "gateway" else ():
+        singles.append(encode_request(0, 0, "/v1/route", {"embedding": base64.b64encode(query).decode()}))
+    batches = []
+    for index in range(0, len(queries), BATCH_ROW_COUNT) if get_node_kind(node) != "gateway" else ():
+        fields = {"embeddings": queries[index : index + BATCH_ROW_COUNT].tolist(), **get_options(index)}
+        batches.append(encode_request(index, BATCH_ROW_COUNT, "/v1/route/batch", fields))
+    for index in range(0, len(queries), RAW_BATCH_ROW_COUNT) if get_node_kind(node) == "server" else ():
+        options = {name: ",".join(v) if isinstance(v, list) else v for name, v in get_options(index).items()}
+        body = queries[index : index + RAW_BATCH_ROW_COUNT].tobytes()
+        batches.append(encode_request(index, RAW_BATCH_ROW_COUNT, f"/v1/route/batch?{urlencode(options)}", body))
+    return singles, batches
+
+
+def get_served_version(node, queries, ca_certificate=None):
+    """Return the version of one decision of the node, or 0 if it gives none."""
+    path, fields = create_query(node, queries, 0, {})
+    headers, context = {"authorization": f"Bearer {node['token']}"}, create_tls_context(ca_certificate)
+    try:
+        response = httpx.post(node["url"] + path, json=fields, headers=headers, verify=context, trust_env=False)
+    except httpx.RequestError:
+        return 0
+    return decode_reply(node, response.content).table_version if response.is_success else 0

@@ -1,0 +1,45 @@
+"""The embedder and the models behind a gateway. A text that ends with the number i has query i as its embedding.
+
+Usage: python -m tests.faults.provider QUERIES_FILE PORT GATEWAY_CONFIG_OUTPUT
+"""
+
+import base64
+import sys
+from pathlib import Path
+
+import numpy as np
+
+from fedrouter.embedders import EmbedderSettings, create_embedder
+from tests.faults.firms import ALL_MODELS
+from tests.faults.json_server import create_json_server
+
+_EMBEDDER_NAME = "query-index"
+
+
+def create_embedding_space(dimension):
+    """Return the space that the federation must have."""
+    settings = EmbedderSettings(model=_EMBEDDER_NAME, dimension=dimension, base_url="http://127.0.0.1")
+    return create_embedder(settings).embedding_space
+
+
+def create_provider(queries, port, config_path, **node_options):
+    """Return a server on loopback, and write the config of a gateway that uses it."""
+
+    def handle_request(path, fields):
+        if path == "/v1/embeddings":
+            embeddings = (base64.b64encode(queries[int(text.split()[-1])]).decode() for text in fields["input"])
+            return 200, {"data": [{"index": index, "embedding": text} for index, text in enumerate(embeddings)]}
+        choice = {"index": 0, "message": {"role": "assistant", "content": ""}, "finish_reason": "stop"}
+        return 200, {"id": "c", "object": "chat.completion", "model": fields["model"], "choices": [choice]}
+
+    server = create_json_server("127.0.0.1", port, handle_request)
+    base_url = f'base_url = "http://127.0.0.1:{server.server_port}/v1"'
+    lines = [f'embedder = {{model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, {base_url}}}']
+    lines += [f"upstreams.{model}.{base_url}" for model in ALL_MODELS]
+    lines += [f'node.{name} = "{value}"' for name, value in node_options.items()]
+    config_path.write_text("\n".join(lines))
+    return server
+
+
+if __name__ == "__main__":
+    create_provider(np.load(sys.argv[1]), int(sys.argv[2]), Path(sys.argv[3])).serve_forever()
