@@ -16,7 +16,8 @@ from types import SimpleNamespace
 
 import httpx
 
-from benchmarks.routing.load import BUILD_DIRECTORY, pin_command, split_cpus
+from benchmarks.pinning import pin_cpus
+from benchmarks.routing.load import BUILD_DIRECTORY, get_spare_cpus, pin_command, split_cpus
 from fedrouter.client.uploader import upload_log
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.coordinator.admin_client import AdminClient
@@ -86,7 +87,8 @@ def open_federation():
     world, directory = create_world(seed=101, scale=LOG_SCALE), BUILD_DIRECTORY / "cluster"
     if not (directory / "benchmark-node.json").exists():
         shutil.rmtree(directory, ignore_errors=True)
-    cluster = start_cluster(directory, world.models, router_count=0, embedding_space=world.embedding_space.name)
+    with pin_cpus(get_spare_cpus()):
+        cluster = start_cluster(directory, world.models, router_count=0, embedding_space=world.embedding_space.name)
     try:
         with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
             federation = Federation(world, admin, directory)

@@ -30,6 +30,12 @@ def split_cpus(server_cpu_count):
     return cpus[-server_cpu_count:], cpus[:-server_cpu_count][: 2 * server_cpu_count] or cpus
 
 
+def get_spare_cpus():
+    """Return CPUs that neither a one-core server nor its generators use."""
+    cpus = sorted(os.sched_getaffinity(0))
+    return cpus[2:-1] or cpus
+
+
 def pin_command(cpus, command):
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
 
@@ -37,18 +43,23 @@ def pin_command(cpus, command):
 def run_load(
     server, traffic, *, seconds, rate=0, burst_size=3, connection_count=128, get_table_data=None, seed=0, on_end=None
 ):
-    """Load `server` (with `port`, `token`, `cpus` and `is_tls`) and return the figures after the warm-up.
+    """Load `server` (with `port` or `ports`, `token`, `cpus` and `is_tls`) and return the figures after the warm-up.
 
     `rate` is in requests per second, or 0 for a closed loop. With `get_table_data`, a wrong reply raises.
     `on_end` is called when the load has ended, before the replies are checked.
     """
-    generator_cpus = split_cpus(len(server.cpus))[1]
+    generator_cpus, ports = split_cpus(len(server.cpus))[1], getattr(server, "ports", None) or [server.port]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory_name:
         directory = Path(directory_name)
         traffic.write_requests(directory / "requests", server.token)
         processes = []
         for index, cpu in enumerate(generator_cpus):
-            command = [build_generator(server.is_tls), server.port, directory / "requests", directory / str(index)]
+            command = [
+                build_generator(server.is_tls),
+                ports[index % len(ports)],
+                directory / "requests",
+                directory / str(index),
+            ]
             command += [max(1, connection_count // len(generator_cpus)), rate / len(generator_cpus)]
             command += [WARM_UP_SECONDS + seconds, 1000 * seed + index, burst_size]
             processes.append(

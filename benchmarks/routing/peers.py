@@ -1,7 +1,6 @@
 """The peers and limits that the routing node is measured against, each on the node's CPUs."""
 
 import contextlib
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -57,12 +56,3 @@ def create_kmeans(table):
     centers = table.data.arrays.region_vectors.astype(np.float32)
     centers /= np.linalg.norm(centers, axis=1, keepdims=True)
     return KMeans(len(centers), init=centers, n_init=1, max_iter=1).fit(centers)
-
-
-def measure_int8_peak():
-    """Return multiply-accumulates per second, or None on a CPU without AVX-512 VNNI."""
-    if "avx512_vnni" not in Path("/proc/cpuinfo").read_text():
-        return None
-    program = BUILD_DIRECTORY / "int8_peak"
-    subprocess.run(["cc", "-O2", "-mavx512vnni", "-o", program, Path(__file__).with_name("int8_peak.c")], check=True)
-    return float(subprocess.check_output(pin_command(split_cpus(1)[0], [program])))

@@ -1,4 +1,4 @@
-"""Every single-machine figure of docs/performance/routing.md. It needs nginx, a C compiler and, for TLS, libssl."""
+"""Every figure of docs/performance/routing.md. It needs nginx, a C compiler and, for TLS, libssl."""
 
 import argparse
 import asyncio
@@ -8,25 +8,23 @@ import itertools
 import os
 import signal
 import socket
-import statistics
 import subprocess
-import sys
 import tempfile
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import httpx
-import numpy as np
 import psutil
 import trustme
 from threadpoolctl import threadpool_limits
 
 import fedrouter
 from benchmarks.pinning import pin_cpus
-from benchmarks.routing import failover, peers
+from benchmarks.routing import peers
 from benchmarks.routing.federation import TOKEN, open_federation, run_process, wait_until_ready
-from benchmarks.routing.load import BUILD_DIRECTORY, pin_command, run_load, split_cpus
+from benchmarks.routing.load import BUILD_DIRECTORY, get_spare_cpus, pin_command, run_load, split_cpus
 from benchmarks.routing.traffic import Traffic, sample_embeddings
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.router.client.wire import create_route_request
@@ -44,17 +42,17 @@ def time_calls(function, arguments, seconds=0.5):
             return 1e6 * elapsed_seconds / call_count
 
 
-def resume_process(process):
-    """The supervisor may have replaced `process` already."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        process.resume()
-
-
 def select_latencies(name, figures):
-    """Return p50 and p99 in milliseconds, and the count of requests that got no decision if there are any."""
+    """Return percentiles in milliseconds, and the count of requests that got no decision if there are any."""
     unserved_count = figures["shed_count"] + figures["failed_count"]
-    latencies = {f"{name}_p50": figures["p50_ms"], f"{name}_p99": figures["p99_ms"]}
+    latencies = {f"{name}_{key}": figures[f"{key}_ms"] for key in ("p50", "p99", "p999")}
     return latencies | ({f"{name}_unserved": unserved_count} if unserved_count else {})
+
+
+def select_overload_figures(name, figures, peak_rate):
+    selection = {"goodput": figures["decisions_per_second"] / peak_rate, "p99": figures["p99_ms"]}
+    selection |= {"p99_503": figures.get("shed_p99_ms"), "failed": figures["failed_count"]}
+    return {f"{name}_{key}": value for key, value in selection.items() if value}
 
 
 class Suite:
@@ -76,19 +74,19 @@ class Suite:
         }
         return run_load(node, traffic or self.traffic, **arguments)
 
-    def measure_node_rate(self, worker_count=1, *arguments):
+    def get_node_rate(self, worker_count=1, *arguments):
         with self.federation.run_node(worker_count, *arguments) as node:
             return self.load_node(node, connection_count=128 * worker_count)["decisions_per_second"]
 
-    def measure_peer_rate(self, peer_context):
+    def get_peer_rate(self, peer_context):
         with peer_context as peer:
             figures = run_load(peer, self.traffic, seconds=self.seconds, connection_count=128 * len(peer.cpus))
         return figures["decisions_per_second"]
 
     def measure_single(self):
-        rate = self.measure_node_rate()
-        nginx_rate = self.measure_peer_rate(peers.run_nginx())
-        fastapi_rate = self.measure_peer_rate(peers.run_fastapi(self.table))
+        rate = self.get_node_rate()
+        nginx_rate = self.get_peer_rate(peers.run_nginx())
+        fastapi_rate = self.get_peer_rate(peers.run_fastapi(self.table))
         ratios = {"nginx_ratio": rate / nginx_rate, "fastapi_ratio": rate / fastapi_rate}
         return {"node": rate, "nginx": nginx_rate, "fastapi": fastapi_rate, **ratios}
 
@@ -103,53 +101,48 @@ class Suite:
         return figures
 
     def measure_swaps(self):
-        """On one core, then with a second core for the process that follows the coordinator."""
-        return select_latencies("shared", self._load_with_swaps(1)) | select_latencies("two", self._load_with_swaps(2))
-
-    def _load_with_swaps(self, cpu_count):
         """Two new versions per second, each with another price and so with other decisions."""
         stop_event, model = threading.Event(), self.table.models[0]
 
         def change_prices():
-            with pin_cpus(sorted(os.sched_getaffinity(0))[-3:][:1]):
+            with pin_cpus(get_spare_cpus()):
                 for factor in itertools.cycle((3.0, 1.0)):
                     if stop_event.wait(0.5) and factor != 1:
                         return
                     self.federation.admin.set_model_price(model, factor)
 
-        with (
-            self.federation.run_node(cpus=split_cpus(cpu_count)[0]) as node,
-            concurrent.futures.ThreadPoolExecutor() as executor,
-        ):
+        with self.federation.run_node() as node, concurrent.futures.ThreadPoolExecutor() as executor:
             traffic, future = Traffic(self.embeddings[:16384]), executor.submit(change_prices)
             try:
-                return self.load_node(node, traffic, rate=REQUIRED_RATE, connection_count=64, on_end=stop_event.set)
+                figures = self.load_node(node, traffic, rate=REQUIRED_RATE, connection_count=64, on_end=stop_event.set)
             finally:
                 stop_event.set()
                 future.result()
+        return select_latencies("swaps", figures) | {"versions": traffic.count_seen_versions()}
+
+    def measure_table_delay(self):
+        """Seconds from a publication until a saturated node on one core serves the new table."""
+        with (
+            self.federation.run_node() as node,
+            concurrent.futures.ThreadPoolExecutor() as executor,
+            httpx.Client(trust_env=False) as client,
+        ):
+            load_future = executor.submit(run_load, node, self.traffic, seconds=4 + self.seconds)
+            with pin_cpus(get_spare_cpus()):
+                time.sleep(2)
+                self.federation.admin.set_model_price(self.table.models[0], 2.0)
+                version, start_time = self.federation.get_latest_version(), time.perf_counter()
+                while client.get(f"{node.url}/readyz").json()["table_version"] < version:
+                    time.sleep(0.01)
+                figures = {"seconds": time.perf_counter() - start_time, "is_saturated": not load_future.done()}
+            self.federation.admin.set_model_price(self.table.models[0], 1.0)
+        return figures
 
     def measure_floats(self):
         with self.federation.run_node() as node:
             peak_rate = self.load_node(node, self.float_traffic)["decisions_per_second"]
-            return self.load_node(node, self.float_traffic, rate=REQUIRED_RATE) | {"peak": peak_rate}
-
-    def measure_batch(self):
-        kmeans, peak_rate, figures = peers.create_kmeans(self.table), peers.measure_int8_peak(), {}
-        arrays = self.table.data.arrays
-        for size in (256, 4096):
-            with self.federation.run_node() as node:
-                traffic = Traffic(self.embeddings, "raw", size)
-                rate = self.load_node(node, traffic, connection_count=4)["decisions_per_second"]
-            with pin_cpus(node.cpus):
-                batches = self.embeddings.reshape(-1, size, self.embeddings.shape[1])
-                kmeans_rate, table_rate = (
-                    1e6 * size / time_calls(function, batches) for function in (kmeans.predict, self.table.route_batch)
-                )
-            figures |= {f"http_{size}": rate, f"kmeans_{size}": kmeans_rate, f"ratio_{size}": rate / kmeans_rate}
-            figures[f"table_{size}"] = table_rate
-        if peak_rate:
-            figures["roofline"] = peak_rate / (arrays.region_vectors.size + arrays.feature_vectors.size)
-        return figures
+            figures = self.load_node(node, self.float_traffic, rate=REQUIRED_RATE, connection_count=64)
+        return {"peak": peak_rate, "rate": figures["decisions_per_second"], **select_latencies("floats", figures)}
 
     def measure_calls(self):
         """Microseconds per single decision in process."""
@@ -190,63 +183,42 @@ class Suite:
             return 1e6 * (time.perf_counter() - start_time) / 5000
 
     def measure_workers(self):
-        counts = [count for count in (1, 2, 4, 8) if count == 1 or 3 * count <= len(os.sched_getaffinity(0))]
-        figures = {f"node_{count}": self.measure_node_rate(count) for count in counts}
-        nginx_rates = [self.measure_peer_rate(peers.run_nginx(count)) for count in (1, counts[-1])]
-        return figures | {
-            "linearity": figures[f"node_{counts[-1]}"] / figures["node_1"] / counts[-1],
-            "nginx_linearity": nginx_rates[1] / nginx_rates[0] / counts[-1],
+        """The share of linear scaling, and the same for nginx and for separate nodes, which share only the machine."""
+        count = max(1, min(8, len(os.sched_getaffinity(0)) // 3))
+        first_rate, rate, separate_rate = self.get_node_rate(), self.get_node_rate(count), self.get_separate_rate(count)
+        single_rate = (first_rate + self.get_node_rate()) / 2
+        nginx_rates = [self.get_peer_rate(peers.run_nginx(worker_count)) for worker_count in (1, count)]
+        return {
+            "node_1": single_rate,
+            f"node_{count}": rate,
+            "linearity": rate / single_rate / count,
+            "separate_linearity": separate_rate / single_rate / count,
+            "nginx_linearity": nginx_rates[1] / nginx_rates[0] / count,
         }
+
+    def get_separate_rate(self, count):
+        """Return the total rate of `count` nodes with one worker each, on the CPUs of one node with `count` workers."""
+        with contextlib.ExitStack() as stack:
+            cpus = split_cpus(count)[0]
+            nodes = [stack.enter_context(self.federation.run_node(cpus=[cpu])) for cpu in cpus]
+            group = SimpleNamespace(ports=[node.port for node in nodes], token=TOKEN, cpus=cpus, is_tls=False)
+            return self.load_node(group, connection_count=128 * count)["decisions_per_second"]
 
     def measure_overload(self):
-        """Twice the closed-loop peak, offered open loop on few connections, so that requests are pipelined."""
+        """Multiples of the closed-loop peak, offered open loop on few connections, so that requests are pipelined."""
         with self.federation.run_node() as node:
             peak_rate = self.load_node(node)["decisions_per_second"]
-            figures = self.load_node(node, rate=2 * peak_rate, connection_count=32)
-            extreme_figures = self.load_node(node, rate=4 * peak_rate, connection_count=32)
+            figures = {"peak": peak_rate}
+            for factor in (2, 4, 6):
+                run = self.load_node(node, rate=factor * peak_rate, connection_count=32)
+                figures |= select_overload_figures(f"x{factor}", run, peak_rate)
+            figures |= select_overload_figures("c4096", self.load_node(node, connection_count=4096), peak_rate)
+            batches = Traffic(self.embeddings, "raw")
+            peak_rate = self.load_node(node, batches, connection_count=4)["decisions_per_second"]
+            run = self.load_node(node, batches, rate=2 * peak_rate / batches.batch_size, connection_count=32)
+            figures |= select_overload_figures("batch_x2", run, peak_rate)
             sizes = [child.memory_info().rss for child in psutil.Process(node.process.pid).children()]
-        return figures | {
-            "goodput_ratio": figures["decisions_per_second"] / peak_rate,
-            "goodput_ratio_4x": extreme_figures["decisions_per_second"] / peak_rate,
-            "p99_ms_4x": extreme_figures["p99_ms"],
-            "shed_p99_ms_4x": extreme_figures.get("shed_p99_ms", 0),
-            "rss_mib": max(sizes) / 2**20,
-        }
-
-    def measure_failover(self):
-        """`AsyncRouterClient` processes at 2,400/s each, four for each TLS node. One node is paused after 5 of 10 s."""
-        cpus, authority = sorted(os.sched_getaffinity(0)), trustme.CA()
-        node_count = max(2, len(cpus) // 8)
-        with contextlib.ExitStack() as stack:
-            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY)))
-            authority.cert_pem.write_to_path(directory / "ca.pem")
-            authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(directory / "node.pem")
-            (directory / "table").write_bytes(
-                self.federation.admin.download_table(self.federation.get_latest_version())
-            )
-            nodes = [
-                stack.enter_context(self.federation.run_node(1, f"--tls-certificate={directory}/node.pem", cpus=[cpu]))
-                for cpu in cpus[-node_count:]
-            ]
-            start_time = time.time() + 8
-            command = [
-                *(sys.executable, "-m", failover.__name__, "--urls", *(node.url for node in nodes), f"--token={TOKEN}"),
-                *(f"--ca-certificate={directory}/ca.pem", f"--table={directory}/table", f"--start-time={start_time}"),
-                *(f"--processes={4 * node_count}", f"--rate={9600 * node_count}", "--seconds=10"),
-                f"--output={directory}/samples.npy",
-            ]
-            with run_process(pin_command(cpus[:-node_count], command), stdout=subprocess.DEVNULL) as process:
-                time.sleep(start_time + failover.WARM_UP_SECONDS + 5 - time.time())
-                for child in psutil.Process(nodes[0].process.pid).children():
-                    child.suspend()
-                    stack.callback(resume_process, child)
-                process.wait()
-            times, latencies = np.load(directory / "samples.npy").T
-        figures = {"unserved": int((latencies < 0).sum())}
-        for name, selection in (("up", times < 4.9), ("paused", times >= 4.9)):
-            values = 1000 * np.percentile(latencies[selection & (latencies >= 0)], [50, 99, 99.9])
-            figures |= {f"{name}_{key}": value for key, value in zip(("p50", "p99", "p999"), values, strict=True)}
-        return figures
+        return figures | {"rss_mib": max(sizes) / 2**20}
 
     def measure_restart(self):
         """Seconds from starting the command after SIGKILL until /readyz is 200, on one core."""
@@ -267,33 +239,16 @@ class Suite:
 
     def measure_tls(self):
         with trustme.CA().issue_cert("127.0.0.1").private_key_and_cert_chain_pem.tempfile() as path:
-            tls_rate, plain_rate = self.measure_node_rate(1, f"--tls-certificate={path}"), self.measure_node_rate()
+            tls_rate, plain_rate = self.get_node_rate(1, f"--tls-certificate={path}"), self.get_node_rate()
         return {"tls": tls_rate, "plain": plain_rate, "ratio": tls_rate / plain_rate}
 
 
-def format_range(values):
-    def format_number(value):
-        return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
-
-    median, low, high = map(format_number, (statistics.median(values), min(values), max(values)))
-    return median if low == high else f"{median}({low}-{high})"
+def format_number(value):
+    return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
 def main():
-    names = [
-        "single",
-        "latency",
-        "swaps",
-        "floats",
-        "batch",
-        "calls",
-        "clients",
-        "workers",
-        "overload",
-        "failover",
-        "restart",
-        "tls",
-    ]
+    names = [name.removeprefix("measure_") for name in vars(Suite) if name.startswith("measure_")]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"by default all of: {', '.join(names)}")
     parser.add_argument("--seconds", type=float, default=4)
@@ -302,13 +257,11 @@ def main():
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
     with open_federation() as federation, threadpool_limits(1):
         suite = Suite(federation, arguments.seconds)
-        print(f"{suite.table.region_count} regions; median(min-max) of {arguments.repeats} runs")
+        print(f"{suite.table.region_count} regions; each figure lists its runs")
         for name in arguments.scenarios or names:
             runs = [getattr(suite, f"measure_{name}")() for _ in range(arguments.repeats)]
-            cells = [
-                f"{key}={format_range([run[key] for run in runs if key in run])}"
-                for key in dict.fromkeys(itertools.chain(*runs))
-            ]
+            keys = dict.fromkeys(itertools.chain(*runs))
+            cells = [f"{key}={';'.join(format_number(run.get(key)) for run in runs)}" for key in keys]
             print(f"{name}:", *cells, flush=True)
 
 

@@ -64,6 +64,9 @@ class Traffic:
             wrong_count += answer != self._answers_by_version[reply.table_version][index]
         return wrong_count
 
+    def count_seen_versions(self):
+        return len(self._answers_by_version)
+
     def compute_answers(self, table):
         names = np.array([model.name for model in table.header.models], object)
         models, regions = [], []

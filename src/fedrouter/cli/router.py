@@ -1,4 +1,4 @@
-"""`fedrouter router`: run a routing node."""
+"""`fedrouter router`: run a routing node, and block models on it."""
 
 import gc
 import os
@@ -9,8 +9,10 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
+from fedrouter.router.block_list import change_blocked_models
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -27,12 +29,14 @@ TokenFileOption = Annotated[
     Path | None, typer.Option(help="The callers' bearer token. By default DATA_DIRECTORY/token is generated.")
 ]
 TlsCertificateOption = Annotated[Path | None, typer.Option(help="PEM certificate chain.")]
+ModelsArgument = Annotated[list[str], typer.Argument(metavar="MODEL...")]
+DataDirectoryOption = Annotated[Path, typer.Option(exists=True, file_okay=False, help="The node's data directory.")]
 TlsKeyOption = Annotated[Path | None, typer.Option(help="PEM private key.")]
 
 
 @app.callback()
 def describe_group() -> None:
-    """Run a routing node."""
+    """Run a routing node, and block models on it."""
 
 
 @app.command("serve")
@@ -90,3 +94,20 @@ def serve_router(
     print_result({"url": server.url, "token_file": server.token_path}, as_json)
     gc.enable()
     server.run()
+
+
+@app.command("block")
+def block_models(models: ModelsArgument, data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
+    """Stop a node from choosing these models, at once and until they are unblocked."""
+    from fedrouter.router.table_store import read_model_pool
+
+    pool = read_model_pool(data_directory)
+    if unknown_models := sorted(set(models) - set(pool)):
+        raise InvalidInputError(f"models={unknown_models} are not in the node's pool, expected some of {pool}")
+    print_result({"blocked_models": change_blocked_models(data_directory, added_models=models)}, as_json)
+
+
+@app.command("unblock")
+def unblock_models(models: ModelsArgument, data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
+    """Let a node choose these models again."""
+    print_result({"blocked_models": change_blocked_models(data_directory, removed_models=models)}, as_json)

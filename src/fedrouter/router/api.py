@@ -15,6 +15,7 @@ from fedrouter.router.http.application import Endpoint
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
 from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
+from fedrouter.router.load_shedding import BATCH_SHEDDING_RATIO
 from fedrouter.router.messages import Feedback
 from fedrouter.router.openapi import create_openapi_document
 from fedrouter.router.query_queue import QueryQueue
@@ -24,7 +25,7 @@ MAX_ROUTE_BODY_SIZE = 256 << 10
 MAX_BATCH_BODY_SIZE = 128 << 20
 MAX_FEEDBACK_BODY_SIZE = 4 << 10
 # For load shedding, this many bytes of a batch count as one single query.
-_BATCH_BYTES_PER_QUERY = 16 << 10
+_BATCH_BYTES_PER_QUERY = 8 << 10
 
 
 class RouterApi:
@@ -73,7 +74,7 @@ class RouterApi:
         else:
             embeddings, options = decode_json_batch(body, dimension)
         _send_json(connection, self._engine.route_batch(table, embeddings, options))
-        self._queue.count_served_requests(1, load, start_time)
+        self._queue.count_served_requests(1, load, start_time, BATCH_SHEDDING_RATIO)
 
     def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         feedback = decode_json(body, Feedback)

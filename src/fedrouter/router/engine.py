@@ -13,6 +13,7 @@ from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, RetryLaterE
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
 from fedrouter.policy.table import DecisionBuffers, RoutingTable, create_parameters
 from fedrouter.router.audit.writer import AuditWriter
+from fedrouter.router.block_list import BlockList
 from fedrouter.router.counters import AUDIT_FAILURE_COUNT, Array, assign_model_counters, load_decision_counting
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.messages import TableInfo
@@ -42,21 +43,25 @@ class DecisionEngine:
         self._exploration = ExplorationSchedule(settings.exploration_rate) if settings.exploration_rate else None
         self._table: RoutingTable | None = None
         self._load_retry_time = 0.0
+        self._block_list = BlockList(settings.data_directory)
+        self._blocked_models: frozenset[str] | None = None
         self._node_mask = 0
 
     def get_table(self) -> RoutingTable:
         """Return the active table, or raise RetryLaterError.
 
         Call this after receiving a request. Then no process of the node has served a higher version before.
+        A change of the blocked models gives a new object, so that callers drop the parameters that they packed.
         """
         table, version = self._table, self._state.get_word(ACTIVE_VERSION)
-        if table is not None and table.version >= version:
+        blocked_models = self._block_list.get_models()
+        if table is not None and table.version >= version and blocked_models is self._blocked_models:
             return table
         if version == 0:
             raise RetryLaterError("the node has no table that it may serve yet", "no_table")
         if time.monotonic() >= self._load_retry_time:
             try:
-                return self._switch_table(self._loader.load_table(version))
+                return self._switch_table(self._loader.load_table(version), blocked_models)
             except InvalidInputError as error:
                 _logger.error("active table cannot be loaded", extra={"table_version": version, "error": str(error)})
                 self._load_retry_time = time.monotonic() + _LOAD_RETRY_SECONDS
@@ -122,8 +127,10 @@ class DecisionEngine:
             )
         return create_parameters(cost_weight, min_quality, max_cost, allowed_mask & self._node_mask, False)
 
-    def _switch_table(self, table: RoutingTable) -> RoutingTable:
+    def _switch_table(self, table: RoutingTable, blocked_models: frozenset[str]) -> RoutingTable:
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
+        self._node_mask &= ~table.get_allowed_mask(blocked_models)
+        self._blocked_models = blocked_models
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)
         self._buffers = table.allocate_buffers(_INITIAL_BUFFER_ROW_COUNT)

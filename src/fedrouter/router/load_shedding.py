@@ -2,12 +2,14 @@
 
 import time
 
-# The work of one event-loop iteration, in single queries, above which requests wait too long: 15 to 40 ms.
-MAX_ITERATION_LOAD = 2048
+# The work of one event-loop iteration, in pipelined queries, above which requests wait too long: 15 to 30 ms.
+MAX_ITERATION_LOAD = 4096
 # The backlog after a burst or a pause is served in full, so shedding starts only after this many such iterations.
 _GRACE_ITERATION_COUNT = 2
-# A refusal also costs CPU time. This limit on shedding time per serving time keeps goodput from collapsing.
-_MAX_SHEDDING_RATIO = 1.0
+# A refusal costs a third of a decision, so these limits on shedding time per serving time protect the goodput.
+# Pipelined queries cost a quarter of separate ones, which leaves them more time for refusals than batches have.
+QUERY_SHEDDING_RATIO = 3.0
+BATCH_SHEDDING_RATIO = 0.25
 
 
 class LoadShedder:
@@ -30,15 +32,16 @@ class LoadShedder:
         self._shedding_end_time, self._served_load = None, 0
         return False
 
-    def count_served_load(self, load: int, start_time: float) -> None:
+    def count_served_load(self, load: int, start_time: float, shedding_ratio: float) -> None:
         """Call this after work that began at `start_time`, a value of `time.perf_counter`."""
         if not self._served_load:
             self._serving_start_time = start_time
         self._iteration_load += load
         self._served_load += load
-        if self._served_load >= MAX_ITERATION_LOAD and self._overloaded_iteration_count >= _GRACE_ITERATION_COUNT:
+        is_overloaded = self._overloaded_iteration_count >= _GRACE_ITERATION_COUNT
+        if is_overloaded and self._served_load >= MAX_ITERATION_LOAD and self._shedding_end_time is None:
             now = time.perf_counter()
-            self._shedding_end_time = now + _MAX_SHEDDING_RATIO * (now - self._serving_start_time)
+            self._shedding_end_time = now + shedding_ratio * (now - self._serving_start_time)
 
     def end_iteration(self) -> None:
         is_overloaded = self._iteration_load > MAX_ITERATION_LOAD

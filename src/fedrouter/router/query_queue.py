@@ -13,7 +13,7 @@ from fedrouter.router.decision_encoding import DecisionEncoder
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.messages import RequestHead, convert_exception, encode_error_reply
-from fedrouter.router.load_shedding import LoadShedder
+from fedrouter.router.load_shedding import QUERY_SHEDDING_RATIO, LoadShedder
 from fedrouter.router.request_decoding import QueryDecoder
 
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
@@ -49,15 +49,18 @@ class QueryQueue:
             self.flush_replies()
 
     def shed_requests(self, request_count: int, load: int | None = None) -> bytes:
-        """Return the replies that refuse `request_count` requests, or nothing if they are to be served."""
+        """Return the replies that refuse `request_count` requests, or nothing if they are to be served.
+
+        A query that is alone in its read is never refused: that would cost three quarters as much as answering it.
+        """
         self._schedule_iteration_end()
         if not self._shedder.shed_load(load or request_count):
             return b""
         self._counters.count_shed_requests(request_count)
         return encode_error_reply(_OVERLOAD_ERROR) * request_count
 
-    def count_served_requests(self, request_count: int, load: int, start_time: float) -> None:
-        self._shedder.count_served_load(load, start_time)
+    def count_served_requests(self, request_count: int, load: int, start_time: float, shedding_ratio: float) -> None:
+        self._shedder.count_served_load(load, start_time, shedding_ratio)
         self._counters.count_duration(time.perf_counter() - start_time, request_count)
 
     def flush_replies(self) -> None:
@@ -75,7 +78,7 @@ class QueryQueue:
             if connection is not next_connection:
                 connection.write(content[start:end])
                 start = end
-        self.count_served_requests(len(bodies), len(bodies), self._start_time)
+        self.count_served_requests(len(bodies), len(bodies), self._start_time, QUERY_SHEDDING_RATIO)
 
     def _schedule_iteration_end(self) -> None:
         if not self._is_end_scheduled:

@@ -4,11 +4,11 @@ from collections.abc import Container
 from pathlib import Path
 from typing import NamedTuple
 
-from fedrouter.errors import InvalidTableError
+from fedrouter.errors import InvalidInputError, InvalidTableError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.table import decode_table
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table import RoutingTable, load_table
 
 _RETAINED_TABLE_COUNT = 8
 
@@ -62,3 +62,11 @@ class TableStore:
                 self.get_path(version).unlink(missing_ok=True)
         for path in self._directory.glob(".*.tmp"):  # Left by a crash during `save_table`.
             path.unlink(missing_ok=True)
+
+
+def read_model_pool(data_directory: Path) -> list[str]:
+    """Return the models of the newest stored table, without verifying it."""
+    store = TableStore(data_directory, public_key="")
+    if not (versions := store.list_versions()):
+        raise InvalidInputError(f"data_directory={str(data_directory)!r} holds no table, expected a routing node's")
+    return list(load_table(store.get_path(versions[0])).models)

@@ -18,7 +18,7 @@ import fedrouter
 from fedrouter.errors import RetryLaterError
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.client import wire
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
 from tests.support.routing import TOKEN, create_embeddings
 
 EMBEDDINGS = create_embeddings(200)
@@ -103,6 +103,33 @@ def test_connections_are_spread_over_workers_and_avoid_a_paused_one(publisher, s
     worker.suspend()
     with contextlib.ExitStack() as stack:
         assert len(open_connections(stack, 100)) <= 2
+
+
+def test_blocked_model_is_avoided_at_once_and_after_a_restart_without_the_coordinator(publisher, start_node):
+    table = publisher.publish_table(5)
+    node = start_node("--workers=2").wait_for_version(5)
+    model, option = table.route(EMBEDDINGS[0]).model, f"--data-directory={node.data_directory}"
+
+    def is_model_offered():
+        with fedrouter.RouterClient(node.url, TOKEN) as client:
+            decisions = [client.route(row) for row in EMBEDDINGS[:20]]
+            models = {name for entry in decisions for name in (entry.model, *entry.fallback_models)}
+            results = {model in names for names in (models, client.route_batch(EMBEDDINGS).models)}
+            (result,) = results | {model in client.get_table_info().allowed_models}
+        return result
+
+    assert is_model_offered()
+    publisher.set_available(False)
+    assert "not in the node's pool" in run_command("router", "block", "typo", option, expected_status=1).stderr
+    assert json.loads(run_command("router", "block", model, option, "--json").stdout) == {"blocked_models": [model]}
+    assert not is_model_offered()
+    node.kill()
+    node.start().wait_for_version(5)
+    assert not is_model_offered()
+    run_command("router", "unblock", model, option)
+    assert is_model_offered()
+    (node.data_directory / "blocked-models.json").write_text("{")
+    wait_until(lambda: node.route(EMBEDDINGS[0]).status_code == 503)
 
 
 def test_second_node_on_the_same_directory_or_port_and_plain_http_off_loopback_are_refused(start_node, tmp_path):

@@ -1,11 +1,13 @@
 """A data directory written by the first release: a table, the floor, an audit segment and a feedback file."""
 
+import shutil
 from pathlib import Path
 
 from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.block_list import BlockList
 from fedrouter.router.table_loader import load_served_table
 from fedrouter.router.version_floor import VersionFloor
 
@@ -16,6 +18,11 @@ PUBLIC_KEY = (FIXTURE_DIRECTORY / "public_key").read_text().strip()
 
 def test_floor_opens():
     assert VersionFloor(DATA_DIRECTORY / "floor.json", PUBLIC_KEY).read_proof().version == 5
+
+
+def test_block_list_opens(tmp_path):
+    shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v1.json", tmp_path / "blocked-models.json")
+    assert BlockList(tmp_path).get_models() == {"a", "b"}
 
 
 def test_recorded_decisions_replay_bit_for_bit():

@@ -22,9 +22,9 @@ class HttpConnection(asyncio.Protocol):
     """Handlers use `write`, `send_reply`, `reply_from_thread` or `reply_from_task`."""
 
     __slots__ = (
-        "_body_reader", "_buffer", "_deadline", "_drain_event", "_endpoint", "_head", "_is_closing", "_is_head_method",
-        "_is_idle", "_is_last_request", "_is_waiting", "_is_write_paused", "_received_size", "_state", "_task",
-        "_transport", "write",
+        "_body_reader", "_buffer", "_deadline", "_drain_event", "_endpoint", "_head", "_head_size", "_is_closing",
+        "_is_head_method", "_is_idle", "_is_last_request", "_is_waiting", "_is_write_paused", "_received_size",
+        "_state", "_task", "_transport", "write",
     )  # fmt: skip
 
     _transport: asyncio.Transport
@@ -41,6 +41,7 @@ class HttpConnection(asyncio.Protocol):
         self._drain_event: asyncio.Event | None = None  # Set while the task waits for the client to read.
         self._is_write_paused = False
         self._is_last_request = False
+        self._head_size = 0  # Of the latest known head. Trying it first saves the search for the head's end.
         self._is_head_method = False
         self._is_closing = False
         self._buffer = b""  # Input that is not part of a body.
@@ -57,8 +58,7 @@ class HttpConnection(asyncio.Protocol):
         state = self._state
         if self._is_idle:
             # The common case: exactly one whole request, with a known head.
-            head_size = data.find(b"\r\n\r\n") + 4
-            cached = state.cached_heads.get(data[:head_size])
+            cached = state.cached_heads.get(data[: (head_size := self._head_size)])
             if cached is not None and cached[2] == len(data) - head_size:
                 self._deadline = state.seconds + state.limits.idle_timeout_seconds
                 try:
@@ -166,13 +166,18 @@ class HttpConnection(asyncio.Protocol):
 
     def _read_known_requests(self, data: bytes, offset: int) -> int:
         """Handle the run of whole requests with cached heads that starts at `offset`, and return its end."""
-        state, requests, size = self._state, [], len(data)
-        get_cached_head, find = state.cached_heads.get, data.find
-        while cached := get_cached_head(data[offset : (body_start := find(b"\r\n\r\n", offset) + 4)]):
-            if body_start + cached[2] > size:
+        state, requests, size, head_size = self._state, [], len(data), self._head_size
+        get_cached_head = state.cached_heads.get
+        while offset < size:
+            if (cached := get_cached_head(data[offset : offset + head_size])) is None:
+                head_size = data.find(b"\r\n\r\n", offset) + 4 - offset
+                if head_size < 4 or (cached := get_cached_head(data[offset : offset + head_size])) is None:
+                    break
+                self._head_size = head_size
+            if offset + head_size + cached[2] > size:
                 break
-            offset = body_start + cached[2]
-            requests.append((cached, body_start))
+            requests.append((cached, offset + head_size))
+            offset += head_size + cached[2]
         if not requests:
             return offset
         self._deadline = state.seconds + state.limits.idle_timeout_seconds
