@@ -22,6 +22,8 @@ import threading
 import time
 from pathlib import Path
 
+# The launcher marks each process with the path of its log.
+_PROCESS_NAME = Path(os.environ.get("FEDROUTER_CLUSTER_PROCESS", "")).stem
 _WRITE_STATEMENT = re.compile(r"\s*(INSERT INTO|UPDATE|DELETE FROM) (?!commit_barriers)(\w+)")
 
 
@@ -68,14 +70,13 @@ def install_trigger(directory):
 
 def install_clock(directory):
     def get_time_ns(get_real_time_ns=time.time_ns):
-        # The launcher gives each process its log path, and a client is forked with its name.
-        name = os.environ.get("FEDROUTER_TEST_PROCESS_NAME") or process_name
+        # A client gets its name only after the fork.
+        name = os.environ.get("FEDROUTER_TEST_PROCESS_NAME") or _PROCESS_NAME
         try:
             return get_real_time_ns() + int(os.readlink(f"{directory}/{name}.clock")) * 10**9
         except FileNotFoundError:
             return get_real_time_ns()
 
-    process_name = Path(os.environ.get("FEDROUTER_CLUSTER_PROCESS", "")).stem
     time.time_ns, time.time = get_time_ns, lambda: get_time_ns() / 1e9
 
 
@@ -92,8 +93,10 @@ def install_sync_recorder(directory):
     os.fsync, os.fdatasync = functools.partial(record_sync, os.fsync), functools.partial(record_sync, os.fdatasync)
 
 
+# The store's processes run as another user, and their clock must agree with that of PostgreSQL and etcd.
+_IS_STORE = re.match("postgres-|etcd-", _PROCESS_NAME)
 _IS_COORDINATOR = re.search(r" coordinator serve |fedrouter\.coordinator\.", " ".join(sys.orig_argv))
-if (_DIRECTORY := os.environ.get("FEDROUTER_TEST_TRIGGER_DIRECTORY")) and "patroni" not in " ".join(sys.orig_argv[:3]):
+if (_DIRECTORY := os.environ.get("FEDROUTER_TEST_TRIGGER_DIRECTORY")) and not _IS_STORE:
     install_clock(Path(_DIRECTORY))
     install_sync_recorder(Path(_DIRECTORY))
     if _IS_COORDINATOR:
