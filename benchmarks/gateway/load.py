@@ -22,9 +22,9 @@ _request_numbers = itertools.count()
 
 
 def encode_request(path, token, fields):
-    """Return the request without the last header line and the empty line, and its body."""
+    """Return the head up to its content-length line, and the body."""
     body = json.dumps(fields).encode()
-    head = f"POST {path} HTTP/1.1\r\n{_HEADER_LINES}authorization: Bearer {token}\r\ncontent-length: {len(body)}\r\n"
+    head = f"POST {path} HTTP/1.1\r\n{_HEADER_LINES}authorization: Bearer {token}\r\n"
     return head.encode(), body
 
 
@@ -43,9 +43,10 @@ class Connection:
 
     def send_request(self):
         self._chunks, self._is_complete = [], False
-        head, body = self._call.request
-        # Real heads differ in their content-length, so a server's cache of parsed heads must not help here.
-        self.socket.sendall(b"%bx-request-number: %d\r\n\r\n%b" % (head, next(_request_numbers), body))
+        head_start, body = self._call.request
+        # Real requests differ in their length, so a server cannot reuse the whole head of an earlier one.
+        body += b" " * (next(_request_numbers) % 4096)
+        self.socket.sendall(b"%bcontent-length: %d\r\n\r\n%b" % (head_start, len(body), body))
 
     def receive_data(self):
         """Return whether the reply is complete."""

@@ -3,7 +3,7 @@ global:
   scrape_interval: 15s
   evaluation_interval: 15s
 
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, gateway-alerts.yml]
 
 scrape_configs:
   - job_name: fedrouter-coordinator
@@ -12,3 +12,6 @@ scrape_configs:
   - job_name: fedrouter-router
     static_configs:
       - targets: ["127.0.0.1:8700"]
+  - job_name: fedrouter-gateway
+    static_configs:
+      - targets: []  # Such as "127.0.0.1:8800".

@@ -1,10 +1,12 @@
 """`fedrouter gateway`: run the OpenAI-compatible gateway, or simulated models to try it with."""
 
+import contextlib
 import os
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
 from fedrouter.cli.router import HostOption, PortOption, TlsCertificateOption, TlsKeyOption, TokenFileOption
@@ -20,6 +22,7 @@ def serve_gateway(
     config: Annotated[Path, typer.Option(help="TOML file with [embedder] and one [upstreams.NAME] per model.")],
     credentials: CredentialsOption,
     data_directory: Annotated[Path, typer.Option(help="Holds tables, the audit log and feedback.")],
+    floor_directory: Annotated[Path | None, typer.Option(help="Overrides floor_directory of [node].")] = None,
     host: HostOption = "127.0.0.1",
     port: PortOption = 8800,
     workers: Annotated[int, typer.Option(min=1, max=256, help="Processes; at most one per core.")] = 1,
@@ -36,8 +39,11 @@ def serve_gateway(
 
     configure_logging()
     tls_context = create_tls_context(host, tls_certificate, tls_key)
+    settings = load_gateway_config(config)
+    if floor_directory is not None:
+        settings = replace(settings, node=replace(settings.node, floor_directory=floor_directory))
     server = GatewayServer(
-        load_gateway_config(config), load_credentials(credentials), data_directory,
+        settings, load_credentials(credentials), data_directory,
         host=host, port=port, worker_count=workers, token_path=token_file, tls_context=tls_context,
     )  # fmt: skip
     embedding_space = server.embedder.embedding_space.name
@@ -56,11 +62,10 @@ def serve_simulated_models(
 ) -> None:
     """Serve the simulated models and their embedder on loopback, until SIGTERM."""
     import uvloop
-    from aiohttp import web
 
     from fedrouter.embedders import create_embedder
     from fedrouter.router.http.listeners import bind_listeners
-    from fedrouter.simulation.model_server import create_application, create_embedder_settings, format_gateway_config
+    from fedrouter.simulation.model_server import create_embedder_settings, format_gateway_config, serve_models
     from fedrouter.simulation.world import create_world
 
     world = create_world(family, seed, firm_count)
@@ -73,4 +78,5 @@ def serve_simulated_models(
         config_output.write_text(content)
     embedding_space = create_embedder(create_embedder_settings(world, base_url)).embedding_space.name
     print_result({"base_url": base_url, "embedding_space": embedding_space, "models": world.all_models}, as_json)
-    web.run_app(create_application(world), sock=listener, print=None, access_log=None, loop=uvloop.new_event_loop())
+    with contextlib.suppress(KeyboardInterrupt):
+        uvloop.run(serve_models(world, listener))

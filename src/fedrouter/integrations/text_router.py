@@ -90,7 +90,7 @@ class TextRouter:
         """
         limits_by_model = {
             model.name: context_tokens_by_model[model.name] or model.context_tokens
-            for model in self.get_table().data.header.models
+            for model in self.get_table().header.models
             if model.name in context_tokens_by_model
             and (options.allowed_models is None or model.name in options.allowed_models)
         }

@@ -4,19 +4,23 @@ import base64
 import functools
 import re
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
 import xxhash
-from aiohttp import web
 
 from fedrouter.embedders import EmbedderSettings, extract_query_text
-from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.errors import NotFoundError
 from fedrouter.integrations.context_size import estimate_token_count
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
-from fedrouter.integrations.gateway.errors import encode_error
+from fedrouter.integrations.gateway.errors import encode_openai_error_reply
 from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
+from fedrouter.router.http.application import Endpoint, HttpLimits, ServerState
+from fedrouter.router.http.connection import HttpConnection
+from fedrouter.router.http.listeners import Listener
+from fedrouter.router.http.messages import RequestHead, encode_reply
+from fedrouter.router.http.server import serve_http
 from fedrouter.router.request_decoding import decode_json
 from fedrouter.simulation.world import Queries, World
 
@@ -60,25 +64,40 @@ def format_gateway_config(world: World, base_url: str) -> str:
     return "\n".join(f'{table}base_url = "{base_url}"\n' for table in tables)
 
 
-def create_application(world: World) -> web.Application:
-    application = web.Application(middlewares=[_convert_errors], client_max_size=MAX_BODY_SIZE)
-    application.router.add_post("/v1/chat/completions", functools.partial(_complete_chat, world))
-    application.router.add_post("/v1/embeddings", functools.partial(_create_embeddings, world))
-    return application
+async def serve_models(world: World, listener: Listener) -> None:
+    """Serve until SIGTERM."""
+    await serve_http(ServerState(_ModelApi(world), HttpLimits(), encode_openai_error_reply), listener)
 
 
-@web.middleware
-async def _convert_errors(
-    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
-) -> web.StreamResponse:
-    try:
-        return await handler(request)
-    except FedRouterError as error:
-        return _create_json_response(encode_error(error.http_status, error.code, str(error)), error.http_status)
+class _ModelApi:
+    """Implements `http.application.Application`."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+
+    def resolve_endpoint(self, head: RequestHead) -> Endpoint:
+        create_reply = {b"/v1/chat/completions": _complete_chat, b"/v1/embeddings": _create_embeddings}.get(head.path)
+        if create_reply is None or head.method != b"POST":
+            raise NotFoundError("expected POST /v1/chat/completions or POST /v1/embeddings")
+        return Endpoint(functools.partial(self._send_reply, create_reply), MAX_BODY_SIZE)
+
+    def flush_replies(self) -> None:
+        """No reply is deferred."""
+
+    def shed_requests(self, request_count: int) -> bytes:
+        return b""
+
+    def count_error(self, http_status: int) -> None:
+        """This server has no metrics."""
+
+    def _send_reply(
+        self, create_reply: Callable[[World, bytes], bytes], connection: HttpConnection, head: RequestHead, body: bytes
+    ) -> None:
+        connection.write(create_reply(self._world, body))
 
 
-async def _create_embeddings(world: World, request: web.Request) -> web.Response:
-    fields = decode_json(await request.read(), _EmbeddingRequest)
+def _create_embeddings(world: World, body: bytes) -> bytes:
+    fields = decode_json(body, _EmbeddingRequest)
     texts = [fields.input] if isinstance(fields.input, str) else fields.input
     entries = []
     for index, text in enumerate(texts):
@@ -87,12 +106,12 @@ async def _create_embeddings(world: World, request: web.Request) -> web.Response
         entries.append({"object": "embedding", "index": index, "embedding": embedding})
     usage = dict.fromkeys(("prompt_tokens", "total_tokens"), estimate_token_count(texts))
     reply = {"object": "list", "model": fields.model, "data": entries, "usage": usage}
-    return _create_json_response(msgspec.json.encode(reply))
+    return encode_reply(200, msgspec.json.encode(reply))
 
 
-async def _complete_chat(world: World, request: web.Request) -> web.StreamResponse:
+def _complete_chat(world: World, body: bytes) -> bytes:
     """The field `simulation` holds the firm's grade and the cost, and their expected values."""
-    fields = decode_json(await request.read(), _ChatRequest)
+    fields = decode_json(body, _ChatRequest)
     if fields.model not in world.all_models:
         raise NotFoundError(f"model is unknown, expected one of {world.all_models}", "model_not_found")
     model_index = world.all_models.index(fields.model)
@@ -115,19 +134,11 @@ async def _complete_chat(world: World, request: web.Request) -> web.StreamRespon
     if not fields.stream:
         choice = {"index": 0, "message": {"role": "assistant", "content": "".join(tokens)}, "finish_reason": "stop"}
         reply = {**header, "object": "chat.completion", "choices": [choice], "usage": usage, "simulation": outcome}
-        return _create_json_response(msgspec.json.encode(reply))
+        return encode_reply(200, msgspec.json.encode(reply))
     deltas = [{"role": "assistant", "content": ""}, *({"content": token} for token in tokens)]
     chunks: list[dict[str, Any]] = [{"choices": [{"index": 0, "delta": delta}]} for delta in deltas]
     chunks.append({"choices": [{"index": 0, "delta": {}, "finish_reason": "stop"}], "simulation": outcome})
     if (fields.stream_options or {}).get("include_usage"):
         chunks.append({"choices": [], "usage": usage})
-    response = web.StreamResponse(headers={"content-type": "text/event-stream"})
-    await response.prepare(request)
-    for chunk in chunks:
-        await response.write(encode_event(msgspec.json.encode({**header, "object": "chat.completion.chunk", **chunk})))
-    await response.write_eof(encode_event(DONE_DATA))
-    return response
-
-
-def _create_json_response(body: bytes, status: int = 200) -> web.Response:
-    return web.Response(body=body, status=status, content_type="application/json")
+    events = [msgspec.json.encode({**header, "object": "chat.completion.chunk", **chunk}) for chunk in chunks]
+    return encode_reply(200, b"".join(map(encode_event, [*events, DONE_DATA])), b"text/event-stream")

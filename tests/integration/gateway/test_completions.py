@@ -1,11 +1,15 @@
 """The gateway as the official `openai` client sees it. Its default cost_weight selects the cheapest model."""
 
+import asyncio
 import contextlib
 import http.client
 import json
+import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx
+import jsonschema
 import openai
 import pytest
 from aiohttp import web
@@ -119,7 +123,9 @@ def test_content_parts_null_content_and_tool_message(gateway, upstream, services
     assert json.loads(upstream.requests[0][1])["messages"] == messages
 
 
-@pytest.mark.parametrize(("word_count", "max_tokens", "model_index"), [(100_000, 1, 2), (20_000, 1, 1), (1, 17_000, 1)])
+@pytest.mark.parametrize(
+    ("word_count", "max_tokens", "model_index"), [(100_000, 1, 2), (20_000, 1, 1), (1, 17_000.0, 1)]
+)
 def test_model_with_small_context_is_excluded(gateway, upstream, services, word_count, max_tokens, model_index):
     messages = [{"role": "assistant", "content": "the " * word_count}, {"role": "user", "content": "continue"}]
     create_completion(gateway, messages=messages, max_completion_tokens=max_tokens)
@@ -144,8 +150,9 @@ async def reply_with_redirect(request, fields):
 @pytest.mark.parametrize(
     "handler",
     [
-        *map(reply_with_error, (200, 401, 429, 503)),
+        *map(reply_with_error, (200, 401, 413, 429, 503)),
         reply_with_error(400, "context_length_exceeded"),
+        reply_with_error(400, "exceed_context_size_error"),
         reply_with_events(b": comment\n\n", b"data: {", "abort"),
         reply_with_events(b'data: {"error": {"message": "overloaded"}}\n\n'),
         reply_with_html,
@@ -243,3 +250,63 @@ def test_upstream_is_cancelled_when_the_caller_disconnects(gateway, upstream, se
             assert connection.getresponse().readline().startswith(b"data: ")
         assert upstream.cancelled_models == []
     assert wait_until(lambda: upstream.cancelled_models) == upstream.requested_models == [model]
+
+
+def test_stream_to_an_http_1_0_caller_has_no_chunks(gateway, upstream):
+    body, url = json.dumps({"model": "auto", "messages": MESSAGES, "stream": True}), httpx.URL(gateway.url)
+    head = f"POST /v1/chat/completions HTTP/1.0\r\nauthorization: Bearer {gateway.token}\r\ncontent-length: {len(body)}"
+    with socket.create_connection((url.host, url.port), 30) as connection, connection.makefile("rb") as file:
+        connection.sendall(f"{head}\r\n\r\n{body}".encode())
+        reply_head, _, events = file.read().partition(b"\r\n\r\n")
+    assert b"chunked" not in reply_head and events.startswith(b"data: {") and events.endswith(b"}\n\n" + DONE_EVENT)
+
+
+def test_slow_caller_slows_the_upstream_and_gets_every_event(gateway, upstream, services):
+    event, event_count, sent_events = encode_chunk(services.models[0], "x" * 100_000), 600, []
+
+    async def reply_with_large_stream(request, fields):
+        await (response := web.StreamResponse()).prepare(request)
+        for _ in range(event_count):
+            await response.write(event)
+            sent_events.append(None)
+        await response.write_eof(DONE_EVENT)
+        return response
+
+    upstream.handlers[services.models[0]] = reply_with_large_stream
+    request = {"model": "auto", "messages": MESSAGES, "stream": True}
+    with gateway.http.stream("POST", "/v1/chat/completions", json=request) as response:
+        # Socket buffers hold far less than these 60 MB.
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: len(sent_events) == event_count, 2)
+        assert response.read().partition(b"\n\n")[2] == event * (event_count - 1) + DONE_EVENT
+
+
+def test_concurrent_callers_get_their_own_answers(gateway, upstream, services):
+    async def reply_with_prompt(request, fields):
+        content = fields["messages"][0]["content"]
+        await asyncio.sleep(int(content) % 7 / 1000)
+        return await reply_with_events(encode_chunk("mock", content), DONE_EVENT)(request, fields)
+
+    def fetch_answer(index):
+        return [chunk.choices[0].delta.content for chunk in create_completion(gateway, str(index), stream=True)]
+
+    upstream.handlers[services.models[0]] = reply_with_prompt
+    with ThreadPoolExecutor(4) as executor:
+        assert list(executor.map(fetch_answer, range(100))) == [[str(index)] for index in range(100)]
+
+
+def test_openapi_document_describes_the_replies(gateway, upstream):
+    document = httpx.get(f"{gateway.url}/openapi.json", trust_env=False).json()
+    request = {"model": "auto", "messages": MESSAGES, "fedrouter": {"cost_weight": 1}}
+    completion = gateway.http.post("/v1/chat/completions", json=request)
+    feedback = {"decision_id": completion.json()["fedrouter"]["decision_id"], "quality": 1, "cost": 1}
+    for path, method, status, response in (
+        ("/v1/chat/completions", "post", "200", completion),
+        ("/v1/chat/completions", "post", "default", gateway.http.post("/v1/chat/completions", json={})),
+        ("/v1/feedback", "post", "200", gateway.http.post("/v1/feedback", json=feedback)),
+        ("/v1/feedback", "post", "default", gateway.http.get("/v1/feedback")),
+        ("/v1/models", "get", "200", gateway.http.get("/v1/models")),
+        ("/v1/models/{model}", "get", "200", gateway.http.get("/v1/models/%61uto")),
+    ):
+        schema = document["paths"][path][method]["responses"][status]["content"]["application/json"]["schema"]
+        jsonschema.validate(response.json(), schema | {"components": document["components"]})

@@ -1,14 +1,17 @@
 """Start-up, TLS, outages, shutdown and logs of the gateway."""
 
+import re
 import socket
 import ssl
 import threading
+from pathlib import Path
 
 import httpx
 import openai
 import psutil
 import pytest
 import trustme
+from aiohttp import web
 
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
 from tests.support.cluster import run_command, wait_until
@@ -108,6 +111,43 @@ def test_other_embedder_with_same_dimension_is_refused(start_gateway, upstream, 
     assert upstream.requests == []
 
 
+def test_faulty_embedder_is_a_server_error(start_gateway, upstream, services):
+    async def reply_with_vector(request, fields):
+        return web.json_response({"data": [{"index": 0, "embedding": vectors.pop(0)}]})
+
+    vectors, upstream.handlers["mock"] = [[1.0] * 11, [0.0] * 12], reply_with_vector
+    embedder = services.embedder | {"base_url": upstream.url}
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}, embedder=embedder) as gateway:
+        for expected_message in ("dimension=11, expected >= 12", "zero or non-finite"):
+            with pytest.raises(openai.InternalServerError, match=expected_message) as caught:
+                create_completion(gateway)
+            assert (caught.value.status_code, caught.value.code) == (502, "embedder_error")
+        assert "fedrouter_gateway_embedder_failures_total 2.0" in gateway.http.get("/metrics").text
+    assert upstream.requested_models == ["mock", "mock"]
+
+
+def test_metrics_sum_all_workers(start_gateway, upstream, services):
+    failing_model, healthy_model = models = services.models[:2]
+    upstream.handlers[failing_model] = reply_with_error(503)
+    with start_gateway({model: {"base_url": upstream.url} for model in models}, "--workers=2") as gateway:
+        url, request = f"{gateway.url}/v1/chat/completions", {"model": "auto", "messages": [{"content": "x"}]}
+        wait_until(lambda: "fedrouter_router_worker_starts_total 2.0" in gateway.http.get("/metrics").text)
+        with httpx.Client(trust_env=False, timeout=60) as second_client:
+            for client in (gateway.http, second_client) * 3:
+                assert client.post(url, json=request, headers=gateway.http.headers).is_success
+            assert second_client.post(url).status_code == 401
+            lines = second_client.get(f"{gateway.url}/metrics").text.splitlines()
+    assert {
+        f'fedrouter_gateway_upstream_calls_total{{model="{failing_model}",outcome="failure"}} 6.0',
+        f'fedrouter_gateway_upstream_calls_total{{model="{healthy_model}",outcome="success"}} 6.0',
+        'fedrouter_router_errors_total{status="401"} 1.0',
+        "fedrouter_router_decisions_total 12.0",
+        "fedrouter_router_ready 1.0",
+    } <= set(lines)
+    rules = (Path(__file__).parents[3] / "deploy" / "prometheus" / "gateway-alerts.yml").read_text()
+    assert set(re.findall(r"fedrouter_\w+", rules)) <= {re.split("[ {]", line)[0] for line in lines}
+
+
 def test_tls_private_ca_and_proxy(start_gateway, services, tmp_path):
     authority, server_context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     certificate = authority.issue_cert("127.0.0.1", "models.test")
@@ -157,6 +197,8 @@ def test_killed_workers_are_replaced_and_sigterm_finishes_streams(start_gateway,
     ("changes", "upstream_changes", "expected_message"),
     [
         ({}, {"api_key_variable": "UNSET_TEST_KEY"}, "api_key_variable='UNSET_TEST_KEY'"),
+        ({}, {"base_url": "http://models.test/v1"}, "[upstreams.a]: base_url with host=models.test needs https://"),
+        ({}, {"base_url": "https://models.test/v1", "ca_certificate": "missing.pem"}, "missing.pem"),
         ({"node": {"exploration_rate": 0.5}}, {}, "exploration_rate=0.5"),
         ({"node": {"blend_path": "missing.blend"}}, {}, "missing.blend"),
     ],

@@ -1,15 +1,21 @@
 import asyncio
+import json
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from aiohttp import web
 
 from fedrouter.embedders import EmbedderSettings, create_embedder, endpoint, extract_query_text
 from fedrouter.embedders.base import EmbedderError
-from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache
-from fedrouter.errors import RetryLaterError
+from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache, erase_cached_embeddings
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from tests.support.logs import MARKER, assert_no_marker, compute_mock_vector, serve_embeddings
+from tests.support.mock_upstream import run_mock_upstream
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -75,6 +81,55 @@ def test_endpoint_error_does_not_quote_the_query(statuses, error_class, monkeypa
         with pytest.raises(error_class, match=f"http_status={statuses[0]}") as raised:
             embedder.embed_texts([MARKER])
     assert_no_marker(raised.value)
+
+
+async def reply_like_llama_cpp(request, fields):
+    """The model takes 100 characters. Index 0 is omitted, as servers with protocol buffers do."""
+    if max(map(len, fields["input"])) > 100:
+        return web.json_response({"error": {"message": "input (602 tokens) is too large to process"}}, status=500)
+    entries = [{"embedding": compute_mock_vector(text).tolist()} for text in fields["input"]]
+    return web.json_response({"data": [e | {"index": index} if index else e for index, e in enumerate(entries)]})
+
+
+def test_text_above_the_models_limit_is_halved_until_it_fits():
+    texts = ["a" * 100, "0123456789" * 60, "short"]
+    expected_vectors = compute_expected_vectors([texts[0], texts[1][:75], texts[2]])
+    with run_mock_upstream() as server:
+        server.handlers["mock"] = reply_like_llama_cpp
+        embedder = create_endpoint_embedder(server)
+        np.testing.assert_allclose(embedder.embed_texts(texts), expected_vectors, atol=1e-6)
+        np.testing.assert_allclose(embed_texts_async(embedder, texts), expected_vectors, atol=1e-6)
+    assert json.loads(server.requests[0][1])["input"] == texts
+
+
+def test_retry_waits_as_long_as_the_endpoint_asks(monkeypatch):
+    async def reply_with_rate_limit(request, fields):
+        return web.Response(status=429, headers={"retry-after": next(retry_after_values)})
+
+    retry_after_values, delays = iter(["7", "3600", "soon", "0", "0"]), []
+    monkeypatch.setattr(endpoint, "time", SimpleNamespace(sleep=delays.append))
+    with run_mock_upstream() as server, pytest.raises(RetryLaterError, match="http_status=429"):
+        server.handlers["mock"] = reply_with_rate_limit
+        create_endpoint_embedder(server).embed_texts(["x"])
+    assert delays == [0, 7, 60, 4, 15]
+
+
+def test_plain_http_off_loopback_needs_permission():
+    settings = {"model": "mock", "dimension": 8, "base_url": "http://embedder.test/v1"}
+    with pytest.raises(InvalidInputError, match="allow_plain_http"):
+        create_embedder(EmbedderSettings(**settings))
+    assert create_embedder(EmbedderSettings(**settings, allow_plain_http=True)).embedding_space.dimension == 8
+
+
+def test_erasure_leaves_no_hash_of_the_text(tmp_path):
+    with serve_embeddings() as server, EmbeddingCache(create_endpoint_embedder(server), tmp_path) as cache:
+        cache.record_identifiers([(1, "erased"), (2, "erased"), (2, "kept")])
+        cache.embed_texts(["erased", "kept"])
+        with closing(sqlite3.connect(tmp_path / FILE_NAME)) as connection:
+            [(erased_key,)] = connection.execute("SELECT key FROM identifiers WHERE hash = ?", [(1).to_bytes(8)])
+        erase_cached_embeddings(tmp_path, [1])
+        assert (cache.has_text("erased"), cache.has_text("kept")) == (False, True)
+    assert erased_key not in (tmp_path / FILE_NAME).read_bytes()
 
 
 def test_identity_covers_model_dimension_and_truncation_but_not_the_address():

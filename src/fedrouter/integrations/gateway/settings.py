@@ -43,6 +43,7 @@ class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     blend_path: Path | None = None
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
     on_audit_failure: AuditFailurePolicy = "drop"
+    feedback_retention_days: int | None = None
 
 
 class GatewayConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

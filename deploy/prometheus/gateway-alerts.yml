@@ -1,0 +1,24 @@
+# A gateway also exports a routing node's series, so the group fedrouter-router in alerts.yml applies to it.
+groups:
+  - name: fedrouter-gateway
+    rules:
+      - alert: GatewayDown
+        expr: up{job="fedrouter-gateway"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: GatewayEmbedderFailing
+        expr: rate(fedrouter_gateway_embedder_failures_total[5m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests to {{ $labels.instance }} fail at the embedder. The gateway's log has the cause."
+      - alert: GatewayUpstreamFailing
+        expr: >-
+          sum by (model) (rate(fedrouter_gateway_upstream_calls_total{outcome=~"failure|interrupted"}[5m]))
+          > 0.1 * sum by (model) (rate(fedrouter_gateway_upstream_calls_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 10% of the calls to {{ $labels.model }} fail. `fedrouter router block` stops its use."

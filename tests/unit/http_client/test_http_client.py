@@ -1,0 +1,174 @@
+"""The asyncio client against servers that send exact bytes. The gateway runs it on uvloop, and LiteLLM on either."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+
+import pytest
+import trustme
+import uvloop
+from yarl import URL
+
+from fedrouter.http_client import ConnectError, HttpClient, TransferError, connection
+from tests.support.connect_proxy import run_connect_proxy
+from tests.support.mock_upstream import run_mock_upstream
+
+OK_REPLY = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+CHUNKED_HEAD = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+NO_TRUST_CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+
+
+@pytest.fixture(params=[asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def run(request):
+    return request.param
+
+
+@contextlib.asynccontextmanager
+async def serve_replies(*replies):
+    """Yield a client and the request heads by connection. A reply is a list of bytes to send, delays and "close"."""
+    pending_replies, heads = list(replies), []
+
+    async def handle_connection(reader, writer):
+        heads.append(connection_heads := [])
+        with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError), contextlib.closing(writer):
+            while True:
+                connection_heads.append(await reader.readuntil(b"\r\n\r\n"))
+                for step in pending_replies.pop(0):
+                    if step == "close":
+                        return
+                    writer.write(step) if isinstance(step, bytes) else await asyncio.sleep(step)
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
+        url = URL.build(scheme="http", host="127.0.0.1", port=server.sockets[0].getsockname()[1], path="/v1")
+        client = HttpClient(url, NO_TRUST_CONTEXT)
+        client.server_url = url
+        yield client, heads
+        await client.close()
+
+
+async def fetch_body(client, timeout_seconds=30, body=b""):
+    with contextlib.closing(client.post(b"", body, timeout_seconds)) as reply:
+        return await reply.read_body()
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_reused"),
+    [
+        ([OK_REPLY], True),
+        ([b"HTTP/1.1 103 Early Hints\r\nLink: x\r\n\r\n", 0.01, OK_REPLY], True),
+        ([CHUNKED_HEAD, b"1\r\no\r\n", 0.01, b"1\r\nk\r\n0\r\n\r\n"], True),
+        ([b"HTTP/1.0 200 OK\r\n\r\no", 0.01, b"k", "close"], False),
+        ([b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok"], False),
+        # The next request must not take this surplus reply for its own.
+        ([OK_REPLY + b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nno"], False),
+    ],
+)
+def test_framing_and_connection_reuse(run, steps, is_reused):
+    async def check():
+        async with serve_replies(steps, [OK_REPLY]) as (client, heads):
+            assert [await fetch_body(client), await fetch_body(client)] == [b"ok", b"ok"]
+        assert len(heads) == (1 if is_reused else 2)
+
+    run(check())
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_message"),
+    [
+        (["close"], "closed before the end"),
+        ([OK_REPLY[:-1], "close"], "closed before the end"),
+        ([CHUNKED_HEAD, b"2\r\nok\r\n", "close"], "closed before the end"),
+        ([b"SSH-2.0\r\n"], "not valid HTTP"),
+        ([OK_REPLY[:-1]], "timeout"),
+    ],
+)
+def test_incomplete_reply_raises_and_is_not_repeated(run, steps, expected_message):
+    async def check():
+        async with serve_replies(steps, [OK_REPLY]) as (client, heads):
+            with pytest.raises(TransferError, match=expected_message) as caught:
+                await fetch_body(client, 1 if expected_message == "timeout" else 30)
+            assert not isinstance(caught.value, ConnectError)
+            assert await fetch_body(client) == b"ok"
+        assert list(map(len, heads)) == [1, 1]
+
+    run(check())
+
+
+def test_abandoned_reply_does_not_reach_the_next_request(run):
+    async def check():
+        async with serve_replies([CHUNKED_HEAD, 0.05, b"2\r\nno\r\n0\r\n\r\n"], [OK_REPLY]) as (client, _):
+            with contextlib.closing(client.post(b"", b"", 30)) as reply:
+                await reply.read_head()
+            assert await fetch_body(client) == b"ok"
+
+    run(check())
+
+
+def test_time_of_a_slow_reader_does_not_count_toward_the_timeout(run):
+    async def check():
+        size = 8 << 20
+        steps = [b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % size, bytes(size)]
+        async with serve_replies(steps) as (client, _):
+            reply = client.post(b"", b"", 1)
+            await reply.read_head()
+            await asyncio.sleep(1.5)
+            assert await reply.read_body() == bytes(size)
+
+    run(check())
+
+
+def test_idle_connection_expires(run, monkeypatch):
+    async def check():
+        async with serve_replies([OK_REPLY], [OK_REPLY]) as (client, heads):
+            await fetch_body(client)
+            await asyncio.sleep(0.2)
+            await fetch_body(client)
+        assert len(heads) == 2
+
+    monkeypatch.setattr(connection, "KEEPALIVE_SECONDS", 0.05)
+    run(check())
+
+
+def test_plain_request_through_a_proxy_names_the_whole_url(run):
+    async def check():
+        async with serve_replies([OK_REPLY]) as (proxy, heads):
+            proxy_url = proxy.server_url.with_user("a").with_password("b")
+            client = HttpClient(URL("http://models.test:81/v1?x=1"), NO_TRUST_CONTEXT, proxy_url)
+            assert await fetch_body(client) == b"ok"
+            await client.close()
+        assert heads[0][0].startswith(b"POST http://models.test:81/v1?x=1 HTTP/1.1\r\nhost: models.test:81\r\n")
+        assert b"\r\nproxy-authorization: Basic YTpi\r\n" in heads[0][0]
+
+    run(check())
+
+
+def test_tunnel_verifies_the_server_and_reports_each_failure(run):
+    authority, server_context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority.issue_cert("models.test").configure_cert(server_context)
+    authority.configure_trust(client_context := ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+
+    async def check():
+        url, proxy_url = URL(f"https://models.test:{server.port}/v1"), URL(proxy.url)
+        for client, expected_message in (
+            (HttpClient(url, NO_TRUST_CONTEXT, proxy_url), "CERTIFICATE_VERIFY_FAILED"),
+            (HttpClient(URL(server.url), client_context), "IP address mismatch"),
+            (HttpClient(url, client_context, proxy_url.with_password("wrong")), "status=407"),
+            (HttpClient(url, client_context, proxy_url.with_port(closed_port.getsockname()[1])), "Errno"),
+        ):
+            with pytest.raises(ConnectError, match=expected_message):
+                await fetch_body(client)
+        client = HttpClient(url, client_context, proxy_url)
+        for _ in range(2):
+            assert b"one two" in await fetch_body(client, body=b'{"model": "secret-model"}')
+        await client.close()
+
+    with (
+        run_mock_upstream(server_context) as server,
+        run_connect_proxy("models.test", server.port) as proxy,
+        socket.socket() as closed_port,
+    ):
+        closed_port.bind(("127.0.0.1", 0))
+        run(check())
+    assert len(server.requests) == 2 and b"secret-model" not in proxy.tunneled_bytes
+    assert not any("proxy-authorization" in headers for headers, _ in server.requests)
