@@ -95,6 +95,24 @@ def test_large_burst_is_spread_over_the_nodes():
     assert [sum(sum(connection.read_counts) for connection in server) for server in servers] == [64, 64]
 
 
+def test_call_is_sent_while_many_earlier_ones_are_unanswered():
+    cost_weights = []
+
+    def answer_after_last_request(connection, new_cost_weights):
+        cost_weights.extend(new_cost_weights)
+        if len(cost_weights) == 6:
+            answer_all(connection, cost_weights)
+
+    async def route_in_two_groups(client):
+        task = asyncio.create_task(route_all(client, range(5)))
+        while not cost_weights:
+            await asyncio.sleep(0)
+        return await route_all(client, [5]), await task
+
+    results, _ = run_client(route_in_two_groups, answer_after_last_request, hedge_seconds=NO_HEDGE_SECONDS)
+    assert results == ([5], [0, 1, 2, 3, 4])
+
+
 def test_replies_that_arrive_byte_by_byte_stay_in_order():
     def answer_slowly(connection, cost_weights):
         def write_bytes(content):

@@ -20,6 +20,7 @@ class Simulation:
         self.pool = NodePool([f"http://127.0.0.1:{index + 1}" for index in range(len(behaviors))], "token")
         self.now = 100.0
         self.attempt_counts = [0] * len(behaviors)
+        self.latency_seconds = [0] * len(behaviors)
 
     def send_request(self, request=None):
         call = Call(self.pool, request or wire.create_route_request([1.0], 10.0, {}), self.now)
@@ -28,6 +29,7 @@ class Simulation:
             if (node := call.advance(self.now)) is None:
                 continue
             self.attempt_counts[node.port - 1] += 1
+            self.now += self.latency_seconds[node.port - 1]
             behavior = self.behaviors[node.port - 1]
             if behavior == REFUSED:
                 call.record_failure(node, ConnectionRefusedError(), False, self.now)
@@ -46,6 +48,29 @@ def test_healthy_nodes_share_the_load():
     simulation = Simulation(5, 5, 5)
     assert simulation.get_versions(300) == {5}
     assert simulation.attempt_counts == [100, 100, 100]
+
+
+def test_slow_node_gets_few_requests_until_it_recovers():
+    simulation = Simulation(5, 5, 5)
+
+    def measure_shares(*latency_seconds):
+        simulation.latency_seconds = latency_seconds
+        simulation.get_versions(3000)
+        simulation.attempt_counts = [0, 0, 0]
+        simulation.get_versions(1000)
+        return [count / 1000 for count in simulation.attempt_counts]
+
+    assert measure_shares(0.01, 0.002, 0.002) == pytest.approx([0.016, 0.492, 0.492], abs=0.005)
+    assert measure_shares(0.002, 0.002, 0.002) == pytest.approx([1 / 3] * 3, abs=0.02)
+    assert measure_shares(0.00025, 0.0002, 0.0002) == pytest.approx([1 / 3] * 3, abs=0.03)
+
+
+def test_slow_healthy_node_is_preferred_to_a_suspended_one():
+    pool = Simulation(5, 5).pool
+    slow_node, suspended_node = pool.nodes
+    slow_node.mean_latency_ratio, suspended_node.reply_time = 3, 100.0
+    suspended_node.suspend(100.0)
+    assert {pool.select_node(pool.nodes, 100.0) for _ in range(10)} == {slow_node}
 
 
 @pytest.mark.parametrize("behavior", [REFUSED, SILENT, (503, "no_table"), (503, "overloaded"), (401, "unauthorized")])
@@ -91,12 +116,12 @@ def test_hedge_to_a_suspended_node_is_prompt_if_only_that_node_replies_to_other_
 def test_hedge_interval_follows_the_latency_within_limits(latency_seconds, expected_seconds):
     pool, request = Simulation(5, 5).pool, wire.create_route_request([1.0], 10.0, {})
     body = msgspec.json.encode(Decision("a", [], 5, 0, 0, 0))
-    for _ in range(300):
-        call = Call(pool, request, 100.0)
-        call.record_reply(call.advance(100.0), 200, body, 100.0 + latency_seconds)
-    call = Call(pool, request, 200.0)
-    call.advance(200.0)
-    assert call.wake_time - 200 == pytest.approx(expected_seconds, rel=0.01)
+    for now in range(300):
+        call = Call(pool, request, now)
+        call.record_reply(call.advance(now), 200, body, now + latency_seconds)
+    call = Call(pool, request, 400.0)
+    call.advance(400.0)
+    assert call.wake_time - 400 == pytest.approx(expected_seconds, rel=0.01)
 
 
 def test_call_hedges_to_few_of_many_silent_nodes():

@@ -28,6 +28,9 @@ ReplyT = TypeVar("ReplyT")
 _MAX_ACTIVE_CALL_COUNT = 512
 # After this many attempts of one iteration, the next node takes its turn.
 _MAX_RUN_LENGTH = 32
+# While many calls are in flight, new ones wait for each other until they are half as many, or for one timer tick.
+# That limits a client to a few writes per round trip, so a slow network or node gets fewer and larger packets.
+_COALESCING_FACTOR = 2
 # The resolution of the event loops' timers.
 _MIN_TIMER_SECONDS = 0.001
 
@@ -70,14 +73,17 @@ class Dispatcher:
         self._queue: collections.deque[tuple[Request[Any], asyncio.Future[Any], float]] = collections.deque()
         self._active_calls: dict[_ActiveCall, None] = {}
         self._due_calls: list[_ActiveCall] = []
+        self._pipelined_call_count = 0
         self._is_dispatch_scheduled = False
+        self._is_coalescing = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
     def submit_request(self, request: Request[ReplyT]) -> "asyncio.Future[ReplyT]":
         future = self.loop.create_future()
         self._queue.append((request, future, time.monotonic()))
-        self._schedule_dispatch()
+        if not self._is_dispatch_scheduled:
+            self._schedule_queued_calls()
         return future
 
     def resume_call(self, call: _ActiveCall) -> None:
@@ -86,12 +92,13 @@ class Dispatcher:
 
     def finish_call(self, call: _ActiveCall, error: FedRouterError | None = None) -> None:
         del self._active_calls[call]
+        self._pipelined_call_count -= call.request.is_pipelined
         for attempt in call.attempts:
             if attempt.report is not None:
                 attempt.pool.abandon_attempt(attempt)
         _complete_future(call.future, call.reply, error)
-        if self._queue:
-            self._schedule_dispatch()
+        if self._queue and not self._is_dispatch_scheduled:
+            self._schedule_queued_calls()
 
     def close(self) -> None:
         error = RetryLaterError("the client was closed")
@@ -103,6 +110,18 @@ class Dispatcher:
             connections.close()
         if self._timer is not None:
             self._timer.cancel()
+
+    def _schedule_queued_calls(self) -> None:
+        if _COALESCING_FACTOR * len(self._queue) >= self._pipelined_call_count:
+            self._schedule_dispatch()
+        elif not self._is_coalescing:
+            self._is_coalescing = True
+            self.loop.call_later(_MIN_TIMER_SECONDS, self._end_coalescing)
+
+    def _end_coalescing(self) -> None:
+        self._is_coalescing = False
+        if self._queue:
+            self._schedule_dispatch()
 
     def _schedule_dispatch(self) -> None:
         if not self._is_dispatch_scheduled:
@@ -118,6 +137,7 @@ class Dispatcher:
             call = _ActiveCall(self._pool, request, now, queued_time)
             call.future, call.attempts, call.dispatcher = future, [], self
             active_calls[call] = None
+            self._pipelined_call_count += request.is_pipelined
             calls.append(call)
         used_pools: dict[ConnectionPool, None] = {}
         node, wake_time = None, math.inf
@@ -154,7 +174,6 @@ class Dispatcher:
         self._timer = self.loop.call_later(max(wake_time - time.monotonic(), _MIN_TIMER_SECONDS), self._wake_calls)
 
     def _wake_calls(self) -> None:
-        """Dispatch in the next iteration, so that replies that have already arrived are read first."""
         self._timer, self._timer_time = None, math.inf
         self._due_calls = list(self._active_calls)
         self._schedule_dispatch()

@@ -21,7 +21,6 @@ _HEDGE_BACKOFF_FACTOR = 4
 # Otherwise most calls are sent twice as soon as the nodes or the network are slower than `hedge_seconds`.
 _HEDGE_LATENCY_FACTOR = 2.5
 _MAX_HEDGE_FACTOR = 8
-_LATENCY_AVERAGE_WEIGHT = 1 / 32
 # A large batch takes longer, and is hedged later.
 _HEDGE_BODY_SIZE = 256 << 10
 
@@ -120,9 +119,10 @@ class Call(Generic[ReplyT]):
         version = getattr(reply, "table_version", pool.highest_version)
         if version >= pool.highest_version:
             pool.highest_version, self.reply, node.reply_time = version, reply, now
-            if node is self._first_node:
+            if node is self._first_node and node.sampled_start_time != self._start_time:
+                node.sampled_start_time = self._start_time
                 ratio = min((now - self._start_time) / self._hedge_seconds, _MAX_HEDGE_FACTOR / _HEDGE_LATENCY_FACTOR)
-                pool.mean_latency_ratio += _LATENCY_AVERAGE_WEIGHT * (ratio - pool.mean_latency_ratio)
+                pool.record_latency(node, ratio)
             if node not in self._slow_nodes:
                 node.probe_time = 0.0
             return

@@ -19,6 +19,13 @@ DEFAULT_HEDGE_SECONDS = 0.02
 # probes it. A long first suspension would move the load of every briefly stalled node to the others, and overload them.
 _MIN_SUSPENSION_SECONDS = 0.025
 _MAX_SUSPENSION_SECONDS = 0.5
+_NODE_LATENCY_WEIGHT = 1 / 20
+_POOL_LATENCY_WEIGHT = 1 / 32
+# A node that is slower than the mean takes (mean latency / its latency) ** 4 of its turns, and enough of them to show
+# its recovery. The offset is added to both latencies, so that differences far below 1 ms change little.
+_TURN_SHARE_EXPONENT = 4
+_MIN_TURN_SHARE = 1 / 32
+_LATENCY_OFFSET_RATIO = 0.05
 
 
 class Node:
@@ -44,12 +51,25 @@ class Node:
         self.reply_time = -math.inf
         # Set when the node stayed silent while a caller held a reply from a lagging node.
         self.is_silent = False
+        # A moving average of the latency of first attempts, as a multiple of their hedge interval.
+        self.mean_latency_ratio = 0.0
+        # Calls that start at the same time share a write, and count as one sample of the latency.
+        self.sampled_start_time = -math.inf
+        self._turn_credit = 0.0
 
     def suspend(self, now: float) -> None:
         if not self.probe_time:
             self._first_failure_time = now
         failure_seconds = now - self._first_failure_time
         self.probe_time = now + min(max(failure_seconds, _MIN_SUSPENSION_SECONDS), _MAX_SUSPENSION_SECONDS)
+
+    def take_turn(self, pool_latency_ratio: float) -> bool:
+        """Return False for the turns that this node passes on because it is slow."""
+        if self.mean_latency_ratio <= pool_latency_ratio:
+            return True
+        speed = (pool_latency_ratio + _LATENCY_OFFSET_RATIO) / (self.mean_latency_ratio + _LATENCY_OFFSET_RATIO)
+        turn_count, self._turn_credit = divmod(self._turn_credit + max(speed**_TURN_SHARE_EXPONENT, _MIN_TURN_SHARE), 1)
+        return turn_count > 0
 
     def encode_request(self, request: Request[Any]) -> bytes:
         return b"%b %b%b HTTP/1.1\r\n%b\r\nContent-Type: %b\r\nContent-Length: %d\r\n\r\n%b" % (
@@ -85,7 +105,7 @@ class NodePool:
         self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
         self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
         self.highest_version = 0
-        # A moving average over first attempts, as a multiple of their hedge interval.
+        # Like `Node.mean_latency_ratio`, over all nodes.
         self.mean_latency_ratio = 0.0
         self._next_index = random.randrange(len(self.nodes))
         self.tls_context = None
@@ -95,6 +115,10 @@ class NodePool:
             except (OSError, TypeError, ValueError) as error:
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
 
+    def record_latency(self, node: Node, latency_ratio: float) -> None:
+        node.mean_latency_ratio += _NODE_LATENCY_WEIGHT * (latency_ratio - node.mean_latency_ratio)
+        self.mean_latency_ratio += _POOL_LATENCY_WEIGHT * (latency_ratio - self.mean_latency_ratio)
+
     def select_node(self, candidates: list[Node], now: float, preferred_node: Node | None = None) -> Node:
         """Take turns among healthy candidates. Without one, prefer a slow candidate to one that may have failed."""
         if preferred_node is not None and not preferred_node.probe_time and preferred_node in candidates:
@@ -102,10 +126,14 @@ class NodePool:
         for _ in candidates:
             self._next_index += 1
             node = candidates[self._next_index % len(candidates)]
-            if node.probe_time <= now:
-                if node.probe_time:
-                    node.suspend(now)
+            if not node.probe_time:
+                if node.take_turn(self.mean_latency_ratio):
+                    return node
+            elif node.probe_time <= now:
+                node.suspend(now)
                 return node
+        if healthy_nodes := [node for node in candidates if not node.probe_time]:
+            return min(healthy_nodes, key=lambda node: node.mean_latency_ratio)
         min_reply_time = now - _MAX_SUSPENSION_SECONDS
         if slow_nodes := [node for node in candidates if node.reply_time > min_reply_time and not node.is_silent]:
             return random.choice(slow_nodes)
