@@ -1,7 +1,7 @@
 """Hamming distances, and the search for the nearest of many signatures at any distance.
 
 The signatures are partitioned by their nearest of about sqrt(n) pivots. A row scans the partitions in the order of
-their pivots' distance. It stops early at a clear match, and otherwise scans all that can hold a nearer signature.
+their pivots' distance. It stops early once it has a match, so only a row without one scans them all.
 """
 
 import math
@@ -144,8 +144,8 @@ def _search_partitions(
                                 firsts[row], seconds[row] = min(firsts[row], distance), max(firsts[row], distance)
         active_count, previous_margin = 0, margin
         for row in active_rows:
-            # By the triangle inequality, the pivot of a signature at distance d has a margin of at most 2 d.
-            is_settled = MIN_DISTANCE_RATIO * firsts[row] <= seconds[row] or 2 * firsts[row] <= margin
+            # The pivot of a signature at distance d can have a margin of 2 d, but rarely has over d / 2.
+            is_settled = MIN_DISTANCE_RATIO * firsts[row] <= seconds[row] or firsts[row] <= 2 * margin
             active_rows[active_count] = row
             active_count += not (is_settled and firsts[row] <= match_distance)
         active_rows = active_rows[:active_count]

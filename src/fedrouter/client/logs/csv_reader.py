@@ -19,23 +19,20 @@ from fedrouter.errors import InvalidLogError
 
 BLOCK_SIZE = 4 << 20
 MAX_TITLE_LINE_COUNT = 20
+_COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".bz2": "bz2"}
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_LENGTH = 1 << 16
 
 
-def open_text(path: Path, encoding: str) -> io.TextIOWrapper:
+def open_stream(path: Path) -> pa.NativeFile:
     """Open a file, decompressing it if its extension says so."""
-    stream = pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower()))
-    return io.TextIOWrapper(stream, "utf-8-sig" if encoding == "utf-8" else encoding)
-
-
-_COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".bz2": "bz2"}
+    return pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower()))
 
 
 def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch."""
     path = segment.path
-    with open_text(path, encoding) as file:
+    with io.TextIOWrapper(open_stream(path), "utf-8-sig" if encoding == "utf-8" else encoding) as file:
         lines = list(itertools.islice(iter(partial(file.readline, _MAX_HEADER_LENGTH), ""), MAX_TITLE_LINE_COUNT + 2))
     if not any(line.strip() for line in lines):
         return
@@ -71,7 +68,7 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
         return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows)
 
     reader = pyarrow.csv.open_csv(
-        pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower())),
+        open_stream(path),
         pyarrow.csv.ReadOptions(
             use_threads=False, block_size=BLOCK_SIZE, skip_rows=header_index + 1, column_names=names, encoding=encoding
         ),
