@@ -141,8 +141,10 @@ class ClientFirm:
         (directory / "log.toml").write_text(f'embedding_space = "{embedding_space.name}"')
 
     def append_rows(self, row_count):
+        """Add `row_count` new queries, and as many repeats of earlier rows, which must not count as queries."""
         rows = create_log_rows(row_count, self._dimension, self._marker, self._rng)
-        self._rows, temporary_path = pa.concat_tables([self._rows, rows]), self._log_path.with_suffix(".tmp")
+        repeats = self._rows.take(self._rng.integers(len(self._rows), size=row_count))
+        self._rows, temporary_path = pa.concat_tables([self._rows, rows, repeats]), self._log_path.with_suffix(".tmp")
         pq.write_table(self._rows, temporary_path, compression="none", use_dictionary=False)
         temporary_path.rename(self._log_path)
 
@@ -150,7 +152,8 @@ class ClientFirm:
         with self.lock:
             self.append_rows(random.choice([1, 3, 10, 30]))
             start_time, is_excused = time.monotonic(), self.may_be_refused
-            self._writer.record_event(ClientRun(firm_id=self.name, query_count=len(self._rows), start_time=start_time))
+            query_count = len(self._rows["query_id"].unique())
+            self._writer.record_event(ClientRun(firm_id=self.name, query_count=query_count, start_time=start_time))
             exit_status, error_code, output = self._run_command("upload", *self._log_arguments)
             if error_code == "ledger_unconfirmed" and self.may_be_unconfirmed and not self.may_be_refused:
                 exit_status, error_code, output = self._run_command("confirm-ledger")

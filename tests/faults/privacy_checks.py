@@ -1,7 +1,7 @@
 """Checks of P5 on the bytes that real clients sent, acknowledged or not.
 
-In the workload's logs each query has one evaluation and rows are only appended, so the totals of an upload count the
-rows that it covers.
+In the workload's logs each query has one model and rows are only appended, so the totals of an upload count the
+queries that it covers.
 """
 
 import bisect

@@ -119,6 +119,7 @@ class ServiceFaults(FaultInjector):
         disk_names = [f"{role}-{disk_index}" for role in ("postgres", "etcd")]
         for name in disk_names if disk_kind == "old_disk" else ():
             self.control.copy_disk(name)
+        self.workload.wait_for_progress()
         change_disk = self.control.restore_disk if disk_kind == "old_disk" else self.control.erase_disk
         kinds = ["kill", "pause", "pause_patroni", "full_disk", *["partition"] * 2 * self.has_packet_filter]
 
