@@ -53,7 +53,10 @@ def time_kmeans(kmeans, batches, seconds):
 
 
 def time_steps(table, embeddings, settings, row_count=256):
-    """Return the median nanoseconds per row of each step in process. The steps alternate, as they do in a node."""
+    """Return the median nanoseconds per row of each step in process. The steps alternate, as they do in a node.
+
+    A node runs either `search` or `product`, so one of them is the design that loses on this CPU.
+    """
     packed, writer = pack_table(table.data), AuditWriter(settings)
     queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
     rows = np.empty((row_count, embeddings.shape[1]), np.float32)
@@ -61,8 +64,7 @@ def time_steps(table, embeddings, settings, row_count=256):
     region_arguments = queries, inverse_norms, row_count, features, decisions
     steps = {"quantize": (load_quantization(), rows, row_count, queries, inverse_norms, decisions)}
     steps["search"] = bind_region_search(packed), *region_arguments
-    if region_products.has_fast_product():
-        steps["product"] = region_products.bind_region_products(packed, rows.shape[1]), *region_arguments
+    steps["product"] = region_products.bind_region_products(packed, rows.shape[1]), *region_arguments
     steps["choose"] = kernels.bind_model_choice(packed, len(table.models)), features, parameters, row_count, decisions
     steps["audit"] = writer.append_records, table, parameters, decisions, queries, row_count
     steps["reply"] = (lambda: msgspec.json.encode(table.create_batch_decision(decisions)),)

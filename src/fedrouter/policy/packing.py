@@ -118,7 +118,7 @@ def _choose_term_count(regions: Array, components: Array) -> int:
         query_residuals = np.sqrt(1 - (queries * queries).sum(axis=1))
         bounds = queries @ leading.T + np.outer(query_residuals, residuals)
         candidate_count = (bounds >= _PROBE_COSINE * squared_norms[probes, None]).sum(axis=1).mean()
-        return float(term_count * (dimension + region_count) + 2 * candidate_count * dimension)
+        return float(term_count * (dimension + region_count) + 3 * candidate_count * dimension)
 
     return min(_TERM_COUNTS, key=estimate_cost)
 

@@ -22,12 +22,12 @@ def has_fast_product() -> bool:
 
 
 def bind_region_products(table: PackedTable, dimension: int) -> Callable[[Array, Array, int, Array, Array], None]:
-    """Return a replacement for the result of `bind_region_search`. It requires `has_fast_product`."""
-    from fedrouter.policy.matrix_product import create_onnx_product
+    """Return a replacement for the result of `bind_region_search`."""
+    from fedrouter.policy.matrix_product import create_matrix_product
 
     feature_vectors = table.directions[table.term_count :][: table.feature_means.shape[1]]
     matrix = np.concatenate([table.region_vectors, feature_vectors])[:, :dimension].astype(np.int8)
-    multiply, select_regions = create_onnx_product(matrix, is_signed=True), load_region_selection()
+    multiply, select_regions = create_matrix_product(matrix), load_region_selection()
 
     def find_regions(queries: Array, inverse_norms: Array, row_count: int, features: Array, decisions: Array) -> None:
         select_regions(table.min_region_scores, multiply(queries[:row_count]), inverse_norms, features, decisions)

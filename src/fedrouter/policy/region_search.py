@@ -86,16 +86,11 @@ def _multiply_high(left: Any, right: Any) -> Any:
 @compile_inline
 def _add_bound_terms(coordinates: Array, regions: Array, keep_mask: Any, bounds: Array) -> None:
     """Add TERMS_PER_PASS terms to each bound. A `keep_mask` of 0 discards the previous bounds."""
-    value_0, value_1, value_2, value_3 = coordinates[0], coordinates[1], coordinates[2], coordinates[3]
-    value_4, value_5, value_6, value_7 = coordinates[4], coordinates[5], coordinates[6], coordinates[7]
     for index in range(len(bounds)):
-        bounds[index] = (
-            (bounds[index] & keep_mask)
-            + (_multiply_high(value_0, regions[0, index]) + _multiply_high(value_1, regions[1, index]))
-            + (_multiply_high(value_2, regions[2, index]) + _multiply_high(value_3, regions[3, index]))
-            + (_multiply_high(value_4, regions[4, index]) + _multiply_high(value_5, regions[5, index]))
-            + (_multiply_high(value_6, regions[6, index]) + _multiply_high(value_7, regions[7, index]))
-        )
+        total = np.int16(bounds[index] & keep_mask)
+        for term in range(TERMS_PER_PASS):
+            total = np.int16(total + _multiply_high(coordinates[term], regions[term, index]))
+        bounds[index] = total
 
 
 @compile_inline

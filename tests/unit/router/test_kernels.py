@@ -17,10 +17,8 @@ from tests.support.samples import create_table_data
 
 @pytest.fixture(params=["search", "product"])
 def batch_path(request, monkeypatch):
-    """Large batches take each path on every CPU. Unsigned weights are exact without VNNI too."""
-    create_product = matrix_product.create_onnx_product
+    """Large batches take each path on every CPU."""
     monkeypatch.setattr(table_module, "has_fast_product", lambda: request.param == "product")
-    monkeypatch.setattr(matrix_product, "create_onnx_product", lambda matrix, is_signed: create_product(matrix, False))
 
 
 def create_table_with_regions(vectors):
