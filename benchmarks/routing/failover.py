@@ -12,14 +12,19 @@ import itertools
 import multiprocessing
 import os
 import struct
+import subprocess
+import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from subprocess import PIPE
+from urllib.parse import urlsplit
 
 import numpy as np
 import uvloop
 
 import fedrouter
+from benchmarks.routing.load import SAMPLE_DTYPE, build_generator
 from benchmarks.routing.traffic import Traffic, sample_embeddings
 from fedrouter.simulation.world import create_world
 
@@ -43,29 +48,50 @@ class Load:
     seconds: int
     batch_size: int = 1
     seed: int = 0
+    is_control: bool = False
 
     def __post_init__(self):
         table = fedrouter.load_table(self.table)
         embeddings = sample_embeddings(create_world(seed=101), 8192, self.seed)
-        traffic = Traffic(embeddings, "raw" if self.batch_size > 1 else "base64", self.batch_size)
-        self.rows = traffic.embeddings.reshape(traffic.request_count, self.batch_size, -1).squeeze()
-        self.cost_weights, self.answers = traffic.cost_weights.tolist(), traffic.compute_answers(table.data)
-        self.min_version = table.version
+        self.traffic = Traffic(embeddings, "raw" if self.batch_size > 1 else "base64", self.batch_size)
+        self.answers, self.min_version = self.traffic.compute_answers(table.data), table.version
+        self.request_rate = self.rate / len(self.cpus) / self.batch_size
+        self.generator = build_generator(self.urls[0].startswith("https")) if self.is_control else None
 
     def start_processes(self, pool, start_time):
-        """Return the pending results of `measure_calls`."""
+        """Return the pending results: the histogram and the CPU seconds of each process."""
         return pool.starmap_async(self.run_process, [(cpu, start_time) for cpu in self.cpus], 1)
 
     def run_process(self, cpu, start_time):
         os.sched_setaffinity(0, [cpu])
-        return uvloop.run(self.measure_calls(np.random.default_rng([self.seed, cpu]), start_time))
+        rng = np.random.default_rng([self.seed, cpu])
+        return (
+            self.measure_control(rng, start_time)
+            if self.is_control
+            else uvloop.run(self.measure_calls(rng, start_time))
+        )
+
+    def measure_control(self, rng, start_time):
+        """The C generator takes the nodes in turn, does not fail over, and checks only the status."""
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+            self.traffic.write_requests(Path(directory, "requests"), self.token)
+            command = [self.generator, ",".join(urlsplit(url).netloc for url in self.urls), "requests", "output"]
+            command += [2 * len(self.urls), self.request_rate, self.seconds, rng.integers(1 << 30), 1]
+            with subprocess.Popen(map(str, command), cwd=directory, stdin=PIPE, stdout=PIPE) as process:
+                process.stdout.readline()
+                time.sleep(get_start_delay(start_time))
+                process.stdin.close()
+                process.wait()
+            samples = np.fromfile(Path(directory, "output.samples"), SAMPLE_DTYPE)
+        latencies = np.where(samples["status"] == 200, samples["latency"], FAILED)
+        return create_histogram(samples["scheduled"], latencies, self.seconds), 0
 
     async def measure_calls(self, rng, start_time):
-        """Return the histogram and the CPU seconds."""
-        call_count = round(self.rate / len(self.cpus) / self.batch_size * self.seconds)
+        call_count = round(self.request_rate * self.seconds)
         offsets = np.sort(rng.uniform(0, self.seconds, call_count))
         times, latencies = memoryview(start_time + offsets), memoryview(np.full(call_count, float(FAILED)))
-        queries = list(zip(self.rows, self.cost_weights, self.answers, strict=True))
+        rows = self.traffic.embeddings.reshape(self.traffic.request_count, self.batch_size, -1).squeeze()
+        queries = list(zip(rows, self.traffic.cost_weights.tolist(), self.answers, strict=True))
         rng.shuffle(queries)
         client = fedrouter.AsyncRouterClient(self.urls, self.token, ca_certificate_path=self.ca_certificate)
         route, tasks = client.route_batch if self.batch_size > 1 else client.route, {}
@@ -87,17 +113,26 @@ class Load:
 
         create_task = asyncio.get_running_loop().create_task
         gc.freeze()
-        if time.time() > start_time:
-            raise RuntimeError(f"start_time={start_time} passed {time.time() - start_time:.1f} s ago")
+        await asyncio.sleep(get_start_delay(start_time) / 2)
         start_cpu_seconds = time.process_time()
         async with client:
             await call_at_times(times, start_request)
             await asyncio.gather(*tasks.values())
-        cpu_seconds, values = time.process_time() - start_cpu_seconds, np.asarray(latencies)
-        histogram = np.zeros((self.seconds, len(BIN_SECONDS) + 2), np.int32)
-        columns = np.where(values < 0, values, np.searchsorted(BIN_SECONDS, values)).astype(int)
-        np.add.at(histogram, (offsets.astype(int), columns), 1)
-        return histogram, cpu_seconds
+        cpu_seconds = time.process_time() - start_cpu_seconds
+        return create_histogram(offsets, np.asarray(latencies), self.seconds), cpu_seconds
+
+
+def get_start_delay(start_time):
+    if (delay := start_time - time.time()) < 0:
+        raise RuntimeError(f"start_time={start_time} passed {-delay:.1f} s ago")
+    return delay
+
+
+def create_histogram(offsets, latencies, seconds):
+    histogram = np.zeros((seconds, len(BIN_SECONDS) + 2), np.int32)
+    columns = np.where(latencies < 0, latencies, np.searchsorted(BIN_SECONDS, latencies))
+    np.add.at(histogram, (offsets.astype(int), columns.astype(int)), 1)
+    return histogram
 
 
 async def call_at_times(times, callback):
@@ -127,7 +162,8 @@ async def call_at_times(times, callback):
 def merge_results(results):
     """Return the sum of the histograms, and print the processes' CPU time per call."""
     histogram, cpu_seconds = map(sum, zip(*results, strict=True))
-    print(f"{1e6 * cpu_seconds / histogram.sum():.0f} us of CPU time per call, the generator's included")
+    if cpu_seconds:
+        print(f"{1e6 * cpu_seconds / histogram.sum():.0f} us of CPU time per call, the generator's included")
     return histogram
 
 
@@ -153,7 +189,8 @@ def main():
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--batch-size", type=int, default=1)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--start-time", type=float, default=time.time() + 10, help="Unix time")
+    parser.add_argument("--control", dest="is_control", action="store_true", help="use the C load generator")
+    parser.add_argument("--start-time", type=float, default=time.time() + 20, help="Unix time")
     parser.add_argument("--output", type=Path, help="also save the histogram to this .npy file")
     parser.add_argument("--report", nargs="+", type=Path, help="only summarize these saved files")
     parser.add_argument("--split", nargs="+", type=int, default=[1], help="the seconds at which intervals begin")

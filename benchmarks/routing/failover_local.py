@@ -15,8 +15,9 @@ import trustme
 from benchmarks.routing.failover import Load, merge_results, print_interval
 from benchmarks.routing.federation import TOKEN, open_federation
 from benchmarks.routing.load import BUILD_DIRECTORY
+from benchmarks.routing.peers import run_nginx
 
-_START_DELAY_SECONDS = 3
+_START_DELAY_SECONDS = 4
 # Each event comes this long after its phase begins, so the requests that it interrupts count in that phase.
 _EVENT_DELAY_SECONDS = 0.5
 
@@ -29,7 +30,7 @@ def send_signal(node, number):
             process.send_signal(number)
 
 
-def measure_phases(federation, nodes, load, phases):
+def measure_phases(federation, failing_node, load, phases):
     """`phases` has the name, the seconds and the event of each phase."""
     with multiprocessing.Pool(len(load.cpus)) as pool:
         phase_time = time.time() + _START_DELAY_SECONDS
@@ -40,7 +41,7 @@ def measure_phases(federation, nodes, load, phases):
             if event == "publish":
                 federation.admin.republish_table(load.min_version)
             elif event:
-                send_signal(nodes[0], event)
+                send_signal(failing_node, event)
         histogram = merge_results(results.get())
     for name, seconds, _ in phases:
         print_interval(name, histogram[:seconds], load.batch_size)
@@ -53,6 +54,7 @@ def main():
     parser.add_argument("--rate", type=float, default=300_000, help="decisions per second")
     parser.add_argument("--batch-size", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=5, help="of each phase")
+    parser.add_argument("--control", action="store_true", help="first measure the C generator on nginx and the nodes")
     arguments = parser.parse_args()
     events = {"steady": None, "paused": signal.SIGSTOP, "resumed": signal.SIGCONT, "new table": "publish"}
     phases = [("cold start", 1, None)]
@@ -68,11 +70,21 @@ def main():
             for cpu in cpus[-arguments.nodes :]
         ]
         stack.callback(send_signal, nodes[0], signal.SIGKILL)  # A paused node would ignore SIGTERM.
-        load = Load(
-            [node.url for node in nodes], TOKEN, directory / "ca.pem", directory / "table", cpus[: -arguments.nodes],
-            arguments.rate, sum(seconds for _, seconds, _ in phases), arguments.batch_size,
-        )  # fmt: skip
-        measure_phases(federation, nodes, load, phases)
+
+        def measure_load(urls, phases, is_control):
+            load = Load(
+                urls, TOKEN, directory / "ca.pem", directory / "table", cpus[: -arguments.nodes], arguments.rate,
+                sum(seconds for _, seconds, _ in phases), arguments.batch_size, is_control=is_control,
+            )  # fmt: skip
+            measure_phases(federation, nodes[0], load, phases)
+
+        if arguments.control:
+            with run_nginx(arguments.nodes) as peer:
+                measure_load(
+                    [f"http://127.0.0.1:{peer.port}"] * len(nodes), [("C, nginx", arguments.seconds, None)], True
+                )
+            measure_load([node.url for node in nodes], [("C, nodes", arguments.seconds, None)], True)
+        measure_load([node.url for node in nodes], phases, False)
 
 
 if __name__ == "__main__":

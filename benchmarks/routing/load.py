@@ -10,7 +10,7 @@ import numpy as np
 
 BUILD_DIRECTORY = Path("build/routing-benchmark").absolute()
 WARM_UP_SECONDS = 0.5
-_SAMPLE_DTYPE = np.dtype(
+SAMPLE_DTYPE = np.dtype(
     [("scheduled", "<f8"), ("latency", "<f4"), ("request_index", "<u4"), ("status", "<u4"), ("padding", "<u4")]
 )
 
@@ -73,7 +73,7 @@ def run_load(
             raise RuntimeError("the load generator failed")
         if on_end:
             on_end()
-        parts = [np.fromfile(directory / f"{index}.samples", _SAMPLE_DTYPE) for index in range(len(processes))]
+        parts = [np.fromfile(directory / f"{index}.samples", SAMPLE_DTYPE) for index in range(len(processes))]
         for index, samples in enumerate(parts if get_table_data else []):
             indices = samples["request_index"][samples["status"] == 200]
             bodies = (directory / f"{index}.bodies").read_bytes()

@@ -1,4 +1,6 @@
-/* Sends prepared HTTP/1.1 requests to a loopback port and records every reply. load.py builds and runs it.
+/* Sends prepared HTTP/1.1 requests and records every reply. load.py builds and runs it.
+ *
+ * ADDRESSES is a comma-separated list of HOST:PORT, or of PORT on loopback, which the connections take in turn.
  *
  * With RATE > 0 the load is open loop: bursts of BURST requests on average arrive as a Poisson process, a request
  * that finds no idle connection is pipelined, and latency counts from the scheduled time. With RATE = 0 it is closed
@@ -12,7 +14,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <math.h>
+#include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -30,6 +34,8 @@
 enum { QUEUE_SIZE = 1 << 14, INPUT_SIZE = 1 << 20, OUTPUT_SIZE = 1 << 18, EVENT_COUNT = 256 };
 enum { MAX_PREFAULTED_COUNT = 1 << 20, USUAL_BODY_SIZE = 320 };
 static const double DRAIN_SECONDS = 5;
+/* Up to this rate the program sleeps between requests, so that it can run beside other load. Otherwise it spins. */
+static const double MAX_SLEEPING_RATE = 250;
 
 /* status is 0 for a request that got no reply. */
 struct sample { double scheduled_seconds; float latency_seconds; uint32_t request_index, status, padding; };
@@ -128,10 +134,12 @@ static void receive_replies(struct connection *connection) {
     memmove(connection->input, reply, connection->input_size = end - reply);
 }
 
-static void open_connection(struct connection *connection, int port, int epoll_descriptor) {
-    struct sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {0}};
+static void open_connection(struct connection *connection, char *text, int epoll_descriptor) {
+    struct addrinfo hints = {.ai_family = AF_INET}, *address;
+    char *port = text, *host = strchr(text, ':') ? strsep(&port, ":") : "127.0.0.1";
+    if (getaddrinfo(host, port, &hints, &address)) errno = EHOSTUNREACH, fail(host);
     int descriptor = connection->descriptor = socket(AF_INET, SOCK_STREAM, 0), is_enabled = 1;
-    if (connect(descriptor, (struct sockaddr *)&address, sizeof address)) fail("connect");
+    if (connect(descriptor, address->ai_addr, address->ai_addrlen)) fail("connect");
     setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
 #ifdef WITH_TLS
     connection->tls = SSL_new(SSL_CTX_new(TLS_client_method()));
@@ -163,7 +171,7 @@ static void write_output(const char *prefix, const char *suffix, const void *con
 
 int main(int argument_count, char **arguments) {
     if (argument_count != 9)
-        return fputs("usage: PORT REQUESTS OUTPUT CONNECTIONS RATE SECONDS SEED BURST\n", stderr), 2;
+        return fputs("usage: ADDRESSES REQUESTS OUTPUT CONNECTIONS RATE SECONDS SEED BURST\n", stderr), 2;
     int connection_count = atoi(arguments[4]), epoll_descriptor = epoll_create1(0), cursor = 0;
     double rate = atof(arguments[5]), duration_seconds = atof(arguments[6]), arrival_seconds = 0, now;
     double mean_burst_size = atof(arguments[8]);
@@ -176,8 +184,11 @@ int main(int argument_count, char **arguments) {
     size_t expected_count = fmin(rate * duration_seconds, MAX_PREFAULTED_COUNT);
     memset(samples, 0, expected_count * sizeof *samples), memset(bodies, 0, expected_count * USUAL_BODY_SIZE);
     struct connection *connections = calloc(connection_count, sizeof *connections);
-    for (int index = 0; index < connection_count; index++)
-        open_connection(&connections[index], atoi(arguments[1]), epoll_descriptor);
+    char *addresses = NULL;
+    for (int index = 0; index < connection_count; index++) {
+        if (!addresses) addresses = strdup(arguments[1]);
+        open_connection(&connections[index], strsep(&addresses, ","), epoll_descriptor);
+    }
     /* All generators start together: each reports that it is connected, then waits for the end of its input. */
     puts("connected"), fflush(stdout), getchar();
     start_seconds = get_seconds();
@@ -192,6 +203,10 @@ int main(int argument_count, char **arguments) {
             if (drand48() < 1 / mean_burst_size) arrival_seconds -= log(1 - drand48()) * mean_burst_size / rate;
         }
         for (int index = 0; index < connection_count; index++) send_requests(&connections[index]);
+        if (rate > 0 && rate <= MAX_SLEEPING_RATE) {
+            struct timespec timeout = {0, 1e9 * fmin(fmax(arrival_seconds - get_seconds(), 0), 0.5)};
+            ppoll(&(struct pollfd){epoll_descriptor, POLLIN, 0}, 1, &timeout, NULL);
+        }
         struct epoll_event events[EVENT_COUNT];
         int event_count = epoll_wait(epoll_descriptor, events, EVENT_COUNT, 0);
         for (int index = 0; index < event_count; index++) {
