@@ -55,9 +55,10 @@ def _pack_regions(table: TableData) -> tuple[Array, ...]:
     arrays = table.arrays
     max_norm = max(float(np.linalg.norm(arrays.region_vectors.astype(np.float64), axis=1).max()), 1)
     regions = arrays.region_vectors / max_norm
-    components = _find_components(regions, _TERM_COUNTS[-1] - 1)
-    term_count = _choose_term_count(regions, components)
-    components = np.rint(COORDINATE_SCALE * components[: term_count - 1])
+    # Any components give valid bounds, so float32 suffices to choose them.
+    components = _find_components(regions.astype(np.float32), _TERM_COUNTS[-1] - 1)
+    term_count = _choose_term_count(regions.astype(np.float32), components)
+    components = np.rint(COORDINATE_SCALE * components[: term_count - 1].astype(np.float64))
     # Rounded components are not quite orthonormal. Divided by this norm, they lengthen no projection.
     component_norm = np.sqrt(np.linalg.eigvalsh(components @ components.T)[-1]) * (1 + 1e-6)
     coordinates = _compute_region_coordinates(regions, components / component_norm, term_count)

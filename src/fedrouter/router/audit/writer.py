@@ -41,7 +41,6 @@ class AuditWriter:
         self._table: RoutingTable | None = None
         self._size = 0
         self._retry_time: float | None = None
-        self._pack_records = load_record_packing()
         self._records = np.zeros((0, 0), np.uint32)
         self._record_bytes, self._record_size = memoryview(b""), 0
 
@@ -59,10 +58,10 @@ class AuditWriter:
             if table is not self._table or self._size >= self._max_segment_size:
                 self._open_segment(table)
             assert self._file is not None
-            time_ms = get_time_ms()
+            time_ms, pack_records = get_time_ms(), load_record_packing()
             for start in range(0, row_count, _WRITE_RECORD_COUNT):
                 end = min(start + _WRITE_RECORD_COUNT, row_count)
-                self._pack_records(self._records, first_sequence, time_ms, parameters, decisions, queries, start, end)
+                pack_records(self._records, first_sequence, time_ms, parameters, decisions, queries, start, end)
                 self._size += _write_content(self._file, self._record_bytes[: (end - start) * self._record_size])
             self._retry_time = None
             return True
