@@ -39,8 +39,9 @@ class HttpClient:
     def post(self, header_lines: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
         """Start the request, so that the caller can work until it reads the reply."""
         loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
-        if idle_connections := pools.get(loop):
-            connection = idle_connections.popitem()[0]
+        while idle_connections := pools.get(loop):
+            if not (connection := idle_connections.popitem()[0]).is_closing():
+                break
         else:
             for closed_loop in [other for other in list(pools) if other.is_closed()]:
                 pools.pop(closed_loop, None)

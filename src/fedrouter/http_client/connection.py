@@ -114,13 +114,13 @@ class ClientConnection(asyncio.Protocol):
         self._reply = reply = HttpReply(self, timeout_seconds)
         if self._transport is None:
             self._connect_task = self.loop.create_task(self._connect_and_send(head, body, connect))
-        elif self._transport.is_closing():
-            self.close()
-            return reply
         else:
             self._transport.writelines((head, body))
         self.set_timeout(timeout_seconds)
         return reply
+
+    def is_closing(self) -> bool:
+        return self._transport is not None and self._transport.is_closing()
 
     def set_timeout(self, timeout_seconds: float) -> None:
         """Close the connection after this time. Most calls only move the deadline, and create no timer."""

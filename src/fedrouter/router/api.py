@@ -5,16 +5,16 @@ from collections.abc import Callable
 
 import msgspec
 
-from fedrouter.errors import NotFoundError, RetryLaterError
+from fedrouter.errors import RetryLaterError
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router import metrics
 from fedrouter.router.counters import RequestCounters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback import FeedbackLog
-from fedrouter.router.http.application import Endpoint
+from fedrouter.router.http.application import Endpoint, find_endpoint
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
-from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
+from fedrouter.router.http.messages import RequestHead, encode_reply
 from fedrouter.router.load_shedding import BATCH_SHEDDING_RATIO
 from fedrouter.router.messages import Feedback
 from fedrouter.router.openapi import create_openapi_document
@@ -54,12 +54,7 @@ class RouterApi:
     def resolve_endpoint(self, head: RequestHead) -> Endpoint:
         if head.path.startswith(b"/v1/"):
             check_token(head, self._token)
-        if head.path not in self._endpoints:
-            raise NotFoundError(f"unknown path, expected one of {b', '.join(self._endpoints).decode()}")
-        method, endpoint = self._endpoints[head.path]
-        if head.method != method:
-            raise HttpError(405, "method_not_allowed", f"expected {method.decode()}", b"Allow: %b\r\n" % method)
-        return endpoint
+        return find_endpoint(self._endpoints, head.method, head.path)
 
     def _route_batch(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         self.flush_replies()

@@ -1,17 +1,21 @@
 """What an application provides to the server, and the state that the connections of one worker share."""
 
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
-from fedrouter.errors import FedRouterError
-from fedrouter.router.http.messages import RequestHead, encode_error_reply
+import msgspec
+
+from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.router.http.messages import HttpError, RequestHead, encode_error_reply
 
 if TYPE_CHECKING:
     from fedrouter.router.http.connection import HttpConnection
 
 _MAX_CACHED_HEAD_COUNT = 2048
 _MAX_CACHED_HEAD_SIZE = 2048
+_search_length = re.compile(rb"\r\n[Cc]ontent-[Ll]ength: ([0-9]{1,12})\r\n").search
 
 Handler = Callable[["HttpConnection", RequestHead, bytes], None]
 
@@ -27,9 +31,22 @@ class Endpoint(NamedTuple):
     handle_buffer: Callable[["HttpConnection", RequestHead, memoryview], None] | None = None
 
 
+def find_endpoint(endpoints_by_path: Mapping[bytes, tuple[bytes, Endpoint]], method: bytes, path: bytes) -> Endpoint:
+    """Each value of `endpoints_by_path` is the path's method and its endpoint."""
+    if path not in endpoints_by_path:
+        raise NotFoundError(f"unknown path, expected one of {b', '.join(endpoints_by_path).decode()}")
+    allowed_method, endpoint = endpoints_by_path[path]
+    if method != allowed_method:
+        header_line = b"Allow: %b\r\n" % allowed_method
+        raise HttpError(405, "method_not_allowed", f"expected {allowed_method.decode()}", header_line)
+    return endpoint
+
+
 class Application(Protocol):
     def resolve_endpoint(self, head: RequestHead) -> Endpoint:
-        """Authenticate and route a request, or raise FedRouterError. The result must depend on `head` alone."""
+        """Authenticate and route a request, or raise FedRouterError. The result may depend only on `head`,
+        and not on its Content-Length.
+        """
 
     def flush_replies(self) -> None:
         """Write every deferred reply now."""
@@ -67,9 +84,17 @@ class ServerState:
         self.connections: set[HttpConnection] = set()
         # Head bytes -> handler, head, body size, endpoint.
         self.cached_heads: dict[bytes, tuple[Handler, RequestHead, int, Endpoint]] = {}
+        self._heads_by_template: dict[tuple[bytes, bytes], tuple[RequestHead, Endpoint]] = {}
         self.buffered_size = 0
         self.seconds = 0
         self.is_stopping = False
+
+    def find_similar_head(self, content: bytes) -> tuple[RequestHead, Endpoint] | None:
+        """Return the accepted head that differs from `content` only in its Content-Length, with the new length."""
+        match = _search_length(content)
+        if match is None or not (entry := self._heads_by_template.get(_remove_length(match))):
+            return None
+        return msgspec.structs.replace(entry[0], content_length=int(match[1])), entry[1]
 
     def cache_head(self, content: bytes, head: RequestHead, endpoint: Endpoint) -> None:
         """Cache an accepted head, unless it needs special treatment."""
@@ -77,4 +102,11 @@ class ServerState:
         if is_plain and len(content) <= _MAX_CACHED_HEAD_SIZE and not self.is_stopping:
             if len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT:
                 self.cached_heads.clear()
+                self._heads_by_template.clear()
             self.cached_heads[content] = endpoint.handle, head, head.content_length, endpoint
+            if match := _search_length(content):
+                self._heads_by_template[_remove_length(match)] = head, endpoint
+
+
+def _remove_length(match: re.Match[bytes]) -> tuple[bytes, bytes]:
+    return match.string[: match.start(1)], match.string[match.end(1) :]

@@ -201,16 +201,21 @@ class HttpConnection(asyncio.Protocol):
         if empty_lines := _match_empty_lines(data, offset):
             return empty_lines.end()
         self._is_head_method = data.startswith(b"HEAD ", offset)
-        body_start, parser = data.find(b"\r\n\r\n", offset, offset + state.limits.max_head_size) + 4, RequestParser()
+        body_start = data.find(b"\r\n\r\n", offset, offset + state.limits.max_head_size) + 4
         if body_start < 4:
             if len(data) - offset >= state.limits.max_head_size:
                 raise HttpError(431, "too_large", f"the request head exceeds {state.limits.max_head_size} bytes")
-            parser.feed_data(data[offset:])  # Refuses other protocols and bare line feeds at once.
+            RequestParser().feed_data(data[offset:])  # Refuses other protocols and bare line feeds at once.
             return offset
-        if cached := state.cached_heads.get(head_bytes := data[offset:body_start]):
+        head_bytes, parser = data[offset:body_start], None
+        if cached := state.cached_heads.get(head_bytes):
             _, self._head, _, self._endpoint = cached
+        elif similar := state.find_similar_head(head_bytes):
+            self._head, self._endpoint = similar
+            self._check_body_size(self._head.content_length)
+            state.cache_head(head_bytes, self._head, self._endpoint)
         else:
-            self._head = parser.parse_head(head_bytes)
+            self._head = (parser := RequestParser()).parse_head(head_bytes)
             self._endpoint = state.application.resolve_endpoint(self._head)
             self._check_body_size(self._head.content_length)
             state.cache_head(head_bytes, self._head, self._endpoint)
@@ -221,8 +226,9 @@ class HttpConnection(asyncio.Protocol):
             self._start_body(parser)
         return body_start
 
-    def _start_body(self, parser: RequestParser) -> None:
+    def _start_body(self, parser: RequestParser | None) -> None:
         if (size := self._head.content_length) < 0:
+            assert parser is not None
             self._body_reader = bodies.ChunkedBodyReader(parser)
         elif size < bodies.MIN_BUFFER_BODY_SIZE or self._endpoint.handle_buffer is None:
             self._body_reader = bodies.FixedBodyReader(size)

@@ -113,17 +113,17 @@ class RequestParser:
 
 def encode_reply(status: int, body: bytes, content_type: bytes = b"application/json", headers: bytes = b"") -> bytes:
     """Return a whole reply. `headers` is zero or more complete header lines."""
-    head = _encode_head(status, content_type, int(time.time()))
+    head = encode_head(status, content_type, int(time.time()))
     return b"%b%bContent-Length: %d\r\n\r\n%b" % (head, headers, len(body), body)
 
 
 def get_json_head() -> bytes:
     """Return the start of a 200 reply with a JSON body, up to the value of its Content-Length."""
-    return _encode_head(200, b"application/json", int(time.time())) + b"Content-Length: "
+    return encode_head(200, b"application/json", int(time.time())) + b"Content-Length: "
 
 
 @functools.lru_cache(64)
-def _encode_head(status: int, content_type: bytes, unix_seconds: int) -> bytes:
+def encode_head(status: int, content_type: bytes, unix_seconds: int) -> bytes:
     phrase, date = HTTPStatus(status).phrase.encode(), formatdate(unix_seconds, usegmt=True).encode()
     return b"HTTP/1.1 %d %b\r\nDate: %b\r\nContent-Type: %b\r\n" % (status, phrase, date, content_type)
 
