@@ -2,13 +2,16 @@
 
 import contextlib
 import functools
+import re
 import signal
 import ssl
+from pathlib import Path
 
 import httpx
 import psycopg
 import pytest
 
+from fedrouter.cluster.ports import allocate_port
 from fedrouter.cluster.processes import kill_group, poll_until, send_signal, spawn_process, stop_groups
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
 from fedrouter.cluster.store.postmaster import find_server_processes
@@ -214,6 +217,30 @@ def test_every_link_requires_authentication(store):
             assert node_client.get(url, timeout=30).status_code == 200
             with pytest.raises((httpx.TransportError, ssl.SSLError)):
                 httpx.get(url, verify=anonymous_context, trust_env=False)
+
+
+def test_metrics_report_a_lost_node_and_hold_the_series_of_the_alerts(store):
+    primary, standby, _ = store.wait_until_healthy()
+    process, port = store.get_process(f"postgres-{standby}"), allocate_port(store.directory)
+    store.kill_processes(process.name)
+    process.argv.append(f"--metrics-port={port}")
+
+    def fetch_metrics():
+        with contextlib.suppress(httpx.TransportError):
+            return httpx.get(f"http://127.0.0.1:{port}/metrics", timeout=30, trust_env=False).text
+        return ""
+
+    try:
+        spawn_process(process)
+        wait_until(lambda: "fedrouter_store_healthy 1.0" in fetch_metrics(), 150, interval_seconds=0.5)
+        store.kill_processes(f"etcd-{primary}")
+        wait_until(lambda: f'etcd_quorum{{node="store-{primary}"}} 0.0' in fetch_metrics(), interval_seconds=0.5)
+        text = fetch_metrics()
+    finally:
+        kill_group(process)
+    assert "fedrouter_store_healthy 0.0" in text
+    rules = (Path(__file__).parents[2] / "deploy/prometheus/store-alerts.yml").read_text()
+    assert {"fedrouter_store_healthy"} <= set(re.findall(r"fedrouter_\w+", rules)) <= set(re.findall(r"(?m)^\w+", text))
 
 
 def test_operator_recovers_from_two_nodes_and_the_third_joins_later(store):

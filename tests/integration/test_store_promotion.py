@@ -3,17 +3,23 @@
 import contextlib
 import shutil
 import signal
+import time
 
 import psutil
+import psycopg
 import pytest
 
 from fedrouter.cluster.processes import is_alive, poll_until, send_signal
+from fedrouter.cluster.store.configuration import REPLICATION_USER_NAME
 from fedrouter.cluster.store.coordination import Coordination
 from fedrouter.cluster.store.data_directory import DataDirectory
 from fedrouter.cluster.store.election import NO_DATA, DiskState
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
-from fedrouter.cluster.store.postmaster import stop_server
-from fedrouter.cluster.store.server_monitor import ServerMonitor
+from fedrouter.cluster.store.pause_detector import MAX_PAUSE_SECONDS
+from fedrouter.cluster.store.postmaster import find_server_processes, stop_server
+from fedrouter.cluster.store.programs import create_postgres_environment, find_postgres_directory, run_child
+from fedrouter.cluster.store.server_monitor import ServerMonitor, create_connection_string
+from fedrouter.cluster.store.service import create_unprivileged_command
 from tests.support.cluster import wait_until
 from tests.support.replicated_store import ALL_NAMES, run_replicated_store
 
@@ -148,3 +154,46 @@ def test_delayed_requests_change_neither_a_later_announcement_nor_a_later_term(s
         etcd.compare_and_set({}, {LEADER_KEY: name})
     assert not coordination.record_promotion(earlier_state, timeline=9)
     assert coordination.record_promotion(coordination.read_state(), timeline=9)
+
+
+def test_standby_that_resumes_from_a_memory_snapshot_does_not_vote(store, tmp_path):
+    """The paused node is the snapshot, and pg_receivewal under its name is the execution that the resume discards."""
+    primary, lagging, resumed = store.wait_until_healthy()
+    configuration = store.configuration
+    connection_string = create_connection_string(configuration, configuration.nodes[primary], REPLICATION_USER_NAME)
+    (tmp_path / "discarded").mkdir()
+    command = [find_postgres_directory() / "pg_receivewal", "--synchronous", f"--directory={tmp_path / 'discarded'}"]
+    command.append(f"--dbname={connection_string} application_name=store-{resumed}")
+    environment = create_postgres_environment({"PGPASSWORD": configuration.replication_password})
+    send_signal(store.find_wal_sender(primary, resumed), signal.SIGSTOP)
+    with store.pause_processes(store.find_processes(f"postgres-{resumed}")):
+        time.sleep(MAX_PAUSE_SECONDS)
+        send_signal(store.find_wal_sender(primary, lagging), signal.SIGSTOP)
+        with run_child(command, environment):
+            store.write_records(20)
+        store.kill_processes(f"postgres-{primary}")
+        Coordination(configuration).release_leader_lock(f"store-{primary}")
+    poll_until(store.try_write, 10, interval_seconds=0.5)
+    store.start_processes(f"postgres-{primary}")
+    assert store.find_lost_ids() == set()
+
+
+def test_crash_recovery_of_a_primary_that_lost_one_commit_record_does_not_outrank_the_standbys(store, etcd):
+    primary, *standbys = store.wait_until_healthy()
+    name = f"postgres-{primary}"
+    with psycopg.connect(store.url) as connection:
+        connection.execute("INSERT INTO records VALUES (-1, '')")
+        store.execute_statement(primary, "CHECKPOINT")
+        store.save_disks(name)
+    store.acknowledged_ids.add(-1)
+    monitor = ServerMonitor(store.configuration, store.configuration.nodes[primary])
+    standby_supervisors = [process for index in standbys for process in find_supervisors(store, index)]
+    with store.pause_processes(standby_supervisors), contextlib.closing(monitor):
+        with store.pause_processes(store.find_processes(name)):
+            send_signal(find_server_processes(store.get_data_path(name) / "pgdata"), signal.SIGKILL)
+            store.restore_disks(name)
+            with contextlib.suppress(PermissionError):
+                create_unprivileged_command(store.get_data_path(name))
+            etcd.compare_and_set({}, {LEADER_KEY: None})
+        wait_until(monitor.fetch_state, 60, interval_seconds=0.2)
+    assert store.find_lost_ids() == set()

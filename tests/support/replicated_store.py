@@ -186,11 +186,14 @@ class ReplicatedStore:
 
 
 @contextlib.contextmanager
-def run_replicated_store(directory):
+def run_replicated_store(directory, edit_layout=None):
+    """`edit_layout` receives the ClusterInfo before anything starts."""
     settings = ClusterSettings(
         models=("unused",), router_count=0, coordinator_count=0, replicated=True, dimension=2, embedding_space="unused"
     )
     cluster = create_layout(directory, settings)
+    if edit_layout:
+        edit_layout(cluster)
     cluster.save()
     store = ReplicatedStore(directory)
     try:

@@ -104,12 +104,15 @@ def run_store_process(
             help="Recover from two nodes because the third is lost. Commits that only it still held are lost.",
         ),
     ] = False,
+    metrics_port: Annotated[
+        int | None, typer.Option(min=1, max=65535, help="Serve the store's health for Prometheus on this port.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run this machine's etcd member or PostgreSQL server in the foreground, until SIGTERM."""
     from fedrouter.cluster.store.service import run_service
 
-    run_service(role.value, node_directory, data_directory, listen_host, allow_missing_node)
+    run_service(role.value, node_directory, data_directory, listen_host, allow_missing_node, metrics_port)
     print_result({"stopped": role.value}, as_json)
 
 

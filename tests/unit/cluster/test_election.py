@@ -1,8 +1,12 @@
 """The rules for votes, promotions and restarts of the replicated store."""
 
+from unittest import mock
+
 import msgspec
+import psutil
 import pytest
 
+from fedrouter.cluster.store import promotion as promotion_script
 from fedrouter.cluster.store.configuration import parse_node_addresses
 from fedrouter.cluster.store.coordination import SharedState
 from fedrouter.cluster.store.election import (
@@ -18,7 +22,9 @@ from fedrouter.cluster.store.election import (
     should_step_down,
 )
 from fedrouter.cluster.store.etcd_client import Entry
+from fedrouter.cluster.store.pause_detector import PauseDetector
 from fedrouter.cluster.store.server_tracker import (
+    MAX_POLLS_BEFORE_ELECTION,
     MAX_POLLS_WITHOUT_PRIMARY,
     MAX_STALLED_POLLS,
     ServerTracker,
@@ -39,11 +45,13 @@ def create_server(lsn, timeline=2, is_primary=False, has_vote=True, upstreams=("
         upstreams=frozenset(upstreams),
         term=term,
         start_time=start_time,
+        clock_seconds=0.0,
     )
 
 
-def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=(), leader_name=None):
+def create_shared_state(promotion=LAST_PROMOTION, revision=1, announcing_names=(), leader_name=None, stopped_names=()):
     values = {f"supervisors/disks/{name}": None for name in announcing_names}
+    values |= {f"supervisors/disks/{name}": DiskState(WalPosition(2, 1), False) for name in stopped_names}
     if promotion:
         values["supervisors/promotion"] = promotion
     entries = {
@@ -81,6 +89,11 @@ def test_candidate_without_a_vote_needs_both_peers():
     assert find_promotion_obstacle(CANDIDATE, TERM, servers | {"store-0": create_server(90)}, LAST_PROMOTION) is None
 
 
+def test_candidate_has_no_vote_until_its_supervisor_has_seen_the_term():
+    servers = {"store-1": create_server(100, term=TERM - 1), "store-2": create_server(100)}
+    assert "voters=['store-2']" in find_promotion_obstacle(CANDIDATE, TERM, servers, LAST_PROMOTION)
+
+
 def test_timeline_number_is_not_used_twice():
     servers = {"store-1": create_server(100), "store-2": create_server(100)}
     assert "timeline=3" in find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-0", timeline=3))
@@ -92,6 +105,21 @@ def test_election_permits_one_promotion_of_its_winner():
     assert find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-1", 3, WalPosition(2, 100))) is None
     assert find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-1", 3)) is not None
     assert find_promotion_obstacle(CANDIDATE, TERM, servers, Promotion("store-2", 3, WalPosition(2, 100))) is not None
+
+
+@pytest.mark.parametrize("is_orphan", [False, True])
+def test_script_of_a_killed_patroni_does_not_use_the_permission_of_an_election(monkeypatch, is_orphan):
+    coordination, poller = mock.Mock(), mock.Mock()
+    coordination.read_state.return_value = create_shared_state(Promotion("store-1", 3, WalPosition(2, 1)))
+    poller.fetch_states.return_value = {"store-1": create_server(1)}
+    monkeypatch.setattr(promotion_script, "Coordination", lambda *_: coordination)
+    monkeypatch.setattr(promotion_script, "ServerPoller", lambda *_: poller)
+    parent_pids = [1] if is_orphan else [200, 100, 1]
+    monkeypatch.setattr(psutil.Process, "parents", lambda _: [mock.Mock(pid=pid) for pid in parent_pids])
+    configuration = mock.Mock(address=CANDIDATE, peers=[])
+    configuration.name = CANDIDATE.name
+    assert promotion_script.authorize_promotion(configuration, supervisor_pid=100) != is_orphan
+    assert coordination.record_promotion.called != is_orphan
 
 
 def test_winner_of_an_election_is_not_promoted_on_an_older_disk():
@@ -135,21 +163,21 @@ def tracker():
 
 
 def test_vote_needs_the_position_that_the_primary_had_after_the_start(tracker):
-    shared = create_shared_state()
-    tracker.record_poll(create_server(50), shared, create_server(100, is_primary=True))
-    tracker.record_poll(create_server(500, timeline=3), shared, create_server(100, is_primary=True))
+    shared = create_shared_state(leader_name="store-0")
+    tracker.record_poll(create_server(50), shared, {"store-0": create_server(100, is_primary=True)})
+    tracker.record_poll(create_server(500, timeline=3), shared, {"store-0": create_server(100, is_primary=True)})
     assert tracker.voting_start_time is None
-    tracker.record_poll(create_server(100), shared, create_server(200, is_primary=True))
+    tracker.record_poll(create_server(100), shared, {"store-0": create_server(200, is_primary=True)})
     assert tracker.voting_start_time == "1"
-    tracker.record_poll(create_server(150, start_time="2"), shared, create_server(200, is_primary=True))
+    tracker.record_poll(create_server(150, start_time="2"), shared, {"store-0": create_server(200, is_primary=True)})
     assert tracker.voting_start_time != "2"
 
 
 @pytest.mark.parametrize(("lsn_step", "primary_lsn", "is_stalled"), [(0, 900, True), (1, 900, False), (0, 50, False)])
 def test_only_a_standby_that_is_behind_and_makes_no_progress_is_copied(tracker, lsn_step, primary_lsn, is_stalled):
-    primary = create_server(primary_lsn, is_primary=True)
+    shared, peers = create_shared_state(leader_name="store-0"), {"store-0": create_server(primary_lsn, is_primary=True)}
     reasons = [
-        tracker.record_poll(create_server(50 + index * lsn_step), create_shared_state(), primary)
+        tracker.record_poll(create_server(50 + index * lsn_step), shared, peers)
         for index in range(MAX_STALLED_POLLS + 2)
     ]
     assert reasons == [None] * (MAX_STALLED_POLLS + 1) + [StopReason.CANNOT_FOLLOW if is_stalled else None]
@@ -159,18 +187,63 @@ def test_winner_that_started_slowly_has_time_for_its_promotion(tracker):
     elected, authorized = Promotion("store-1", 3, WalPosition(2, 1)), Promotion("store-1", 3)
     for revision, promotion in enumerate([elected] * 100 + [authorized] * MAX_POLLS_WITHOUT_PRIMARY):
         shared = create_shared_state(promotion, revision, ["store-0", "store-2"])
-        assert tracker.record_poll(create_server(1), shared, None) is None
+        assert tracker.record_poll(create_server(1), shared, {}) is None
 
 
 def test_server_stops_when_it_is_deposed_or_etcd_is_new(tracker):
-    assert tracker.record_poll(create_server(1, is_primary=True), create_shared_state(), None) == StopReason.DEPOSED
-    assert tracker.record_poll(create_server(1), create_shared_state(None), None) == StopReason.NEW_ETCD_CLUSTER
+    assert tracker.record_poll(create_server(1, is_primary=True), create_shared_state(), {}) == StopReason.DEPOSED
+    assert tracker.record_poll(create_server(1), create_shared_state(None), {}) == StopReason.NEW_ETCD_CLUSTER
 
 
 @pytest.mark.parametrize(("names", "reason"), [(["store-0", "store-2"], StopReason.NO_PRIMARY), (["store-2"], None)])
 def test_server_gives_up_its_vote_only_if_all_nodes_can_hold_an_election(tracker, names, reason):
     reasons = [
-        tracker.record_poll(create_server(1), create_shared_state(revision=revision, announcing_names=names), None)
+        tracker.record_poll(create_server(1), create_shared_state(revision=revision, announcing_names=names), {})
         for revision in range(MAX_POLLS_WITHOUT_PRIMARY + 1)
     ]
     assert reasons == [None] * MAX_POLLS_WITHOUT_PRIMARY + [reason]
+
+
+@pytest.mark.parametrize(
+    ("promotion", "peer_has_vote", "needs_election"),
+    [
+        pytest.param(LAST_PROMOTION, True, False, id="two_voters"),
+        pytest.param(LAST_PROMOTION, False, True, id="one_voter"),
+        pytest.param(Promotion("store-0", timeline=3), True, True, id="stopped_during_its_promotion"),
+        pytest.param(Promotion("store-2", timeline=3), False, False, id="promotion_in_progress"),
+        pytest.param(Promotion("store-1", 2, NO_DATA), False, False, id="first_start"),
+    ],
+)
+def test_election_starts_early_only_if_no_promotion_can_succeed(tracker, promotion, peer_has_vote, needs_election):
+    peers = {"store-2": create_server(1, has_vote=peer_has_vote)}
+    for revision in range(MAX_POLLS_BEFORE_ELECTION + 1):
+        shared = create_shared_state(promotion, revision, ["store-2"], stopped_names=["store-0"])
+        reason = tracker.record_poll(create_server(1), shared, peers)
+    assert reason == (StopReason.NO_PRIMARY if needs_election else None)
+
+
+def test_deposed_primary_is_stopped_although_it_runs_as_a_standby_by_then(tracker):
+    shared = create_shared_state(Promotion("store-1", 2), leader_name="store-1")
+    assert tracker.record_poll(create_server(1, is_primary=True), shared, {}) is None
+    assert tracker.record_poll(create_server(2), create_shared_state(Promotion("store-0", 3)), {}) == StopReason.DEPOSED
+
+
+def test_primary_whose_wal_position_falls_is_stopped(tracker):
+    shared = create_shared_state(Promotion("store-1", 2), leader_name="store-1")
+    reasons = [tracker.record_poll(create_server(lsn, is_primary=True), shared, {}) for lsn in (100, 100, 200, 199)]
+    assert reasons == [None, None, None, StopReason.ROLLED_BACK]
+
+
+@pytest.mark.parametrize(
+    ("polls", "expected"),
+    [
+        pytest.param([(15, {}), (30, {}), (45, {"a": 1045, "b": 1045})], [False] * 3, id="partition"),
+        pytest.param([(60, {}), (61, {"a": 1061})], [True, False], id="own_clock_jumps"),
+        pytest.param([(1, {}), (2, {"a": 1060}), (3, {"b": 1061})], [False, True, False], id="own_clock_resumes"),
+        pytest.param([(1, {"a": 1060, "b": 1001}), (2, {"a": 1061})], [False, False], id="one_peer_clock_steps"),
+    ],
+)
+def test_pause_is_detected_by_the_own_clock_or_those_of_all_peers(polls, expected):
+    detector = PauseDetector(initial_offset_seconds=1000)
+    assert not detector.record_poll(0, {"a": 1000})
+    assert [detector.record_poll(*poll) for poll in polls] == expected

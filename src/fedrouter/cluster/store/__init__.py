@@ -4,6 +4,7 @@ Patroni configures replication and proposes a new primary. This package keeps th
 
 1. An acknowledged commit is on the primary and on at least one standby.
 2. A node that starts cannot tell a current disk from a restored one, so it has no vote until it has caught up.
+   A long pause counts as a start.
 3. A standby is promoted only if two nodes with a vote have left the previous primary and neither is ahead of it,
    or if all three nodes are stopped and it has the most WAL.
 4. A standby streams only from the node that its supervisor names, so it never returns to a primary that it voted out.

@@ -36,6 +36,7 @@ class ServerState(msgspec.Struct, frozen=True, kw_only=True):
     `upstreams` holds `HOST:PORT` of each server that it streams from or is configured to, and UNKNOWN_UPSTREAM while
     it connects or replays WAL from its disk. `has_vote` means that it has caught up with a current primary since
     `start_time`, so it holds every commit that it ever acknowledged. `term` is that of its last `Upstream`.
+    `clock_seconds` is its machine's Unix time.
     """
 
     position: WalPosition
@@ -44,6 +45,7 @@ class ServerState(msgspec.Struct, frozen=True, kw_only=True):
     upstreams: frozenset[str]
     term: int | None
     start_time: str
+    clock_seconds: float
 
 
 class Upstream(NamedTuple):
@@ -95,6 +97,7 @@ def find_promotion_obstacle(
     # Any two nodes include one that holds each acknowledged commit. A peer that follows the previous primary, or has
     # not seen `term` and may return to it, could acknowledge more of its commits. The candidate may, because promotion
     # replays all that it received. A peer on an earlier timeline does not report what it received of this one.
+    # A supervisor sets `term` only after it has checked that its machine was not paused.
     own_endpoint = f"{candidate.host}:{candidate.postgres_port}"
     voters = [
         name
@@ -103,6 +106,7 @@ def find_promotion_obstacle(
         and not server.is_primary
         and server.position.timeline == position.timeline
         and server.position <= position
-        and (name == candidate.name or (server.term == term and server.upstreams <= {own_endpoint}))
+        and server.term == term
+        and (name == candidate.name or server.upstreams <= {own_endpoint})
     ]
     return None if len(voters) >= QUORUM_SIZE else f"voters={sorted(voters)}, expected at least {QUORUM_SIZE}"

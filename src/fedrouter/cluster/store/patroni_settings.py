@@ -1,5 +1,6 @@
 """The configuration of one node's Patroni and PostgreSQL."""
 
+import os
 import shlex
 import sys
 from collections.abc import Sequence
@@ -10,6 +11,9 @@ from fedrouter.cluster.store.coordination import PATRONI_SCOPE
 from fedrouter.cluster.store.election import Upstream
 from fedrouter.cluster.store.programs import find_postgres_directory
 from fedrouter.cluster.store.server_monitor import TERM_SETTING_NAME
+from fedrouter.formats.files import write_file_atomically
+
+_WRAPPER_NAME = "run-postgres"
 
 _SHARED_SETTINGS = {
     "ttl": 20,
@@ -39,6 +43,17 @@ _SHARED_SETTINGS = {
         },
     },
 }
+
+
+def write_server_wrapper(data_path: Path) -> None:
+    """Write the program that Patroni runs as `postgres`. It skips Patroni's crash recovery in single-user mode.
+
+    That recovery appends checkpoint records to a former primary's WAL. On a disk that was rolled back, they would
+    outrank the commits that the standbys hold. A start as a standby recovers too, and appends nothing.
+    """
+    program = shlex.quote(str(find_postgres_directory() / "postgres"))
+    script = f'#!/bin/sh\n[ "$1" = --single ] || exec {program} "$@"\n'
+    write_file_atomically(data_path.parent / _WRAPPER_NAME, script.encode(), mode=0o700)
 
 
 def create_patroni_settings(
@@ -85,8 +100,9 @@ def create_patroni_settings(
             "connect_address": f"{address.host}:{address.postgres_port}",
             "data_dir": str(data_path),
             "bin_dir": str(find_postgres_directory()),
+            "bin_name": {"postgres": str(data_path.parent / _WRAPPER_NAME)},
             "pgpass": str(data_path.parent / "pgpass"),
-            "pre_promote": shlex.join(promotion_command),
+            "pre_promote": shlex.join([*promotion_command, str(os.getpid())]),
             "authentication": {
                 "superuser": {"username": SUPERUSER_NAME, "password": configuration.superuser_password} | client_tls,
                 "replication": {"username": REPLICATION_USER_NAME, "password": configuration.replication_password}

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -23,10 +23,11 @@ from fedrouter.cluster.store.election import (
     select_most_advanced,
     should_step_down,
 )
-from fedrouter.cluster.store.patroni_settings import create_patroni_settings
+from fedrouter.cluster.store.patroni_settings import create_patroni_settings, write_server_wrapper
+from fedrouter.cluster.store.pause_detector import PauseDetector
 from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
 from fedrouter.cluster.store.programs import create_postgres_environment, run_child
-from fedrouter.cluster.store.server_monitor import ServerMonitor
+from fedrouter.cluster.store.server_monitor import ServerMonitor, ServerPoller
 from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason, select_upstream
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import write_file_atomically
@@ -51,6 +52,8 @@ class PostgresSupervisor:
         self._required_peer_count = required_peer_count
         self._coordination = Coordination(configuration)
         self._monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
+        self._peer_poller = ServerPoller(configuration, configuration.peers)
+        self._pause_detector = PauseDetector(time.time() - time.monotonic())
         self._needs_copy = False
         self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
 
@@ -69,6 +72,7 @@ class PostgresSupervisor:
             )
             write_file_atomically(self._settings_path, msgspec.json.encode(settings))
 
+        write_server_wrapper(self._data.path)
         write_settings(upstream)
         with contextlib.ExitStack() as outer_stack:
             command = [sys.executable, "-P", "-m", "patroni", self._settings_path]
@@ -78,8 +82,8 @@ class PostgresSupervisor:
                 reason = self._watch_server(patroni, upstream, write_settings)
                 logger.warning("postgres_stopping", extra={"reason": reason})
                 patroni.kill()
-        self._needs_copy = reason is StopReason.CANNOT_FOLLOW
-        if self._needs_copy:
+        self._needs_copy = reason in (StopReason.CANNOT_FOLLOW, StopReason.DEPOSED)
+        if reason is StopReason.CANNOT_FOLLOW:
             # A large copy may need more time to become consistent.
             self._max_unanswered_polls *= 2
         elif reason is StopReason.PATRONI_EXITED:
@@ -149,30 +153,44 @@ class PostgresSupervisor:
     ) -> StopReason:
         tracker = ServerTracker(self._name, self._required_peer_count, self._max_unanswered_polls)
         monitor = self._monitors[self._name]
+        # The time before the start does not count: the server has no vote yet.
+        self._detect_pause(self._peer_poller.fetch_states())
         while patroni.poll() is None:
             time.sleep(POLL_INTERVAL_SECONDS)
-            local = monitor.fetch_state()
+            local, shared = monitor.fetch_state(), None
             if local and local.start_time == tracker.voting_start_time and not local.has_vote:
                 logger.info("postgres_has_vote", extra={"position": local.position})
                 monitor.grant_vote()
                 self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
-            peers = (self._monitors[peer.name].fetch_state() for peer in self._configuration.peers)
-            if local and local.is_primary and should_step_down(shutil.disk_usage(self._data.path).free, peers):
-                return StopReason.DISK_FULL
             with contextlib.suppress(RetryLaterError):
                 shared = self._coordination.read_state()
+            peers = self._peer_poller.fetch_states()
+            if self._detect_pause(peers):
+                return StopReason.PAUSED
+            peer_states = (peers.get(peer.name) for peer in self._configuration.peers)
+            if local and local.is_primary and should_step_down(shutil.disk_usage(self._data.path).free, peer_states):
+                return StopReason.DISK_FULL
+            if shared is None:
+                continue
+            next_upstream = select_upstream(self._name, shared, peers.get(shared.leader_name or ""))
+            if not peers:
+                # The term is a vote, and without a peer's clock a pause could have gone unnoticed.
+                next_upstream = next_upstream._replace(term=upstream.term if upstream.term == shared.term else None)
+            # Patroni has installed its SIGHUP handler by the time that its server answers.
+            if local and upstream != next_upstream:
+                upstream = next_upstream
+                logger.info("postgres_upstream_changed", extra={"upstream": upstream.name, "term": upstream.term})
+                write_settings(upstream)
+                patroni.send_signal(signal.SIGHUP)
+            if reason := tracker.record_poll(local, shared, peers):
+                return reason
+            with contextlib.suppress(RetryLaterError):
                 if self._coordination.expire_leader_lock(shared):
                     logger.warning("leader_lock_expired", extra={"leader": shared.leader_name})
-                leader = self._monitors[shared.leader_name].fetch_state() if shared.leader_name else None
-                # Patroni has installed its SIGHUP handler by the time that its server answers.
-                if local and upstream != (next_upstream := select_upstream(self._name, shared, leader)):
-                    upstream = next_upstream
-                    logger.info("postgres_upstream_changed", extra={"upstream": upstream.name, "term": upstream.term})
-                    write_settings(upstream)
-                    patroni.send_signal(signal.SIGHUP)
-                primary = leader if shared.primary_name and leader and leader.is_primary else None
-                if reason := tracker.record_poll(local, shared, primary):
-                    return reason
-                if primary is None:
+                if tracker.is_primary_missing:
                     self._coordination.announce_disk(shared, None)
         return StopReason.PATRONI_EXITED
+
+    def _detect_pause(self, peers: Mapping[str, ServerState]) -> bool:
+        peer_times = {name: peer.clock_seconds for name, peer in peers.items()}
+        return self._pause_detector.record_poll(time.monotonic(), peer_times)

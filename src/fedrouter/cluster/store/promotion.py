@@ -3,12 +3,13 @@
 import logging
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+
+import psutil
 
 from fedrouter.cluster.store.configuration import NodeConfiguration, load_node_configuration
 from fedrouter.cluster.store.coordination import Coordination
-from fedrouter.cluster.store.election import ServerState, find_promotion_obstacle
-from fedrouter.cluster.store.server_monitor import ServerMonitor
+from fedrouter.cluster.store.election import find_promotion_obstacle
+from fedrouter.cluster.store.server_monitor import ServerPoller
 from fedrouter.errors import RetryLaterError
 from fedrouter.logging_setup import configure_logging
 
@@ -20,23 +21,25 @@ _POLL_INTERVAL_SECONDS = 0.1
 logger = logging.getLogger("fedrouter.cluster.store.promotion")
 
 
-def fetch_server_states(monitors: dict[str, ServerMonitor]) -> dict[str, ServerState]:
-    """Return the states of the servers that answer, by name."""
-    with ThreadPoolExecutor(len(monitors)) as executor:
-        states = executor.map(ServerMonitor.fetch_state, monitors.values())
-        return {name: state for name, state in zip(monitors, states, strict=True) if state}
+def _is_patroni_running(supervisor_pid: int) -> bool:
+    """Patroni is this process's parent and the supervisor's child, until it dies."""
+    return [process.pid for process in psutil.Process().parents()[1:2]] == [supervisor_pid]
 
 
-def authorize_promotion(configuration: NodeConfiguration) -> bool:
+def authorize_promotion(configuration: NodeConfiguration, supervisor_pid: int) -> bool:
     coordination = Coordination(configuration)
-    monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
+    poller: ServerPoller | None = None
     deadline = time.monotonic() + _TIMEOUT_SECONDS
-    while True:
+    # After Patroni's death, this process could use up the permission that an election gives to the next one.
+    while _is_patroni_running(supervisor_pid):
         try:
             state = coordination.read_state()
-            # The previous primary has no vote, and each request to a paused one would cost a timeout.
-            previous_names = {state.promotion.name} - {configuration.name} if state.promotion else set()
-            servers = fetch_server_states({name: monitors[name] for name in monitors.keys() - previous_names})
+            if poller is None:
+                # The previous primary has no vote, and a request to a paused one would cost a timeout.
+                previous_name = state.promotion.name if state.promotion else None
+                peers = [peer for peer in configuration.peers if peer.name != previous_name]
+                poller = ServerPoller(configuration, [configuration.address, *peers])
+            servers = poller.fetch_states()
             obstacle = find_promotion_obstacle(configuration.address, state.term, servers, state.promotion)
             if obstacle is None:
                 if coordination.record_promotion(state, servers[configuration.name].position.timeline + 1):
@@ -49,8 +52,9 @@ def authorize_promotion(configuration: NodeConfiguration) -> bool:
             logger.warning("promotion_refused", extra={"reason": obstacle})
             return False
         time.sleep(_POLL_INTERVAL_SECONDS)
+    return False
 
 
 if __name__ == "__main__":
     configure_logging()
-    sys.exit(0 if authorize_promotion(load_node_configuration(sys.argv[1])) else 1)
+    sys.exit(0 if authorize_promotion(load_node_configuration(sys.argv[1]), int(sys.argv[2])) else 1)

@@ -3,6 +3,8 @@
 import re
 import select
 import time
+from collections.abc import Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import psycopg
 from psycopg.pq import ExecStatus
@@ -25,7 +27,8 @@ SELECT pg_is_in_recovery(),
                 (SELECT '{UNKNOWN_UPSTREAM}' FROM pg_stat_activity
                  WHERE backend_type = 'startup' AND wait_event IS DISTINCT FROM 'RecoveryRetrieveRetryInterval')),
        current_setting('{TERM_SETTING_NAME}', true),
-       extract(epoch FROM pg_postmaster_start_time())
+       extract(epoch FROM pg_postmaster_start_time()),
+       extract(epoch FROM clock_timestamp())
 """
 
 
@@ -65,7 +68,7 @@ class ServerMonitor:
                     self._connection_string, password=self._password, dbname="postgres", replication="database"
                 )
             # Upstreams first: a position is final only if it was read after the server had left its primary.
-            is_in_recovery, has_vote, conninfo, sender, term, start_time = self._fetch_row(_STATE_QUERY)
+            is_in_recovery, has_vote, conninfo, sender, term, start_time, clock = self._fetch_row(_STATE_QUERY)
             _, timeline, lsn, _ = self._fetch_row("IDENTIFY_SYSTEM")
         except (psycopg.Error, OSError):
             self.close()
@@ -78,6 +81,7 @@ class ServerMonitor:
             upstreams=frozenset({sender, configured_upstream} - {""}),
             term=int(term or 0) or None,
             start_time=start_time,
+            clock_seconds=float(clock),
         )
 
     def grant_vote(self) -> None:
@@ -110,3 +114,28 @@ class ServerMonitor:
             if result is None or result.status != ExecStatus.TUPLES_OK:
                 raise ConnectionError("the server returned no row")
             row = [(result.get_value(0, column) or b"").decode() for column in range(result.nfields)]
+
+
+class ServerPoller:
+    """Reads several servers at once. A server that did not answer the last poll does not delay the next one."""
+
+    def __init__(self, configuration: NodeConfiguration, addresses: Iterable[NodeAddress]) -> None:
+        self._monitors = {address.name: ServerMonitor(configuration, address) for address in addresses}
+        self._executor = ThreadPoolExecutor(len(self._monitors))
+        self._requests: dict[str, Future[ServerState | None]] = {}
+
+    def fetch_states(self) -> dict[str, ServerState]:
+        """Return, by name, only states that were read during this call."""
+        awaited_names = []
+        for name, monitor in self._monitors.items():
+            previous = self._requests.get(name)
+            if previous is None or previous.done():
+                self._requests[name] = self._executor.submit(monitor.fetch_state)
+                if previous is None or previous.result():
+                    awaited_names.append(name)
+        return {name: state for name in awaited_names if (state := self._requests[name].result())}
+
+    def close(self) -> None:
+        self._executor.shutdown()
+        for monitor in self._monitors.values():
+            monitor.close()

@@ -2,13 +2,16 @@
 
 import enum
 from collections import deque
+from collections.abc import Mapping
 
+from fedrouter.cluster.store.configuration import STORE_NODE_COUNT
 from fedrouter.cluster.store.coordination import SharedState
-from fedrouter.cluster.store.election import Promotion, ServerState, Upstream, WalPosition
+from fedrouter.cluster.store.election import NO_DATA, QUORUM_SIZE, Promotion, ServerState, Upstream, WalPosition
 
 # The limits count polls, not seconds, so that a paused machine does not exceed them all when it resumes.
 MAX_STALLED_POLLS = 20
 MAX_POLLS_WITHOUT_PRIMARY = 24
+MAX_POLLS_BEFORE_ELECTION = 4
 # The winner of an election may first have to replay max_wal_size of WAL.
 _MAX_POLLS_BEFORE_PROMOTION = 1200
 _PRESENCE_WINDOW_POLLS = 6
@@ -18,6 +21,8 @@ class StopReason(enum.StrEnum):
     PATRONI_EXITED = "patroni_exited"
     DEPOSED = "deposed"
     DISK_FULL = "disk_full"
+    PAUSED = "paused"
+    ROLLED_BACK = "rolled_back"
     CANNOT_FOLLOW = "cannot_follow"
     NO_PRIMARY = "no_primary"
     NEW_ETCD_CLUSTER = "new_etcd_cluster"
@@ -29,6 +34,18 @@ def select_upstream(own_name: str, shared: SharedState, leader: ServerState | No
     return Upstream(shared.leader_name if is_current and shared.leader_name != own_name else None, shared.term)
 
 
+def _needs_election(shared: SharedState, servers: Mapping[str, ServerState], stopped_names: set[str]) -> bool:
+    """Return whether no promotion is in progress, and only an election among all nodes can lead to one."""
+    timeline = max((server.position.timeline for server in servers.values()), default=0)
+    if shared.promotion is None or any(server.is_primary for server in servers.values()):
+        return False
+    if shared.promotion.timeline > timeline:
+        # Only the promoted node knows whether it has used that timeline.
+        return shared.promotion.name in stopped_names
+    names_without_vote = stopped_names | {name for name, server in servers.items() if not server.has_vote}
+    return STORE_NODE_COUNT - len(names_without_vote) < QUORUM_SIZE
+
+
 class ServerTracker:
     def __init__(self, name: str, required_peer_count: int, max_unanswered_polls: int) -> None:
         self._name = name
@@ -37,6 +54,7 @@ class ServerTracker:
         self._start_time: str | None = None
         self._catch_up_target: WalPosition | None = None
         self._last_position: WalPosition | None = None
+        self._primary_position = NO_DATA
         self._stalled_poll_count = 0
         self._promotion: Promotion | None = None
         self._poll_count_without_primary = 0
@@ -44,10 +62,15 @@ class ServerTracker:
         # The `start_time` of the server process that has caught up.
         self.voting_start_time: str | None = None
 
+    @property
+    def is_primary_missing(self) -> bool:
+        return self._poll_count_without_primary > 0
+
     def record_poll(
-        self, local: ServerState | None, shared: SharedState, primary: ServerState | None
+        self, local: ServerState | None, shared: SharedState, peers: Mapping[str, ServerState]
     ) -> StopReason | None:
-        """The arguments were read in this order. `primary` is the server of `shared.primary_name`, if it is one."""
+        """The arguments were read in this order. `peers` holds the servers that answered."""
+        servers = {**peers, self._name: local} if local else peers
         if local and local.start_time != self._start_time:
             # The disk may have been replaced while Patroni restarted the server.
             self._start_time, self._catch_up_target = local.start_time, None
@@ -56,10 +79,17 @@ class ServerTracker:
         if shared.promotion != self._promotion:
             # Otherwise a node that started slowly would be stopped between its authorization and its promotion.
             self._promotion, self._poll_count_without_primary = shared.promotion, 0
-        if local and local.is_primary and shared.promotion.name != self._name:
+        if local and local.is_primary:
+            # PostgreSQL restarts after a child's crash by itself, on whatever its directory holds by then.
+            if local.position < self._primary_position:
+                return StopReason.ROLLED_BACK
+            self._primary_position = local.position
+        # Also if Patroni has restarted it as a standby: its shutdown checkpoint is not in the new primary's history.
+        if self._primary_position != NO_DATA and shared.promotion.name != self._name:
             return StopReason.DEPOSED
-        if primary is None:
-            return self._record_missing_primary(shared)
+        primary = servers.get(shared.primary_name or "")
+        if primary is None or not primary.is_primary:
+            return self._record_missing_primary(shared, servers)
         self._poll_count_without_primary = 0
         if local is None:
             self._stalled_poll_count += 1
@@ -76,13 +106,17 @@ class ServerTracker:
         self._last_position = local.position
         return StopReason.CANNOT_FOLLOW if self._stalled_poll_count > MAX_STALLED_POLLS else None
 
-    def _record_missing_primary(self, shared: SharedState) -> StopReason | None:
+    def _record_missing_primary(self, shared: SharedState, servers: Mapping[str, ServerState]) -> StopReason | None:
         self._stalled_poll_count = 0
         self._poll_count_without_primary += 1
         self._recent_revisions.append(shared.revision)
         is_elected = shared.promotion is not None and shared.promotion.elected_position is not None
-        max_poll_count = _MAX_POLLS_BEFORE_PROMOTION if is_elected else MAX_POLLS_WITHOUT_PRIMARY
-        present_peers = shared.get_disks(self._recent_revisions[0]).keys() - {self._name}
+        disks, max_poll_count = shared.get_disks(self._recent_revisions[0]), MAX_POLLS_WITHOUT_PRIMARY
+        if is_elected:
+            max_poll_count = _MAX_POLLS_BEFORE_PROMOTION
+        elif _needs_election(shared, servers, {name for name, disk in disks.items() if disk}):
+            max_poll_count = MAX_POLLS_BEFORE_ELECTION
+        present_peers = disks.keys() - {self._name}
         # Stopping costs the vote, so it helps only if an election among all nodes can follow.
         if self._poll_count_without_primary > max_poll_count and len(present_peers) >= self._required_peer_count:
             return StopReason.NO_PRIMARY

@@ -60,7 +60,12 @@ def _interrupt_service(signal_number: int, frame: FrameType | None) -> None:
 
 
 def run_service(
-    role: str, node_directory: Path, data_directory: Path, listen_host: str | None, allow_missing_node: bool
+    role: str,
+    node_directory: Path,
+    data_directory: Path,
+    listen_host: str | None,
+    allow_missing_node: bool,
+    metrics_port: int | None,
 ) -> None:
     """Run the role `etcd` or `postgres` until SIGTERM or SIGINT."""
     configuration = load_node_configuration(node_directory)
@@ -76,14 +81,15 @@ def run_service(
 
     # Imported after the change of user, which would repeat the work.
     from fedrouter.cluster.store.etcd_supervisor import EtcdSupervisor
+    from fedrouter.cluster.store.metrics import start_metrics_server
     from fedrouter.cluster.store.postgres_supervisor import PostgresSupervisor
 
     configure_logging()
+    listen_host = listen_host or socket.gethostbyname(configuration.address.host)
+    if metrics_port is not None:
+        start_metrics_server(configuration, data_directory, listen_host, metrics_port)
     supervisor = (EtcdSupervisor if role == "etcd" else PostgresSupervisor)(
-        configuration,
-        data_directory,
-        listen_host or socket.gethostbyname(configuration.address.host),
-        len(configuration.peers) - allow_missing_node,
+        configuration, data_directory, listen_host, len(configuration.peers) - allow_missing_node
     )
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, _interrupt_service)

@@ -1,13 +1,14 @@
 """The health of a replicated store, as seen from one of its machines."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from typing import Literal
 
 import msgspec
 
 from fedrouter.cluster.store.configuration import NodeConfiguration
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
-from fedrouter.cluster.store.promotion import fetch_server_states
-from fedrouter.cluster.store.server_monitor import ServerMonitor
+from fedrouter.cluster.store.server_monitor import ServerPoller
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,25 +35,27 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def fetch_store_status(configuration: NodeConfiguration) -> StoreStatus:
-    monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
-    servers = fetch_server_states(monitors)
-    for monitor in monitors.values():
-        monitor.close()
+    with (
+        closing(ServerPoller(configuration, configuration.nodes)) as poller,
+        create_http_client(configuration) as http_client,
+        ThreadPoolExecutor(len(configuration.nodes)) as executor,
+    ):
+        quorums = executor.map(lambda address: EtcdClient(http_client, [address]).has_quorum(), configuration.nodes)
+        servers = poller.fetch_states()
     nodes = []
-    with create_http_client(configuration) as http_client:
-        for address in configuration.nodes:
-            server = servers.get(address.name)
-            nodes.append(
-                NodeStatus(
-                    name=address.name,
-                    host=address.host,
-                    etcd_has_quorum=EtcdClient(http_client, [address]).has_quorum(),
-                    role="down" if server is None else "primary" if server.is_primary else "standby",
-                    has_vote=server is not None and server.has_vote,
-                    timeline=server.position.timeline if server else None,
-                    lsn=server.position.lsn if server else None,
-                )
+    for address, has_quorum in zip(configuration.nodes, quorums, strict=True):
+        server = servers.get(address.name)
+        nodes.append(
+            NodeStatus(
+                name=address.name,
+                host=address.host,
+                etcd_has_quorum=has_quorum,
+                role="down" if server is None else "primary" if server.is_primary else "standby",
+                has_vote=server is not None and server.has_vote,
+                timeline=server.position.timeline if server else None,
+                lsn=server.position.lsn if server else None,
             )
+        )
     is_healthy = (
         all(node.etcd_has_quorum and node.has_vote for node in nodes)
         and [node.role for node in nodes].count("primary") == 1
