@@ -31,7 +31,7 @@ from fedrouter.router.audit.writer import AuditWriter
 from fedrouter.router.settings import NodeSettings
 from tests.support.routing import TablePublisher
 
-WORKLOADS = ("default", "large", "routerbench", "noise")
+WORKLOADS = ("default", "large", "routerbench", "noise", "minimal")
 BATCH_SIZES = (256, 4096)
 
 
@@ -53,10 +53,7 @@ def time_kmeans(kmeans, batches, seconds):
 
 
 def time_steps(table, embeddings, settings, row_count=256):
-    """Return the median nanoseconds per row of each step in process. The steps alternate, as they do in a node.
-
-    A node runs either `search` or `product`, so one of them is the design that loses on this CPU.
-    """
+    """Return the median nanoseconds per row of each step in process. The steps alternate, as they do in a node."""
     packed, writer = pack_table(table.data), AuditWriter(settings)
     queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
     rows = np.empty((row_count, embeddings.shape[1]), np.float32)
@@ -69,12 +66,15 @@ def time_steps(table, embeddings, settings, row_count=256):
     steps["audit"] = writer.append_records, table, parameters, decisions, queries, row_count
     steps["reply"] = (lambda: msgspec.json.encode(table.create_batch_decision(decisions)),)
     durations = {name: [] for name in steps}
-    for batch in [*embeddings.reshape(-1, *rows.shape)] * 3:
-        rows[:] = batch
-        for name, (function, *arguments) in steps.items():
-            start_time = time.perf_counter()
-            function(*arguments)
-            durations[name].append(time.perf_counter() - start_time)
+    # A node runs either `search` or `product`. The other is timed apart, so that it evicts nothing from the cache.
+    alternative = "search" if region_products.has_fast_product() else "product"
+    for names in ([name for name in steps if name != alternative], ["quantize", alternative]):
+        for batch in [*embeddings.reshape(-1, *rows.shape)] * 3:
+            rows[:] = batch
+            for name in names:
+                start_time = time.perf_counter()
+                steps[name][0](*steps[name][1:])
+                durations[name].append(time.perf_counter() - start_time)
     writer.close()
     return {name: 1e9 * np.median(values) / row_count for name, values in durations.items()}
 

@@ -9,7 +9,8 @@ from fedrouter.formats.table import TableArrays, TableData, decode_table
 from fedrouter.simulation.world import create_world
 
 QUERY_COUNT = 16384
-LARGE_REGION_COUNT = 2048
+# `minimal` leaves only the costs that no region search can remove.
+_REGION_COUNTS = {"large": 2048, "minimal": 1}
 _REGION_ARRAYS = ("region_vectors", "min_region_scores", "region_centers", "region_weights", "region_ages")
 _GROUP_ARRAYS = ("feature_vectors", "quality_slopes", "cost_slopes", "curvature_directions", "quality_curvatures")
 
@@ -48,6 +49,6 @@ def create_workload(name, table, routerbench_path):
         region_count = len(table.arrays.region_vectors)
         return replace_regions(table, embeddings[QUERY_COUNT:], region_count), embeddings[:QUERY_COUNT]
     world = create_world(seed=101, scale=LOG_SCALE)
-    if name == "large":
-        table = replace_regions(table, sample_embeddings(world, 16 * LARGE_REGION_COUNT, seed=1), LARGE_REGION_COUNT)
+    if name in _REGION_COUNTS:
+        table = replace_regions(table, sample_embeddings(world, 2 * QUERY_COUNT, seed=1), _REGION_COUNTS[name])
     return table, sample_embeddings(world, QUERY_COUNT)
