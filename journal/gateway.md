@@ -15,9 +15,11 @@ beyond embedding, and twice LiteLLM's requests per core.
 - **Context size is estimated at 3 bytes per token**, which overstates English by about a third. The first draft
   refused whatever exceeded every context, and so would have refused prompts that fit. Now the largest model is tried
   up to twice its limit.
-- **aiohttp's own logger is silenced**, because its errors quote the bytes of a malformed request.
+- **The HTTP client never repeats a request**, because a repeat may be billed twice. Idle connections expire after 4 s,
+  before uvicorn closes them at 5 s.
+- **A stream to an HTTP/1.0 caller has no chunks.** nginx speaks HTTP/1.0 to its upstream by default.
 
-## Speed
+## First version: aiohttp
 
 All on an idle 32-vCPU AMD EPYC virtual machine, with the gateway on one core, by `benchmarks.gateway.overhead`.
 
@@ -29,16 +31,11 @@ All on an idle 32-vCPU AMD EPYC virtual machine, with the gateway on one core, b
 That change alone gave 3.5 times the throughput for small prompts: HTTPX's asynchronous client took about 3 ms of the
 4 ms per request. A third aiohttp run hit a 200 s limit for the whole benchmark, LiteLLM included, and printed nothing.
 
-**The 1 ms goal is missed.** Wrong guess: that waking an idle vCPU explains most of it, since a proxy adds two wake-ups
+**It missed the 1 ms goal.** Wrong guess: that waking an idle vCPU explains most of it, since a proxy adds two wake-ups
 and a direct call already takes 1.2 ms. With everything on one CPU that never idles (`--single-cpu --rate 100`, on a
 machine with other work), the gateway still added 2.2, 3.7 and 2.4 ms. A direct call there took 0.72 ms against 0.08 ms
 back to back, so code that runs after a pause is slow on this machine, perhaps from cold caches. At 200 requests per
 second on one connection, with separate CPUs, requests queued and the median rose to 10 ms.
-
-Not tried, and not profiled: the routing node's httptools server and connection pool in place of aiohttp's server and
-client, and decoding only the last user message of a long request.
-
-## Where the added latency goes
 
 We suspected a stall, such as a timer or a thread that holds the GIL, because a single request is so much slower than the
 throughput suggests. A system call trace of the worker shows none: three reads, four writes (one is the audit record),
@@ -46,4 +43,60 @@ and no wait except for the upstream. The time is CPU time. On a busy Zen 5 virtu
 with 16 connections and 1.2 ms when sent alone, presumably because caches go cold while the core waits for each of the two
 upstream calls. In a sampling profile under load, aiohttp's client was about a third of the worker's time, its server
 and the event loop another third, and the decision with its audit record about a tenth. Reaching 1 ms at a low rate
-therefore needs less HTTP code per request, on both sides. That was not built.
+therefore needs less HTTP code per request, on both sides.
+
+## Second version: the routing node's server and a client of our own
+
+**The benchmark came first.** It subtracted two separately timed calls, each of which paid for a cold upstream, and so
+flattered the gateway. The baseline is now one caller that makes both calls in sequence. The loop is open, requests carry
+the `openai` client's headers and differ in length, and nginx making two upstream calls shows the floor. nginx first added
+1.1 to 2.0 ms, because `auth_request` drops its connection when the reply has a body. With an empty reply it adds 0.1 to
+0.6 ms.
+
+Added ms at 30 requests/s for 1 KB, 300 KB and a stream, on a busy Zen 5 virtual machine. Each row compares two versions
+that ran in turns, so rows do not chain exactly; the noise is about 0.2 ms.
+
+| Change | Before | After |
+|---|---|---|
+| The node's server and `http_client` for aiohttp's server and client (not measured apart) | 3.7, 3.7, 3.3 | 2.4, 2.4, 1.3 |
+| Call the embedder before the checks; no NumPy normalization (0.18 ms of this) | 1.9, 1.9, 1.8 | 1.5, 1.5, 1.1 |
+| Reuse a parsed head whose `Content-Length` differs (no stream figure) | 1.4, 1.9 | 1.3, 1.4 |
+| Rejected: decode only the last message first (1 KB, 300 KB, 100 x 1 KB) | 1.3, 1.4, 1.8 | 1.1, 1.7, 1.7 |
+
+The last one needs a second pass over a single large message, and its gains are within the noise.
+
+**Wrong guess, again: idle CPUs.** With loops of `SCHED_IDLE` priority that keep the CPUs from halting (`--idle-poll`),
+the first row's gateway still added 1.9 ms of its 2.4. Timestamps around each step showed no single cause. Every step is
+several times slower after 33 ms without a request than under load: normalizing one vector took 179 us, and creating a
+task and leaving the handler about 120 us. So the cost follows the amount of distinct code on the path, and the cure is to
+remove code or to run it while the embedder or the upstream is busy. For that, `HttpClient.post` is a plain function that
+sends at once, because Python 3.11 cannot start a task eagerly. The price is that a request which is refused later has
+already been embedded.
+
+What remains on the path for 1 KB, in us, before the head was reused: head 250, messages and embedding request 130,
+embedding reply 150, decision with audit record 220, chat request 50, chat reply 130, and the system calls that any proxy
+makes. A body of 300 KB adds about 100 for receiving it in parts, 190 for decoding its JSON and 60 for sending it on.
+
+`RouterClient` keeps its own connections: it pipelines and hedges, and never reads headers or streams. Both clients leave
+parsing to llhttp.
+
+## Why LiteLLM is so slow here
+
+Requests/s on one core of the busy machine, 1 KB, four samples each:
+
+| LiteLLM 1.116.0 | Requests/s |
+|---|---|
+| Defaults, 14 deployments with invented names | 15-18 |
+| The settings of its page "Production Best Practices", with names from its price list | 16-19 |
+| The same with one deployment | 18-20 |
+| `PYTHON_GC_THRESHOLD=100000,50,50` | 20-21 |
+| `LITELLM_RUST=1` | 17-20 |
+| `LITELLM_RUST_FIRST=1` | 18-25 |
+| Huge pages for the heap | 19-21 |
+| **Version 1.79.1**, production settings | **63-77** |
+
+So it is the release and the machine, not the configuration. The profile is flat: about 25 middlewares, authentication,
+a rate limiter, cost calculation and logging, and under a tenth in the call to the provider. In 1.116.0 the Rust front end
+serves only `/v1/messages` and forwards chat requests, as its header `x-litellm-gateway: python` shows. The published
+figures are for whole clusters: 1,170 requests/s on 16 CPUs is 73 per core, and 3,000 on 132 with long prompts is 23.
+The benchmark now uses the production settings and the GC threshold, and includes 1.79.1 as the stronger peer.

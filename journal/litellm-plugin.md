@@ -15,9 +15,13 @@ callback on the same object for headers. Only this option was built.
 - Wrong guess: that `metadata["model_group"]` names the group being routed. It stays the requested name in a fallback
   and behind an alias. The first version therefore left an alias of the routed group unrouted. A group with exactly the
   mapped models now counts as routed too.
-- The first version let unrestricted requests fall back to other groups. That cannot work: LiteLLM keeps the narrowed
-  list in the metadata and filters the next group by it ("No deployments left after routing-plugin filtering"). The
-  plug-in gets a copy of the metadata and cannot remove the key. It is a documented limit.
+- Fallbacks to other groups failed: LiteLLM keeps the narrowed list in the metadata and filters the next group by it
+  ("No deployments left after routing-plugin filtering"). We first took this for a limit, because the plug-in gets a copy
+  of the metadata and cannot remove the key. The copy is shallow, so the plug-in now overwrites the list in place. That
+  stale list had also been what kept a restricted request out of other groups, so the plug-in now refuses those itself.
+  `attempted_fallbacks` is still 0 in a fallback, so a fallback is recognized as a retry without any mapped candidate.
+- Without an entry under `callbacks`, the proxy never ran the hook that moves `fedrouter` to the metadata, so
+  `allowed_models` had no effect. The constructor now registers the callback.
 - A fallback runs on a shallow copy of the metadata, so the caller's dictionary kept the earlier signals. The plug-in
   now updates the earlier signals dictionary in place.
 - For the Responses API, plug-ins see `litellm_metadata` and not the caller's `metadata`, where `allowed_models` would be

@@ -18,3 +18,12 @@ hashes everything that changes a vector. The endpoint's address is left out, bec
 Truncation is by UTF-8 bytes, not by tokens, because the endpoint's tokenizer is unknown: 8,000 bytes cannot exceed
 8,192 tokens of a byte-level tokenizer. The `dimensions` parameter is not sent. Cutting and normalizing locally works
 with every server, and keeps the rule the same for all firms.
+
+## A real server
+
+llama.cpp's server with all-MiniLM-L6-v2 gave the local embedder's vectors (cosine 0.999998 or more), but answered 500
+to any text above 512 tokens, about 2,300 bytes of English. So under the default `max_bytes` every longer prompt failed,
+after 20 s of retries in a log. A lower default would rename every embedding space and waste OpenAI's 8,192 tokens.
+Instead a text that is refused for its length is halved until it fits. A batch is first split into single texts, so that
+a vector does not depend on its neighbours. Firms whose servers have different limits then embed different prefixes of
+long texts, in the same space. The messages of OpenAI, vLLM and Text Embeddings Inference are matched too, but were not run.

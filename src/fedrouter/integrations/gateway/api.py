@@ -12,10 +12,10 @@ from fedrouter.integrations.gateway.openapi import Model, ModelList, create_open
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.api import MAX_FEEDBACK_BODY_SIZE
-from fedrouter.router.http.application import Endpoint
+from fedrouter.router.http.application import Endpoint, find_endpoint
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
-from fedrouter.router.http.messages import HttpError, RequestHead, encode_reply
+from fedrouter.router.http.messages import RequestHead, encode_reply
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback
 from fedrouter.router.metrics import CONTENT_TYPE
@@ -53,12 +53,7 @@ class GatewayApi:
                 "the gateway does not support the Responses API; use POST /v1/chat/completions", "unsupported_endpoint"
             )
         path = _MODEL_PATH_PREFIX if head.path.startswith(_MODEL_PATH_PREFIX) else head.path
-        if path not in self._endpoints:
-            raise NotFoundError(f"unknown path, expected one of {b', '.join(self._endpoints).decode()}")
-        method, endpoint = self._endpoints[path]
-        if head.method != method:
-            raise HttpError(405, "method_not_allowed", f"expected {method.decode()}", b"Allow: %b\r\n" % method)
-        return endpoint
+        return find_endpoint(self._endpoints, head.method, path)
 
     def flush_replies(self) -> None:
         """The gateway defers no reply."""

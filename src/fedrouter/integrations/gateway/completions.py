@@ -18,12 +18,10 @@ from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
 from fedrouter.integrations.text_router import FIELD_NAME, DecisionReport, PreparedQuery, TextRouter
 from fedrouter.router.http.connection import HttpConnection
-from fedrouter.router.http.messages import RequestHead, convert_exception, encode_reply
+from fedrouter.router.http.messages import RequestHead, convert_exception, encode_head, encode_reply
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
-_STREAM_HEAD_START = (
-    b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncache-control: no-cache\r\nx-accel-buffering: no\r\n"
-)
+_STREAM_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
 # After [DONE], the upstream connection is reused if its reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
 
@@ -122,7 +120,8 @@ class _StreamWriter:
         self.connection = connection
         # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes.
         self._is_chunked = is_keep_alive
-        self._head = _STREAM_HEAD_START + header_lines + b"transfer-encoding: chunked\r\n" * is_keep_alive + b"\r\n"
+        header_lines += _STREAM_HEADER_LINES + b"transfer-encoding: chunked\r\n" * is_keep_alive
+        self._head = encode_head(200, b"text/event-stream", int(time.time())) + header_lines + b"\r\n"
 
     def write(self, content: bytes, is_last: bool = False) -> None:
         """`content` must not be empty."""
