@@ -114,23 +114,26 @@ Time per decision in a batch, on one core of a loaded machine (median of 15 alte
 | 2,048 | 12 | 3.17 | 2.2 MB |
 
 Merging lets the data choose: about 410 regions for 384 topics, and 850 with 600 rare topics added. It is faster
-and, except on `flat`, 10% to 17% better than not merging. The limit of 1,024 seeds costs the rare-topics world 13% against 2,048, but the
-build's clustering time is linear in it, and the build has a budget of 5 s.
+and, except on `flat`, 10% to 17% better than not merging. The build's clustering time is linear in the limit, and the
+build has a budget of 5 s.
+
+In the ablation above, the limit of 1,024 costs the rare-topics world 13% against 2,048 (5.79 against 5.03), while
+`benchmarks.alternatives.region_count` later gave 1.6% (5.14 against 5.06). The ablation predates the search for missed
+topics, which finds the topics that the extra seeds used to find. Rerun with three clustering seeds, the two limits give
+5.26 and 4.58 without the search (+15%), and 4.68 and 4.57 with it (+2.3%).
 
 One pass of four k-means iterations spends most centers on busy topics. Seeding, merging, seeding again and one
 iteration gained 6% on rare topics with fewer passes over the data. `small-topics.md` covers the topics that this still misses.
 
 ## What failed or was left
 
-- **Variation that is not linear.** On the `nonlinear` family we reach 0.0102 at full size. A per-area linear model
-  fitted to the ground truth with the true topics reaches 0.0099, so no estimator of this table format can meet the
-  target there. 2,000 unmerged regions gave 0.0103. Quadratic features would need a new kernel; we estimated their
-  signal in centroids at a third to a tenth of the linear one's, and did not build them.
-  Smaller regions, each with its slopes, do not help either. At one twentieth, 1,000 times the regret is 11.2 with 426
-  regions, 11.6 with 1,552 (no whitening, little merging), and 12.0 with 1,955 and 200 slope groups.
+- **Variation that is not linear.** On the `nonlinear` family, linear terms reach 0.0102 at full size, and a per-area
+  linear model fitted to the ground truth 0.0099. 2,000 unmerged regions gave 0.0103. At one twentieth, 1,000 times the
+  regret is 11.2 with 426 regions, 11.6 with 1,552 (no whitening, little merging), and 12.0 with 1,955 and 200 slope
+  groups. We first judged the quadratic signal in centroids too weak to use; `curvature.md` shows that it is not.
 - **Ten incremental rounds** lose regret in the summaries, not in the warm start. At one twentieth, one round, a cold
   build from the tenth summaries and ten chained builds give 1.45, 1.89 and 2.04 on `flat`, and 5.26, 5.66 and 5.59 on
-  `anisotropic` (every eighth firm scored). We left the builder unchanged.
+  `anisotropic` (every eighth firm scored). See `incremental-rounds.md`.
 - **Shrinking the covariance toward a factor model** (rank 1 or 2) instead of equal correlations: no change beyond
   noise. Strong shrinkage gains 10% on `flat` at 36 firms and costs RouterBench 0.001, so we kept it weak.
 - **A margin proportional to the variance** instead of the standard deviation: 1%, within noise.
