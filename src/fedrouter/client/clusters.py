@@ -9,6 +9,7 @@ from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
+from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.encoding import Assignment, CenterAssigner
@@ -52,15 +53,16 @@ class ClusterSet:
         self._has_fitted = False
         self._rng = np.random.default_rng(ledger.queries.count)
 
-    def assign_queries(self, embeddings: Array, indices: NDArray[np.intp], proposal: Proposal | None) -> Array:
-        """Add the queries at `indices` to their clusters, and return the permanent cluster IDs."""
+    def assign_queries(
+        self, embeddings: Array, indices: NDArray[np.intp], query_indices: Array, proposal: Proposal | None
+    ) -> None:
+        """Add the queries with `embeddings[indices]` to their clusters, and record their permanent cluster IDs."""
         old_mass = self._masses.sum()
         total_mass, target_count = old_mass + len(indices), self._get_target_count(old_mass)
         if not len(self._masses):
             labels = self._fit_clusters(embeddings, indices, None)
         else:
-            centers = self._sums / self._masses[:, None]
-            self.assigner = self.assigner or self._create_assigner(centers)
+            self.assigner = self.assigner or self._create_assigner(self._sums / self._masses[:, None])
             if not proposal or proposal.assignment.assigner is not self.assigner:
                 assignment = self.assigner.assign_rows(embeddings, indices, self._executor)
                 proposal = create_proposal(embeddings, indices, assignment)
@@ -69,15 +71,14 @@ class ClusterSet:
             if (
                 (has_doubled and not self._has_fitted)
                 or self._get_target_count(total_mass) > 1.05 * target_count
-                or has_new_topic(proposal.outliers, centers, self._masses, has_room=len(centers) < target_count)
+                or has_new_topic(*proposal.outliers, self._sums, self._masses, len(self._masses) < target_count)
             ):
                 labels = self._fit_clusters(embeddings, indices, distances)
             else:
-                self._sums, self._masses = self._add_totals(proposal.assignment)
+                self._sums, self._masses = proposal.assignment.add_totals(self._sums, self._masses)
                 if has_doubled:
                     self.assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
-        # Any ID that maps to a cluster's index identifies it.
-        return np.unique(self._ledger.cluster_indices.values, return_index=True)[1][labels]
+        _set_cluster_ids(self._ledger.queries.values, query_indices, labels, self._ledger.cluster_indices.values)
 
     def save_clusters(self, *, enforce_floor: bool = False) -> None:
         """Merge the clusters that are empty or violate a limit that has changed, and store the result."""
@@ -133,17 +134,10 @@ class ClusterSet:
         """Return labels, squared distances, sums and masses, without the new centers that attracted no row."""
         for _ in range(1 if self._has_fitted else _FIRST_FIT_ITERATION_COUNT):
             assignment = self._create_assigner(centers).assign_rows(embeddings, indices, self._executor)
-            sums, masses = self._add_totals(assignment)
+            sums, masses = assignment.add_totals(self._sums, self._masses)
             is_used = masses > 0
             centers = sums[is_used] / masses[is_used, None]
         return (np.cumsum(is_used) - 1)[assignment.labels], assignment.distances, sums[is_used], masses[is_used]
-
-    def _add_totals(self, assignment: Assignment) -> tuple[Array, Array]:
-        """Return the sums and masses with the assigned rows. The leading centers are the current clusters."""
-        sums, masses = assignment.compute_totals()
-        sums[: len(self._sums)] += self._sums
-        masses[: len(self._masses)] += self._masses
-        return sums, masses
 
     def _create_seeds(self, embeddings: Array, indices: Array, priorities: Array, seed_count: int) -> Array:
         """Return the centers of clusters among the rows of the highest priority."""
@@ -167,6 +161,16 @@ class ClusterSet:
 def create_proposal(embeddings: Array, indices: NDArray[np.intp], assignment: Assignment) -> Proposal:
     """`assignment` is that of `embeddings[indices]`."""
     return Proposal(assignment, cluster_outliers(embeddings, indices, assignment.distances))
+
+
+@njit(cache=True)
+def _set_cluster_ids(queries: Array, query_indices: Array, labels: Array, cluster_indices: Array) -> None:
+    """Any ID that maps to a cluster's index identifies it. This takes the lowest."""
+    cluster_ids = np.empty(len(cluster_indices), np.int32)
+    for cluster_id in range(len(cluster_indices) - 1, -1, -1):
+        cluster_ids[cluster_indices[cluster_id]] = cluster_id
+    for position in range(len(query_indices)):
+        queries[query_indices[position]].cluster = cluster_ids[labels[position]]
 
 
 def _sum_by_target(values: Array, targets: Array) -> Array:

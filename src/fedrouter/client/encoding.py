@@ -4,7 +4,7 @@ import hashlib
 import itertools
 from collections.abc import Iterator
 from concurrent.futures import Executor
-from functools import cache
+from functools import cache, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from fedrouter.client import encoding_kernels as kernels
 from fedrouter.client.encoding_kernels import SCORE_SCALE, Centers
 from fedrouter.client.int8_product import NO_PRODUCT, Int8Product
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array
-from fedrouter.client.log_source import DeferredEmbeddings
+from fedrouter.client.log_source import DeferredEmbeddings, FileRows
 from fedrouter.client.ordered_tasks import map_row_ranges
 from fedrouter.client.windows import EmbeddingPart
 from fedrouter.errors import InvalidLogError
@@ -27,6 +27,7 @@ _MAX_WEIGHT = 63
 _ORIGIN_SAMPLE_SIZE = 1024
 # The rows of one task, when threads share a window.
 _TASK_ROW_COUNT = 4096
+_NO_FILE_ROWS = FileRows(-1, np.empty(0, np.int64))
 _NO_CENTERS: Centers = (NO_PRODUCT, np.float32(0), np.empty(0, np.float32))
 
 
@@ -46,9 +47,9 @@ class Assignment(NamedTuple):
         kernels.add_rows(sums, embeddings, other_indices, self.labels[other_indices], -1)
         return Assignment(self.assigner, self.labels[indices], self.distances[indices], sums)
 
-    def compute_totals(self) -> tuple[Array, Array]:
-        """Return each center's sum of unit embeddings and number of rows."""
-        return self.sums / FIXED_POINT_SCALE, np.bincount(self.labels, minlength=len(self.sums)).astype(np.float64)
+    def add_totals(self, sums: Array, masses: Array) -> tuple[Array, Array]:
+        """Return each center's sum of unit embeddings and number of rows, given earlier ones of the leading centers."""
+        return kernels.add_totals(self.sums, self.labels, sums, masses)
 
 
 class EncodedRows(NamedTuple):
@@ -57,12 +58,13 @@ class EncodedRows(NamedTuple):
     assignment: Assignment | None
 
 
-def _read_tiles(part: EmbeddingPart) -> Iterator[NDArray[np.float32]]:
-    for values in part.read_tiles(part.rows) if isinstance(part, DeferredEmbeddings) else [part]:
+def _read_tiles(part: EmbeddingPart, *, may_locate: bool) -> Iterator[tuple[Array, FileRows]]:
+    """Yield the arguments of `kernels.encode_rows`, of which one is empty."""
+    for tile in part.read_tiles(part.rows, may_locate=may_locate) if isinstance(part, DeferredEmbeddings) else [part]:
         # One array type for writable and read-only input, so that Numba compiles the kernel once.
-        tile = np.ascontiguousarray(values, np.float32).view()
-        tile.flags.writeable = False
-        yield tile
+        values = np.ascontiguousarray(np.empty((0, 0)) if isinstance(tile, FileRows) else tile, np.float32).view()
+        values.flags.writeable = False
+        yield values, tile if isinstance(tile, FileRows) else _NO_FILE_ROWS
 
 
 def _allocate_assignment(row_count: int, center_count: int, dimension: int) -> kernels.AssignmentArrays:
@@ -74,7 +76,8 @@ def compute_origin(parts: list[EmbeddingPart]) -> NDArray[np.int16]:
     starts = np.cumsum([0, *map(len, parts)])
     step = 1 + starts[-1] // _ORIGIN_SAMPLE_SIZE
     sampled_parts = (part[-start % step :: step] for part, start in zip(parts, starts, strict=False))
-    sample = np.concatenate([tile.astype(np.float64) for part in sampled_parts for tile in _read_tiles(part)])
+    tiles = (tile for part in sampled_parts for tile in _read_tiles(part, may_locate=False))
+    sample = np.concatenate([values.astype(np.float64) for values, _ in tiles])
     norms = np.linalg.norm(sample, axis=1, keepdims=True)
     # Encoding reports an invalid row with its location.
     mean = np.divide(sample, norms, np.zeros_like(sample), where=(norms > 0) & np.isfinite(norms)).mean(axis=0)
@@ -102,22 +105,25 @@ class RowEncoder:
         *starts, row_count = itertools.accumulate(map(len, parts), initial=0)
         labels, distances, sums = _allocate_assignment(row_count, len(centers[2]), len(self._origin))
 
-        def encode_part(part: EmbeddingPart, start: int) -> Array:
-            end, own_sums = start, np.zeros_like(sums) if executor else sums
-            for values in _read_tiles(part):
-                rows = slice(end, end + len(values))
+        def encode_part(part: EmbeddingPart, start: int, may_locate: bool = True) -> Array:
+            end, own_sums = start, np.zeros(sums.shape, sums.dtype)
+            for values, file_rows in _read_tiles(part, may_locate=may_locate):
+                rows = slice(end, end + len(values) + len(file_rows.offsets))
                 outputs = (self._embeddings[rows], self._signatures[rows]), (labels[rows], distances[rows], own_sums)
-                invalid_row = kernels.encode_rows(values, self._origin, self._projection.handle, centers, *outputs)
+                invalid_row = kernels.encode_rows(
+                    values, file_rows, self._origin, self._projection.handle, centers, *outputs
+                )
                 if invalid_row != NO_INDEX:
+                    if not len(values):
+                        # The reader reports the cause of a failed read, and the values tell why a row is invalid.
+                        return encode_part(part, start, may_locate=False)
                     if isinstance(part, DeferredEmbeddings):
                         raise part.create_error(part.rows[end - start + invalid_row], values[invalid_row])
                     raise InvalidLogError("the log source yielded an embedding that is zero or not finite")
                 end = rows.stop
             return own_sums
 
-        for own_sums in (executor.map if executor and len(parts) > 1 else map)(encode_part, parts, starts):
-            if own_sums is not sums:
-                sums += own_sums
+        sums = reduce(np.add, (executor.map if executor and len(parts) > 1 else map)(encode_part, parts, starts))
         assignment = Assignment(assigner, labels, distances, sums) if assigner else None
         return EncodedRows(self._embeddings[:row_count], self._signatures[:row_count], assignment)
 

@@ -3,6 +3,7 @@
 import numpy as np
 from numba import njit
 
+from fedrouter.client.file_reads import read_rows
 from fedrouter.client.int8_product import ProductHandle, multiply_rows
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
@@ -30,7 +31,8 @@ AssignmentArrays = tuple[Array, Array, Array]
 
 @njit(cache=True, nogil=True)
 def encode_rows(
-    source: Array,
+    values: Array,
+    file_rows: tuple[int, Array],
     origin: Array,
     projection: ProductHandle,
     centers: Centers,
@@ -39,15 +41,20 @@ def encode_rows(
 ) -> int:
     """Fill the fixed-point embeddings and the signatures in `outputs`, and `assignment` if there are `centers`.
 
-    Returns NO_INDEX, or the first row that is zero or not finite.
+    The rows are `values`, or else `file_rows`. Returns NO_INDEX, or a row that is unreadable, zero or not finite.
     """
     embeddings, signatures = outputs
     labels, distances, sums = assignment
-    tile, products = _allocate_scratch(source.shape[1])
-    bit_count, indices = 64 * signatures.shape[1], np.arange(len(source))
-    for start in range(0, len(source), _TILE_ROW_COUNT):
-        end = min(start + _TILE_ROW_COUNT, len(source))
-        invalid_row = _normalize_rows(source[start:end], origin, embeddings[start:end], tile)
+    descriptor, offsets = file_rows
+    tile, products = _allocate_scratch(len(origin))
+    file_values = np.empty((_TILE_ROW_COUNT, len(origin)), np.float32)
+    bit_count, indices = 64 * signatures.shape[1], np.arange(len(embeddings))
+    for start in range(0, len(embeddings), _TILE_ROW_COUNT):
+        end = min(start + _TILE_ROW_COUNT, len(embeddings))
+        if not read_rows(descriptor, offsets[start:end], file_values):
+            return start
+        source = values[start:end] if len(values) else file_values[: end - start]
+        invalid_row = _normalize_rows(source, origin, embeddings[start:end], tile)
         if invalid_row != NO_INDEX:
             return start + invalid_row
         projections = products[: (end - start) * bit_count]
@@ -174,3 +181,19 @@ def add_rows(sums: Array, embeddings: Array, indices: Array, labels: Array, sign
         label, row = np.uint64(labels[position]), np.uint64(indices[position])
         for column in range(embeddings.shape[1]):
             sums[label, column] += sign * embeddings[row, column]
+
+
+@njit(cache=True)
+def add_totals(fixed_point_sums: Array, labels: Array, old_sums: Array, old_masses: Array) -> tuple[Array, Array]:
+    sums: Array = np.empty(fixed_point_sums.shape)
+    masses = np.zeros(len(sums))
+    for label in labels:
+        masses[label] += 1
+    for center in range(len(sums)):
+        for column in range(sums.shape[1]):
+            sums[center, column] = fixed_point_sums[center, column] / FIXED_POINT_SCALE
+        if center < len(old_sums):
+            masses[center] += old_masses[center]
+            for column in range(sums.shape[1]):
+                sums[center, column] += old_sums[center, column]
+    return sums, masses

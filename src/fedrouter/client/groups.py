@@ -3,7 +3,7 @@
 import numpy as np
 from numba import njit
 
-from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, WAITING, Array, Ledger
+from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, WAITING, Array, GrowableArray, Ledger
 from fedrouter.client.near_copies import compute_max_copy_distance, find_group_copies
 
 # Just below 0.99, so that rounding the stored mean cannot cross it.
@@ -12,47 +12,54 @@ MAX_MEMBER_COSINE = 0.9899
 _MAX_GROWTH_FACTOR = 4
 
 
-def freeze_groups(
-    ledger: Ledger,
-    cluster_indices: Array,
-    embeddings: Array,
-    row_indices: Array,
-    query_indices: Array,
-    min_size: int,
-    *,
-    is_final: bool,
-) -> None:
-    """Group the waiting queries and then `query_indices`, whose embeddings are `embeddings[row_indices]`.
+class GroupCutter:
+    """Groups a ledger's waiting queries together with those of each window."""
 
-    Until `is_final`, at least `min_size` queries of a cluster keep waiting, so that its last group can take them all.
-    """
-    queries, waiting_embeddings = ledger.queries.values, ledger.waiting_embeddings.values
-    members = np.concatenate([ledger.waiting_queries.values, query_indices])
-    # A negative source -1 - i is waiting embedding i.
-    sources = np.concatenate([-1 - np.arange(len(waiting_embeddings)), row_indices])
-    groups, means = ledger.groups, ledger.group_means
-    for array in (groups, means):
-        array.reserve(len(members) // min_size)
-    groups.count, waiting = _cut_groups(
-        (queries, cluster_indices, groups.buffer, means.buffer, groups.count),
-        (members, sources, embeddings, waiting_embeddings),
-        (ledger.signatures.values, ledger.origin.values),
-        min_size,
-        is_final,
-    )
-    means.count = groups.count
-    # In log order across clusters, because clusters may merge before these queries are grouped.
-    waiting = waiting[np.argsort(members[waiting])]
-    gathered = np.empty((len(waiting), embeddings.shape[1]), np.int16)
-    _gather_rows(embeddings, waiting_embeddings, sources[waiting], gathered)
-    ledger.waiting_queries.replace(members[waiting])
-    ledger.waiting_embeddings.replace(gathered)
+    def __init__(self, ledger: Ledger, min_size: int, min_time_seconds: int = 0) -> None:
+        self._ledger, self._limits = ledger, (min_size, min_time_seconds)
+        self._spare = GrowableArray(np.int16, ledger.waiting_embeddings.buffer.shape[1:])
 
+    def add_queries(self, cluster_indices: Array, embeddings: Array, row_indices: Array, query_indices: Array) -> None:
+        """Add those of the queries with `embeddings[row_indices]` that are in no group, not waiting and not too old.
 
-def freeze_waiting_queries(ledger: Ledger, min_size: int) -> None:
-    """End a pass: group the waiting queries of every cluster that has enough."""
-    no_embeddings, no_rows = ledger.waiting_embeddings.values[:0], np.zeros(0, np.intp)
-    freeze_groups(ledger, ledger.cluster_indices.values, no_embeddings, no_rows, no_rows, min_size, is_final=True)
+        At least `min_size` queries of a cluster keep waiting, so that its last group can take them all.
+        """
+        self._freeze_groups(cluster_indices, (embeddings, row_indices, query_indices), is_final=False)
+
+    def finish_pass(self) -> None:
+        """Group the waiting queries of every cluster that has enough."""
+        no_embeddings, no_rows = self._spare.values, np.zeros(0, np.intp)
+        self._freeze_groups(self._ledger.cluster_indices.values, (no_embeddings, no_rows, no_rows), is_final=True)
+
+    def _freeze_groups(self, cluster_indices: Array, window: tuple[Array, Array, Array], *, is_final: bool) -> None:
+        ledger, (min_size, min_time_seconds) = self._ledger, self._limits
+        queries, groups, means, waiting = (
+            ledger.queries.values,
+            ledger.groups,
+            ledger.group_means,
+            ledger.waiting_embeddings,
+        )
+        members, sources = _list_members(queries, ledger.waiting_queries.values, *window[1:], min_time_seconds)
+        if len(members) == waiting.count and not is_final:
+            return
+        for array in (groups, means):
+            array.reserve(len(members) // min_size)
+        groups.count, waiting_queries, waiting_sources, is_sorted = _cut_groups(
+            (queries, cluster_indices, groups.buffer, means.buffer, groups.count),
+            (members, sources, window[0], waiting.values),
+            (ledger.signatures.values, ledger.origin.values),
+            min_size,
+            is_final,
+        )
+        means.count = groups.count
+        if not is_sorted:
+            # In log order across clusters, because clusters may merge before these queries are grouped.
+            order = np.argsort(waiting_queries)
+            waiting_queries, waiting_sources = waiting_queries[order], waiting_sources[order]
+        self._spare.reserve(len(waiting_queries))
+        _gather_rows(window[0], waiting.values, waiting_sources, self._spare.buffer)
+        waiting.buffer, waiting.count, self._spare.buffer = self._spare.buffer, len(waiting_queries), waiting.buffer
+        ledger.waiting_queries.replace(waiting_queries)
 
 
 def sum_groups(ledger: Ledger, group_indices: Array, labels: Array) -> Array:
@@ -69,6 +76,22 @@ def _add_groups(sums: Array, groups: Array, means: Array, indices: Array, labels
         size = groups[index].size
         for column in range(means.shape[1]):
             sums[label, column] += np.int64(size) * means[index, column]
+
+
+@njit(cache=True)
+def _list_members(
+    queries: Array, waiting_queries: Array, row_indices: Array, query_indices: Array, min_time_seconds: int
+) -> tuple[Array, Array]:
+    """Return the queries to group and the sources of their embeddings: a row, or -1 - i for waiting embedding i."""
+    count = len(waiting_queries)
+    members, sources = np.empty(count + len(row_indices), np.int32), np.empty(count + len(row_indices), np.int32)
+    for position in range(count):
+        members[position], sources[position] = waiting_queries[position], -1 - position
+    for position in range(len(row_indices)):
+        query = queries[query_indices[position]]
+        members[count], sources[count] = query_indices[position], row_indices[position]
+        count += query.group == NO_INDEX and query.time_seconds >= min_time_seconds
+    return members[:count], sources[:count]
 
 
 @njit(cache=True, nogil=True)
@@ -128,10 +151,10 @@ def _cut_groups(
     identity: tuple[Array, Array],
     min_size: int,
     is_final: bool,
-) -> tuple[int, Array]:
+) -> tuple[int, Array, Array, bool]:
     """Append groups and set each member's `group`, to NO_INDEX for one that a full run shed.
 
-    Returns the new group count and the positions of the members that wait.
+    Returns the new group count and the members that wait, with their sources and whether they ascend.
     """
     queries, cluster_indices, groups, means, group_count = state
     members, sources, embeddings, waiting_embeddings = candidates
@@ -141,7 +164,7 @@ def _cut_groups(
         queries[query].group = WAITING
     max_size = _MAX_GROWTH_FACTOR * min_size
     run, is_close = np.empty(max_size + 2 * min_size, np.int64), np.empty(max_size + 2 * min_size, np.bool_)
-    run_sources, mean = np.empty(len(run), np.int64), np.empty(means.shape[1], np.float32)
+    run_sources, mean = np.empty(len(run), np.int32), np.empty(means.shape[1], np.float32)
     rows = np.empty((min(len(run), len(members)), len(mean)), np.int16)
     for cluster in range(len(offsets) - 1):
         position, end, size = offsets[cluster], offsets[cluster + 1], 0
@@ -186,4 +209,9 @@ def _cut_groups(
     for position in range(len(members)):
         order[waiting_count] = position
         waiting_count += queries[members[position]].group == WAITING
-    return group_count, order[:waiting_count]
+    waiting_queries, waiting_sources = np.empty(waiting_count, np.int32), np.empty(waiting_count, np.int32)
+    is_sorted = True
+    for index in range(waiting_count):
+        waiting_queries[index], waiting_sources[index] = members[order[index]], sources[order[index]]
+        is_sorted &= index == 0 or waiting_queries[index - 1] < waiting_queries[index]
+    return group_count, waiting_queries, waiting_sources, is_sorted

@@ -5,19 +5,19 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import closing
 from functools import cache
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
 from fedrouter.client.clusters import ClusterSet, create_proposal
-from fedrouter.client.encoding import EncodedRows, RowEncoder, compute_origin
-from fedrouter.client.groups import freeze_groups, freeze_waiting_queries
-from fedrouter.client.ledger import NO_INDEX, Array, GrowableArray, Ledger
+from fedrouter.client.encoding import RowEncoder, compute_origin
+from fedrouter.client.groups import GroupCutter
+from fedrouter.client.ledger import Array, GrowableArray, Ledger
 from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.client.ordered_tasks import Ticket, map_ordered_tasks
 from fedrouter.client.query_index import QueryIndex
-from fedrouter.client.registration import find_first_rows, find_present_queries, register_rows
+from fedrouter.client.registration import Candidates, find_present_queries, register_rows, select_candidates
 from fedrouter.client.retirement import erase_frozen_sums
 from fedrouter.client.segments import read_changed_segments
 from fedrouter.client.settings import ReleaseSettings
@@ -69,14 +69,6 @@ def _get_thread_pool_controller() -> Any:
     return ThreadpoolController()
 
 
-class _Candidates(NamedTuple):
-    """The first row of each query in a window that was not barred when the window was registered."""
-
-    row_indices: Array
-    query_indices: Array
-    is_new: Array
-
-
 class _Ingestion:
     """Each thread takes a whole window from its file to its groups, through three sections in log order.
 
@@ -95,13 +87,14 @@ class _Ingestion:
         executor: Executor | None,
         bar_queries: bool,
     ) -> None:
-        self._ledger, self._pool, self._settings, self._now_ms = ledger, pool, settings, now_ms
+        self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
         self._bar_queries, self._executor, self._thread_state = bar_queries, executor, threading.local()
         self._window_row_count = get_window_row_count(ledger.group_means.buffer.shape[1])
-        self._min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
+        min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
         self._clusters = ClusterSet(ledger, settings, executor)
+        self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._expects_new_rows = True
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
@@ -111,7 +104,7 @@ class _Ingestion:
         ledger.group_means.reserve(total_row_count // settings.min_centroid_size - ledger.group_means.count)
         # A waiting query without a kept row may have left the log. If not, this pass reads it again.
         waiting = ledger.waiting_queries.values
-        is_expired = ledger.queries.values["time_seconds"][waiting] < self._min_time_seconds
+        is_expired = ledger.queries.values["time_seconds"][waiting] < min_time_seconds
         ledger.drop_waiting_queries(is_missing[waiting] | is_expired)
 
     def read_windows(self, batches: Iterator[LogBatch]) -> Iterator[Window]:
@@ -136,7 +129,7 @@ class _Ingestion:
             candidates, row_count = self._register_window(window, rows.signatures), ledger.rows.count
             for array in (ledger.signatures, ledger.rows, ledger.query_ids, ledger.clients_and_matters):
                 array.mark_settled()
-        new_rows = candidates.row_indices[candidates.is_new]
+        new_rows = candidates.new_row_indices
         self._expects_new_rows, proposal = 2 * len(new_rows) > len(rows.embeddings), None
         if len(new_rows) and (assigner := self._clusters.assigner):
             if rows.assignment and rows.assignment.assigner is assigner:
@@ -146,40 +139,28 @@ class _Ingestion:
             proposal = create_proposal(rows.embeddings, new_rows, assignment)
         with ticket.enter_section(_CLUSTERING):
             if len(new_rows):
-                clusters = self._clusters.assign_queries(rows.embeddings, new_rows, proposal)
-                ledger.queries.values["cluster"][candidates.query_indices[candidates.is_new]] = clusters
+                self._clusters.assign_queries(rows.embeddings, new_rows, candidates.new_query_indices, proposal)
             cluster_indices = ledger.cluster_indices.values.copy()
         with ticket.enter_section(_GROUPING):
-            self._group_queries(rows, candidates, cluster_indices)
+            self._groups.add_queries(cluster_indices, rows.embeddings, candidates.row_indices, candidates.query_indices)
             ledger.group_means.mark_settled()
         return row_count
 
-    def _register_window(self, window: Window, signatures: Array) -> _Candidates:
+    def _register_window(self, window: Window, signatures: Array) -> Candidates:
         ledger = self._ledger
         query_indices = self._index.identify_rows(signatures, window.query_id_hashes)
         is_new = self._append_rows(window, query_indices)
         self._append_identifiers(window, query_indices, is_new)
         if self._bar_queries:
             ledger.queries.values["is_barred"][query_indices] = True
-        row_indices = find_first_rows(ledger, query_indices, is_new)
-        return _Candidates(row_indices, query_indices[row_indices].astype(np.intp), is_new[row_indices])
-
-    def _group_queries(self, rows: EncodedRows, candidates: _Candidates, cluster_indices: Array) -> None:
-        row_indices, members, _ = candidates
-        queries, min_size = self._ledger.queries.values, self._settings.min_centroid_size
-        is_eligible = queries["group"][members] == NO_INDEX
-        if self._min_time_seconds:
-            is_eligible &= queries["time_seconds"][members] >= self._min_time_seconds
-        if is_eligible.any():
-            selection = (rows.embeddings, row_indices[is_eligible], members[is_eligible])
-            freeze_groups(self._ledger, cluster_indices, *selection, min_size, is_final=False)
+        return select_candidates(ledger, query_indices, is_new)
 
     def finish_pass(self) -> None:
         ledger = self._ledger
         if self._erased_queries:
             erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
         self._clusters.save_clusters()
-        freeze_waiting_queries(ledger, self._settings.min_centroid_size)
+        self._groups.finish_pass()
         ledger.queries.mark_settled()
         if self._repeated_queries:
             is_repeated = np.zeros(ledger.queries.count, np.bool_)

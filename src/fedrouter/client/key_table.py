@@ -1,10 +1,13 @@
 """The hash table of `query_index`, from the words of signatures and the hashes of query IDs to queries."""
 
+from concurrent.futures import Executor
+
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array
+from fedrouter.client.ordered_tasks import map_row_ranges
 from fedrouter.client.signature_search import compute_distance
 
 # About cosine 0.997.
@@ -26,13 +29,15 @@ _BUCKET_SIZE = 8
 _FILTER_INDEX_BIT_COUNT = 16
 NO_FILTER = ~np.zeros(2**_FILTER_INDEX_BIT_COUNT, np.uint64)
 _BLOCK_ROW_COUNT = 64
+_TASK_SLOT_COUNT = 1 << 20
 
 
-def allocate_table(entry_count: int) -> NDArray[np.uint64]:
+def allocate_table(entry_count: int, executor: Executor | None) -> NDArray[np.uint64]:
     """Return empty buckets for `entry_count` entries, aligned to cache lines."""
     bucket_count = int(entry_count / MAX_LOAD_FACTOR) // _BUCKET_SIZE + 2
     # With `np.zeros`, a page that is read before it is written takes two faults.
-    slots = np.full((bucket_count + 1) * _BUCKET_SIZE, 0, np.uint64)
+    slots = np.empty((bucket_count + 1) * _BUCKET_SIZE, np.uint64)
+    map_row_ranges(lambda rows: slots[rows].fill(0), len(slots), _TASK_SLOT_COUNT, executor)
     return slots[-slots.ctypes.data // slots.itemsize % _BUCKET_SIZE :][: bucket_count * _BUCKET_SIZE]
 
 

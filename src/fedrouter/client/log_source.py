@@ -4,7 +4,7 @@ import re
 import unicodedata
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, Literal, Protocol, Self, runtime_checkable
+from typing import Any, Literal, NamedTuple, Protocol, Self, runtime_checkable
 
 import numpy as np
 import xxhash
@@ -30,6 +30,19 @@ def hash_identifier(kind: IdentifierKind, value: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1
 
 
+class FileRows(NamedTuple):
+    """Rows that an open file holds as plain float32 values, each at one of `offsets`."""
+
+    descriptor: int
+    offsets: NDArray[np.int64]
+
+
+class TileReader(Protocol):
+    def __call__(self, rows: NDArray[np.intp], *, may_locate: bool) -> Iterator[NDArray[np.float32] | FileRows]:
+        """Yield `rows` in consecutive tiles, each valid until the next. FileRows are yielded only if `may_locate`."""
+        ...
+
+
 @dataclass(frozen=True, repr=False)
 class DeferredEmbeddings:
     """The ascending `rows` of a matrix that is still in its file. Their values have not been validated.
@@ -38,8 +51,7 @@ class DeferredEmbeddings:
     """
 
     rows: NDArray[np.intp]
-    # Yields the given rows as consecutive tiles. A tile is valid until the next one is read.
-    read_tiles: Callable[[NDArray[np.intp]], Iterator[NDArray[np.float32]]]
+    read_tiles: TileReader
     # Returns the error for a row, given its values, which are not finite or all zero.
     create_error: Callable[[int, NDArray[np.float32]], Exception]
 

@@ -43,8 +43,9 @@ class QueryIndex:
         known = self._ledger.signatures
         if known.count + len(signatures) > MAX_QUERY_COUNT:
             raise InputTooLargeError(f"the ledger has query_count={known.count}, expected <= {MAX_QUERY_COUNT}")
+        keys_per_row = SIGNATURE_WORD_COUNT + (id_hashes is not None and bool(id_hashes.any()))
         id_hashes = np.zeros(len(signatures), np.uint64) if id_hashes is None else id_hashes
-        table = self._prepare_table(signatures, id_hashes)
+        table = self._prepare_table(signatures, id_hashes, keys_per_row)
         known.reserve(len(signatures))
         query_indices = np.full(len(signatures), NO_INDEX, np.int32)
         arguments = (table, known.buffer, known.count, signatures, id_hashes, query_indices)
@@ -55,24 +56,23 @@ class QueryIndex:
         self._entry_count += added_count
         return query_indices
 
-    def _prepare_table(self, signatures: Array, id_hashes: Array) -> Array:
+    def _prepare_table(self, signatures: Array, id_hashes: Array, keys_per_row: int) -> Array:
         """Return a table that has every known key of the rows, and room for their new ones."""
-        known_count, keys_per_row = self._ledger.signatures.count, SIGNATURE_WORD_COUNT + bool(id_hashes.any())
-        key_count = keys_per_row * len(signatures)
+        known_count, key_count = self._ledger.signatures.count, keys_per_row * len(signatures)
         is_small = known_count > 4 * len(signatures) and self._filtered_window_count < _MAX_FILTERED_WINDOW_COUNT
         # For a few new rows, scanning the ledger for their keys is ten times faster than indexing all of it.
         if is_small and not len(self._table):
             self._filtered_window_count += 1
             key_filter = key_table.create_filter(signatures, id_hashes)
             entries = np.concatenate(self._map_entries(np.asarray, key_filter, self._executor))
-            table = key_table.allocate_table(len(entries) + key_count)
+            table = key_table.allocate_table(len(entries) + key_count, None)
             key_table.insert_entries(table, entries)
             return table
         if self._entry_count + key_count > MAX_LOAD_FACTOR * len(self._table):
             stored_count = SIGNATURE_WORD_COUNT * known_count + self._ledger.query_ids.count
             expected_count = max(keys_per_row * self._expected_row_count, stored_count + stored_count // 2)
             del self._table
-            self._table = table = key_table.allocate_table(expected_count + key_count)
+            self._table = table = key_table.allocate_table(expected_count + key_count, self._executor)
             counts = self._map_entries(lambda part: key_table.insert_entries(table, part)[0], key_table.NO_FILTER, None)
             self._entry_count = sum(counts)
         return self._table

@@ -1,11 +1,22 @@
 """Appends the rows of a window to the ledger, with the queries and evaluations that they introduce."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger import NO_INDEX, Array, Ledger
 from fedrouter.client.windows import Window
+
+
+class Candidates(NamedTuple):
+    """The first row in a window of each query that is not barred, and those of them whose query is new."""
+
+    row_indices: Array
+    query_indices: Array
+    new_row_indices: Array
+    new_query_indices: Array
 
 
 def find_present_queries(ledger: Ledger) -> NDArray[np.bool_]:
@@ -36,15 +47,25 @@ def register_rows(ledger: Ledger, window: Window, query_indices: Array, now_ms: 
     return records, is_new
 
 
-def find_first_rows(ledger: Ledger, query_indices: Array, is_new: Array) -> NDArray[np.intp]:
-    """Return the index of the first row of each query that is not barred."""
-    is_selected = ledger.queries.values["is_barred"][query_indices] == 0
-    if len(repeats := np.flatnonzero(is_selected & ~is_new)):
-        is_selected[repeats] = False
-        # New queries have the highest indices.
-        repeats = repeats[query_indices[repeats] < ledger.queries.count - np.count_nonzero(is_new)]
-        is_selected[repeats[np.unique(query_indices[repeats], return_index=True)[1]]] = True
-    return np.flatnonzero(is_selected)
+def select_candidates(ledger: Ledger, query_indices: Array, is_new: Array) -> Candidates:
+    return Candidates(*_select_candidates(ledger.queries.values, query_indices, is_new))
+
+
+@njit(cache=True, nogil=True)
+def _select_candidates(queries: Array, query_indices: Array, is_new: Array) -> tuple[Array, Array, Array, Array]:
+    indices = np.empty((4, len(query_indices)), np.intp)
+    seen_bits = np.zeros(0 if is_new.all() else len(queries) // 8 + 1, np.uint8)
+    count = new_count = 0
+    for row in range(len(query_indices)):
+        query = query_indices[row]
+        if len(seen_bits):
+            if seen_bits[query >> 3] >> (query & 7) & 1:
+                continue
+            seen_bits[query >> 3] |= 1 << (query & 7)
+        if not queries[query].is_barred:
+            indices[0, count], indices[1, count], indices[2, new_count], indices[3, new_count] = row, query, row, query
+            count, new_count = count + 1, new_count + is_new[row]
+    return indices[0, :count], indices[1, :count], indices[2, :new_count], indices[3, :new_count]
 
 
 @njit(cache=True, nogil=True)

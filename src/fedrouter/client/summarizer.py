@@ -11,7 +11,7 @@ import numpy as np
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
 from fedrouter.client.clusters import ClusterSet
 from fedrouter.client.floor_increase import merge_released_sums, merge_small_sums
-from fedrouter.client.groups import freeze_waiting_queries, sum_groups
+from fedrouter.client.groups import GroupCutter, sum_groups
 from fedrouter.client.ingestion import ingest_log
 from fedrouter.client.ledger import FIXED_POINT_SCALE, Array, Ledger, LedgerHeader
 from fedrouter.client.ledger_store import LedgerStore
@@ -185,7 +185,7 @@ def _freeze_evidence(ledger: Ledger, settings: ReleaseSettings, min_time_ms: int
     masses = _update_cluster_masses(ledger, evidence)
     if masses[masses < settings.min_centroid_size].sum() > _MAX_STRANDED_SHARE * masses.sum():
         ClusterSet(ledger, settings, None).save_clusters(enforce_floor=True)
-        freeze_waiting_queries(ledger, settings.min_centroid_size)
+        GroupCutter(ledger, settings.min_centroid_size).finish_pass()
         freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
         evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
     if merge_small_sums(ledger, settings, evidence.is_group_live, evidence.is_cell_live):

@@ -14,6 +14,7 @@ _SAMPLE_SIZE, _CENTER_COUNT = 384, 16
 # Fixed draws keep the result independent of the thread that computes it.
 _DRAWS = np.random.default_rng(0).random(_CENTER_COUNT)
 _MIN_TOPIC_ROW_COUNT = 3
+_BISECTION_COUNT = 20
 
 
 class OutlierClusters(NamedTuple):
@@ -24,16 +25,10 @@ class OutlierClusters(NamedTuple):
 
 def cluster_outliers(embeddings: Array, indices: Array, distances: Array) -> OutlierClusters:
     """Cluster the fixed-point `embeddings[indices]` with the largest `distances`."""
-    sample = np.sort(np.argpartition(distances, max(len(indices) - _SAMPLE_SIZE, 0))[-_SAMPLE_SIZE:])
-    return OutlierClusters(*_fit_centers(embeddings, indices[sample], _DRAWS), float(distances[sample].max()))
+    return OutlierClusters(*_cluster_outliers(embeddings, indices, distances, _DRAWS))
 
 
-def has_new_topic(outliers: OutlierClusters, centers: Array, masses: Array, *, has_room: bool) -> bool:
-    """Return whether a cluster of outliers would remove more inertia than the cheapest merge adds."""
-    return _has_new_topic(*outliers, centers.astype(np.float32), masses, has_room)
-
-
-@njit(cache=True, fastmath=True, inline="always")
+@njit(cache=True, fastmath=True, forceinline=True)
 def _compute_squared_distance(first: Array, first_row: int, second: Array, second_row: int) -> np.float32:
     total = np.float32(0)
     for column in range(first.shape[1]):
@@ -42,7 +37,26 @@ def _compute_squared_distance(first: Array, first_row: int, second: Array, secon
     return total
 
 
-@njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+@njit(cache=True, nogil=True)
+def _cluster_outliers(embeddings: Array, indices: Array, distances: Array, draws: Array) -> tuple[Array, Array, float]:
+    # Bisect for the largest distance that _SAMPLE_SIZE rows reach. Squared distances of unit vectors are 0 to 4.
+    low, high = np.float32(-1), np.float32(5)
+    for _ in range(_BISECTION_COUNT):
+        middle, count = (low + high) / np.float32(2), np.int32(0)
+        for position in range(len(distances)):
+            count = np.int32(count + (distances[position] >= middle))
+        low, high = (middle, high) if count >= _SAMPLE_SIZE else (low, middle)
+    rows, count, max_distance = np.empty(_SAMPLE_SIZE, np.int64), np.int32(0), low
+    for lower, upper in ((high, np.float32(np.inf)), (low, high)):
+        for position in range(len(distances)):
+            if lower <= distances[position] < upper and count < _SAMPLE_SIZE:
+                rows[count], count = indices[position], np.int32(count + 1)
+                max_distance = max(max_distance, distances[position])
+    centers, row_counts = _fit_centers(embeddings, rows[:count], draws)
+    return centers, row_counts, float(max_distance)
+
+
+@njit(cache=True, fastmath=True, error_model="numpy")
 def _fit_centers(embeddings: Array, rows: Array, draws: Array) -> tuple[Array, Array]:
     """Run k-means++ with the uniform variates `draws`, then one Lloyd iteration. Return centers and row counts."""
     points = np.empty((len(rows), embeddings.shape[1]), np.float32)
@@ -82,9 +96,14 @@ def _average_points(points: Array, labels: Array, center_count: int) -> tuple[Ar
 
 
 @njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
-def _has_new_topic(
-    seeds: Array, row_counts: Array, max_distance: float, centers: Array, masses: Array, has_room: bool
+def has_new_topic(
+    seeds: Array, row_counts: Array, max_distance: float, sums: Array, masses: Array, has_room: bool
 ) -> bool:
+    """Return whether one of the OutlierClusters would remove more inertia than the cheapest merge adds."""
+    centers: Array = np.empty(sums.shape, np.float32)
+    for center in range(len(centers)):
+        for column in range(centers.shape[1]):
+            centers[center, column] = sums[center, column] / masses[center]
     gain = 0.0
     for seed in range(len(seeds)):
         if row_counts[seed] >= _MIN_TOPIC_ROW_COUNT:

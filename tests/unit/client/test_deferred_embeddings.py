@@ -1,12 +1,16 @@
 """Parquet embeddings that the encoding threads read, and the order of those threads."""
 
+import os
 import threading
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from fedrouter import summarize_log
 from fedrouter.client import ledger_store, windows
+from fedrouter.client.file_reads import read_rows
 from fedrouter.client.logs import parquet_pages
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.ordered_tasks import map_ordered_tasks
@@ -53,6 +57,42 @@ def test_invalid_embedding_is_located_and_leaves_no_state(tmp_path, index, value
     with pytest.raises(InvalidLogError, match=f"log.parquet:{index + 1}: embedding {cause}"):
         summarize_file(rows, tmp_path)
     assert not (tmp_path / "ledger").exists() and not list(tmp_path.glob("blocks/*"))
+
+
+def test_plain_pages_are_located_and_give_the_same_rows(tmp_path):
+    path = ROWS.write_parquet(
+        tmp_path / "log.parquet", data_page_size=8192, compression="none", data_page_version="2.0", use_dictionary=False
+    )
+    column, rows = parquet_pages.plan_column(path, pq.read_metadata(path), 0, 0), np.array([0, 1, 1, 700, 5000, 5899])
+    tiles = column.read_tiles(rows, may_locate=True, first_row=100)
+    descriptor, offsets = next(tiles)
+    values = np.empty((len(rows), 32), np.float32)
+    assert read_rows(descriptor, offsets, values)
+    np.testing.assert_array_equal(values, ROWS.embedding[rows + 100].astype(np.float32))
+
+
+def test_unequal_lengths_in_a_later_page_are_refused(tmp_path):
+    table = pq.read_table(ROWS.write_parquet(tmp_path / "log.parquet"))
+    offsets = np.arange(len(ROWS) + 1, dtype=np.int32) * 32
+    offsets[5000] += 1
+    table = table.set_column(0, "embedding", pa.ListArray.from_arrays(offsets, ROWS.embedding.astype("f4").ravel()))
+    pq.write_table(
+        table,
+        tmp_path / "log.parquet",
+        data_page_size=8192,
+        compression="none",
+        data_page_version="2.0",
+        use_dictionary=False,
+    )
+    with pytest.raises(InvalidLogError, match="different dimensions"):
+        summarize_log(tmp_path / "log.parquet", firm_id="firm", models=MODELS, state_directory=tmp_path)
+
+
+def test_file_that_is_truncated_during_the_pass_is_refused(tmp_path):
+    path = ROWS.write_parquet(tmp_path / "log.parquet", data_page_size=8192, use_dictionary=False)
+    settings = ReleaseSettings(thread_count=1, report_progress=lambda *_: os.truncate(path, 32 * 4 * 1100))
+    with pytest.raises(InvalidLogError, match="truncated"):
+        summarize_log(path, firm_id="firm", models=MODELS, state_directory=tmp_path, settings=settings)
 
 
 def test_invalid_embedding_is_skipped_if_the_config_allows_it(tmp_path):

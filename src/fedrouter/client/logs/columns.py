@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from pathlib import Path
@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fedrouter.client.log_source import TileReader
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
@@ -37,7 +38,7 @@ class RawBatch:
     row_numbers: NDArray[np.int64]
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)
-    read_embeddings: Callable[[NDArray[np.intp]], Iterator[NDArray[np.float32]]] | None = None
+    read_embeddings: TileReader | None = None
 
     @property
     def path(self) -> Path:

@@ -6,8 +6,9 @@ from typing import Any, NamedTuple
 
 import numba
 import numpy as np
-from numba import types
 from numpy.typing import NDArray
+
+from fedrouter.client.file_reads import read_bytes
 
 _MAX_HEADER_SIZE = 512
 _MAX_HEADERS_PER_CALL = 256
@@ -18,8 +19,6 @@ _FIELD_COUNT = 9
 # Types of Thrift's compact protocol.
 _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 1, 2, 4, 6, 8, 12
 _ABSENT = -1
-
-_pread: Any = types.ExternalFunction("pread", types.ssize_t(types.intc, types.uintp, types.size_t, types.int64))
 
 
 class Page(NamedTuple):
@@ -62,14 +61,10 @@ def _create_page(header: list[int], details: list[int]) -> Page | None:
 
 @numba.njit(cache=True, nogil=True)
 def _read_headers(descriptor: int, offset: int, end: int, fields: NDArray[np.int64]) -> int:
-    """Fill `fields` for consecutive pages, with the offset of each page's content as field 0. Return their count.
-
-    Reading from the kernel saves a release of the GIL per page.
-    """
+    """Fill `fields` for consecutive pages, with the offset of each page's content as field 0. Return their count."""
     content, count = np.empty(_MAX_HEADER_SIZE, np.uint8), 0
     while offset < end and count < len(fields):
-        read_size = _pread(descriptor, content.ctypes.data, len(content), offset)
-        header_size = _decode_header(content[: max(read_size, 0)], fields[count])
+        header_size = _decode_header(content[: read_bytes(descriptor, offset, content)], fields[count])
         if header_size == _ABSENT or not 0 < fields[count, 0, 3] < 2**31:
             break
         fields[count, 0, 0] = offset + header_size

@@ -16,10 +16,13 @@ from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any
 
+import numba
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fedrouter.client.file_reads import has_bytes_at
+from fedrouter.client.log_source import FileRows
 from fedrouter.client.logs.file_errors import translate_errors
 from fedrouter.client.logs.parquet_format import Page, decode_dictionary_values, decode_runs, read_page_headers
 from fedrouter.errors import InvalidLogError
@@ -56,20 +59,54 @@ class PagedColumn:
             pa.Array.from_buffers(pa.float32(), len(values), [None, buffer]), self.dimension
         )
 
-    def read_tiles(self, rows: NDArray[np.intp]) -> Iterator[NDArray[np.float32]]:
-        """Yield the ascending `rows`, run by run, in a buffer of the calling thread."""
-        bounds = np.searchsorted(rows, self.run_starts).tolist()
-        has_repeats = bool((rows[1:] == rows[:-1]).any())
+    def read_tiles(
+        self, rows: NDArray[np.intp], *, may_locate: bool, first_row: int = 0
+    ) -> Iterator[NDArray[np.float32] | FileRows]:
+        """The TileReader of the ascending rows `first_row + rows`. Decoded tiles are in a buffer of the thread."""
+        bounds = np.searchsorted(rows, [start - first_row for start in self.run_starts]).tolist()
+        run_indices = [index for index in range(len(self.runs)) if bounds[index] < bounds[index + 1]]
         with translate_errors(self.path), self.path.open("rb", buffering=0) as file:
-            for index, (start, end) in enumerate(itertools.pairwise(bounds)):
-                if start < end:
-                    first_row, end_row = self.run_starts[index : index + 2]
-                    values = _get_tile_buffer((end_row - first_row) * self.dimension)
+            for is_raw, group in itertools.groupby(run_indices, lambda index: may_locate and self._is_raw_run(index)):
+                indices = list(group)
+                if is_raw and self._has_uniform_raw_runs(file.fileno(), indices):
+                    yield FileRows(
+                        file.fileno(),
+                        self._locate_rows(indices, rows[bounds[indices[0]] : bounds[indices[-1] + 1]], first_row),
+                    )
+                    continue
+                for index in indices:
+                    start, end = self.run_starts[index : index + 2]
+                    values = _get_tile_buffer((end - start) * self.dimension)
                     self._decode_pages(file.fileno(), self.runs[index], values)
                     tile = values.reshape(-1, self.dimension)
-                    first, last = rows[start] - first_row, rows[end - 1] - first_row
-                    is_range = last - first == end - 1 - start and not has_repeats
-                    yield tile[first : last + 1] if is_range else tile.take(rows[start:end] - first_row, axis=0)
+                    yield _select_rows(tile, rows[bounds[index] : bounds[index + 1]], first_row - start)
+
+    def _is_raw_run(self, index: int) -> bool:
+        return all(self._is_raw(page) and page.value_count % self.dimension == 0 for page in self.runs[index])
+
+    def _has_uniform_raw_runs(self, descriptor: int, run_indices: list[int]) -> bool:
+        """Verify the levels of one page of each shape, and compare those of the others with them."""
+        pages_by_shape: dict[tuple[Any, ...], list[Page]] = {}
+        for page in itertools.chain(*(self.runs[index] for index in run_indices)):
+            pages_by_shape.setdefault((page.value_count, page.level_sizes), []).append(page)
+        for first, *others in pages_by_shape.values():
+            levels = os.pread(descriptor, sum(first.level_sizes or ()), first.offset)
+            offsets = np.array([page.offset for page in others], np.int64)
+            if not self._split_page(first, memoryview(levels), 0)[0]:
+                return False
+            if others and not has_bytes_at(descriptor, offsets, np.frombuffer(levels, np.uint8)):
+                return False
+        return True
+
+    def _locate_rows(self, run_indices: list[int], rows: NDArray[np.intp], first_row: int) -> NDArray[np.int64]:
+        page_ends, zero_offsets, row_size = [], [], 4 * self.dimension
+        for index in run_indices:
+            end = self.run_starts[index] - first_row
+            for page in self.runs[index]:
+                end += page.value_count // self.dimension
+                page_ends.append(end)
+                zero_offsets.append(page.offset + page.compressed_size - end * row_size)
+        return _compute_offsets(rows, np.array(page_ends), np.array(zero_offsets), row_size)
 
     def has_uniform_first_page(self) -> bool:
         with self.path.open("rb", buffering=0) as file:
@@ -142,6 +179,28 @@ class PagedColumn:
         layout = (page.value_count, -start % self.dimension, self.dimension, self.max_definition_level)
         body = self._decompress_page(page, content) if page.level_sizes else content
         return _has_uniform_levels(*levels, *layout), body
+
+
+@numba.njit(cache=True)
+def _compute_offsets(
+    rows: NDArray[np.intp], page_ends: NDArray[np.int64], zero_offsets: NDArray[np.int64], row_size: int
+) -> NDArray[np.int64]:
+    """A page holds the rows before its end, and row 0 would be at its entry of `zero_offsets`."""
+    offsets, page = np.empty(len(rows), np.int64), 0
+    for position in range(len(rows)):
+        while rows[position] >= page_ends[page]:
+            page += 1
+        offsets[position] = zero_offsets[page] + rows[position] * row_size
+    return offsets
+
+
+@numba.njit(cache=True)
+def _is_range(rows: NDArray[np.intp]) -> bool:
+    return bool((rows[1:] - rows[:-1] == 1).all())
+
+
+def _select_rows(tile: NDArray[np.float32], rows: NDArray[np.intp], shift: int) -> NDArray[np.float32]:
+    return tile[rows[0] + shift : rows[-1] + shift + 1] if _is_range(rows) else tile.take(rows + shift, axis=0)
 
 
 def _get_tile_buffer(value_count: int) -> NDArray[np.float32]:

@@ -41,7 +41,7 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
         row_numbers = np.arange(first_row + start + 1, first_row + start + 1 + table.num_rows)
         if vectors and is_deferred:
             cells = request.extract_fields(columns) | {"embedding": pa.nulls(table.num_rows)}
-            return RawBatch(segment, row_numbers, cells, {}, lambda rows: vectors.read_tiles(rows + start))
+            return RawBatch(segment, row_numbers, cells, {}, partial(vectors.read_tiles, first_row=start))
         if vectors:
             columns[vector_name] = vectors.read_lists(runs.start, runs.stop)
         return RawBatch(segment, row_numbers, request.extract_fields(columns))
@@ -77,10 +77,12 @@ def list_row_groups(path: Path) -> list[Segment]:
 
 def describe_row_group(segment: Segment) -> tuple[bytes, list[range]]:
     """Return the schema and the byte ranges that determine a row group's rows, wherever it lies in the file."""
-    group, byte_ranges = segment.metadata.row_group(segment.row_group_index), []
+    group = segment.metadata.row_group(segment.row_group_index)
+    byte_ranges: list[range] = []
     for chunk in map(group.column, range(group.num_columns)):
         offset = get_chunk_offset(chunk)
-        byte_ranges.append(range(offset, offset + chunk.total_compressed_size))
+        start = byte_ranges.pop().start if byte_ranges and byte_ranges[-1].stop == offset else offset
+        byte_ranges.append(range(start, offset + chunk.total_compressed_size))
     return segment.metadata.schema.to_arrow_schema().remove_metadata().serialize().to_pybytes(), byte_ranges
 
 
