@@ -127,7 +127,7 @@ def compute_expected_decisions(history, table):
     """Return {field of DECISION_DTYPE: values [option index, query index]}."""
     estimates, names = reference.compute_estimates(table, history.queries), [m.name for m in table.header.models]
     choices = np.stack([reference.choose_models(table, estimates, **options) for options in ROUTE_OPTIONS])
-    fallbacks = np.empty_like(choices)
+    fallbacks = np.full_like(choices, -1)
     for (option_index, options), (index, name) in itertools.product(enumerate(ROUTE_OPTIONS), enumerate(names)):
         other_models = set(options.get("allowed_models", names)) - {name}
         other_choices = reference.choose_models(table, estimates, **options | {"allowed_models": other_models})

@@ -21,7 +21,7 @@ from pathlib import Path
 import numpy as np
 
 from fedrouter.formats.credentials import load_credentials
-from tests.faults.firms import ALL_MODELS, ClientFirm, create_queries
+from tests.faults.firms import ALL_MODELS, ClientFirm, create_queries, wait_for_uploads
 from tests.faults.history import HistoryWriter, load_history
 from tests.faults.node_state import record_node_state
 from tests.faults.provider import create_embedding_space
@@ -90,8 +90,7 @@ def run_clients(arguments, nodes, admin_credentials):
         results = executor.map(run_client, firms)
         try:
             wait_for_sigterm()
-            for firm in firms:
-                firm.wait_for_success(RECOVERY_TIMEOUT_SECONDS)
+            wait_for_uploads(firms, RECOVERY_TIMEOUT_SECONDS)
         finally:
             stop_event.set()
         list(results)

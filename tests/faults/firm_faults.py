@@ -13,6 +13,7 @@ from fedrouter.cluster.processes import is_alive, send_signal
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.version_floor import open_floors
+from tests.faults.firms import wait_for_uploads
 from tests.faults.injector import FaultInjector
 from tests.faults.processes import discard_unsynced_writes, is_ready, mark_written_back, step_clocks
 from tests.faults.recording_proxy import LinkFault
@@ -173,7 +174,7 @@ class ClientFaults(FaultInjector):
         return self.rng.choice([0.5, 2])
 
     def wait_until_recovered(self, names):
-        self._firm.wait_for_success(RECOVERY_TIMEOUT_SECONDS)
+        wait_for_uploads([self._firm], RECOVERY_TIMEOUT_SECONDS)
 
     def inject_kill(self, names, seconds):
         send_signal(self._wait_for_attempt(), signal.SIGKILL)

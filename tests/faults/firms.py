@@ -111,6 +111,12 @@ def _run_command_line(name, arguments, output_pipe, file_size_limit):
     main()
 
 
+def wait_for_uploads(firms, timeout_seconds):
+    """Wait until each ClientFirm has succeeded once more."""
+    counts = {firm: firm.success_count for firm in firms}
+    wait_until(lambda: all(firm.success_count > count for firm, count in counts.items()), timeout_seconds)
+
+
 class ClientFirm:
     """Runs `fedrouter client upload` in a new process for each attempt, over a log that grows by a few rows."""
 
@@ -167,10 +173,6 @@ class ClientFirm:
             if not (is_expected or is_excused or self.may_be_refused) or "Traceback" in output:
                 description = f"{self.name} ended with exit_status={exit_status}: {output[-600:]}"
                 self._writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
-
-    def wait_for_success(self, timeout_seconds):
-        success_count = self.success_count
-        wait_until(lambda: self.success_count > success_count, timeout_seconds)
 
     def record_state(self):
         digests = tuple(compute_digest(path.read_bytes()) for path in self.state_directory.glob("uploads/*.summary"))

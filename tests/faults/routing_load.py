@@ -6,6 +6,7 @@ import multiprocessing
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -27,7 +28,7 @@ MAX_BURST_SIZE = 64
 BURSTS_PER_CONNECTION = 100
 # The rate of a gateway or an application, as a fraction of that of a server.
 _EMBEDDED_RATE_FRACTION = 0.1
-_FEEDBACK_INTERVAL_SECONDS = 0.2
+_FEEDBACK_INTERVAL_SECONDS = 0.5
 # `Process.start` polls all children. If another thread joins one meanwhile, that child's exit status becomes 255.
 PROCESS_TABLE_LOCK = threading.Lock()
 
@@ -103,18 +104,17 @@ async def _send_bursts(settings, node, requests, decision_file, stop_event):
         writer.transport.abort()
 
 
-async def _send_feedback(settings, node, decision_file, stop_event):
+def _send_feedback(settings, node, decision_file, stop_event):
     """Each feedback is sent twice, and must leave one row."""
     writer, context = HistoryWriter(settings.history_directory), create_tls_context(settings.ca_certificate)
     headers = {"authorization": f"Bearer {node['token']}"}
-    async with httpx.AsyncClient(headers=headers, verify=context, trust_env=False) as client:
-        while not stop_event.is_set():
-            await asyncio.sleep(_FEEDBACK_INTERVAL_SECONDS)
+    with httpx.Client(headers=headers, verify=context, trust_env=False) as client:
+        while not stop_event.wait(_FEEDBACK_INTERVAL_SECONDS):
             fields = {"decision_id": decision_file.latest_decision_id, "quality": 0.5, "cost": 0.01}
             for _ in range(2 if fields["decision_id"] else 0):
                 start_time = time.monotonic()
                 with contextlib.suppress(httpx.RequestError):
-                    status = (await client.post(f"{node['url']}/v1/feedback", json=fields)).status_code
+                    status = client.post(f"{node['url']}/v1/feedback", json=fields).status_code
                     times = {"start_time": start_time, "end_time": time.monotonic()}
                     if status == 200:
                         writer.record_event(
@@ -135,12 +135,13 @@ def _run_load_process(settings, process_index, started_barrier, stop_event):
             for _ in range(CONNECTION_COUNT):
                 coroutines.append(_send_bursts(settings, node, requests, files[-1], local_stop_event))
             if process_index == 0:
-                coroutines.append(_send_feedback(settings, node, files[-1], local_stop_event))
+                coroutines.append(asyncio.to_thread(_send_feedback, settings, node, files[-1], local_stop_event))
     if process_index == settings.process_count:
         coroutines.append(asyncio.to_thread(run_sync_client, settings, queries, local_stop_event))
         coroutines.append(run_async_client(settings, queries, local_stop_event))
 
     async def run_coroutines():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(len(coroutines)))
         async with asyncio.TaskGroup() as group:
             for coroutine in coroutines:
                 group.create_task(coroutine)

@@ -13,13 +13,12 @@ from fedrouter.transport import CoordinatorConnection
 from tests.faults import decision_checks
 from tests.faults.checker import check_history
 from tests.faults.federation import DIMENSION, Federation
+from tests.faults.firms import ALL_MODELS, BASE_MODELS
 from tests.faults.history import Fault, HistoryWriter, Setup, load_history
 from tests.faults.observer import Observer
 from tests.faults.processes import is_ready
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
-from tests.support.cluster import DEFAULT_MODELS, run_command, wait_until
-
-MODELS = (*DEFAULT_MODELS, "new")
+from tests.support.cluster import run_command, wait_until
 
 
 @pytest.fixture
@@ -28,7 +27,12 @@ def federation(create_cluster, tmp_path):
     arguments = ["--floor-directory", tmp_path / "floors"]
     federation = Federation(
         create_cluster(
-            router_count=2, worker_count=2, coordinator_count=2, dimension=DIMENSION, router_arguments=arguments
+            models=BASE_MODELS,
+            router_count=2,
+            worker_count=2,
+            coordinator_count=2,
+            dimension=DIMENSION,
+            router_arguments=arguments,
         )
     )
     federation.first_version = federation.publish_round()
@@ -40,9 +44,9 @@ def record_routing(federation, directory, requests_per_second):
     """Yield the HistoryWriter of a routing load that lasts for the block."""
     writer = HistoryWriter(directory)
     public_key, names = federation.admin.credentials.public_key, ("router-0", "router-1")
-    writer.record_event(Setup(public_key=public_key, models=MODELS, sample_weights={}, failover_nodes=names))
+    writer.record_event(Setup(public_key=public_key, models=ALL_MODELS, sample_weights={}, failover_nodes=names))
     np.save(directory / "queries.npy", np.random.default_rng(0).normal(size=(1024, DIMENSION)).astype(np.float32))
-    with RoutingLoad(RoutingLoadSettings(directory, federation.routers, MODELS, requests_per_second)):
+    with RoutingLoad(RoutingLoadSettings(directory, federation.routers, ALL_MODELS, requests_per_second)):
         yield writer
     Observer(federation.admin.credentials, writer, retry_seconds=60).read_final_state()
 
@@ -59,9 +63,9 @@ def wait_for_decisions(directory):
 def test_every_decision_replays_across_an_addition_a_retirement_and_a_republish(federation, tmp_path):
     admin, directory, versions = federation.admin, tmp_path / "history", [federation.first_version]
     changes = [
-        lambda: admin.add_model("new").table_version,
+        lambda: admin.add_model("d").table_version,
         lambda: federation.publish_round(seed=1),
-        lambda: admin.retire_model("small").table_version,
+        lambda: admin.retire_model("a").table_version,
         lambda: admin.republish_table(federation.first_version).version,
     ]
     with record_routing(federation, directory, requests_per_second=np.inf):
@@ -74,8 +78,8 @@ def test_every_decision_replays_across_an_addition_a_retirement_and_a_republish(
     for records in history.decisions.values():
         assert np.unique(records["table_version"]).tolist() == versions
         models_by_version = [set(records["model_index"][records["table_version"] == version]) for version in versions]
-        assert [MODELS.index("new") in models for models in models_by_version] == [False, False, True, True, False]
-        assert [MODELS.index("small") in models for models in models_by_version] == [True, True, True, False, False]
+        assert [ALL_MODELS.index("d") in models for models in models_by_version] == [False, False, True, True, False]
+        assert [ALL_MODELS.index("a") in models for models in models_by_version] == [True, True, True, False, False]
 
 
 def test_routing_loses_no_request_while_all_coordinators_are_down(federation, tmp_path):

@@ -12,7 +12,7 @@ import numpy as np
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
-from tests.faults.firms import ALL_MODELS, EXTRA_MODEL, ClientFirm, RawFirm, create_queries
+from tests.faults.firms import ALL_MODELS, EXTRA_MODEL, ClientFirm, RawFirm, create_queries, wait_for_uploads
 from tests.faults.history import Anomaly, HistoryWriter, Setup
 from tests.faults.node_requests import get_node_kind, get_served_version
 from tests.faults.observer import Observer
@@ -114,8 +114,7 @@ class Workload:
         """After the last fault, rounds, nodes and clients must all make progress without an operator."""
         try:
             self.wait_for_progress()
-            for firm in self.client_firms:
-                firm.wait_for_success(RECOVERY_TIMEOUT_SECONDS)
+            wait_for_uploads(self.client_firms, RECOVERY_TIMEOUT_SECONDS)
         except (TimeoutError, RetryLaterError):
             self.record_anomaly(f"no progress after the last fault: {traceback.format_exc(4)}")
 
