@@ -32,7 +32,7 @@ def run_nginx(worker_count=1):
             f"{name}_temp_path .;" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         )
         (directory / "nginx.conf").write_text(f"""
-            daemon off; worker_processes {worker_count}; pid nginx.pid; events {{ worker_connections 4096; }}
+            daemon off; worker_processes {worker_count}; pid nginx.pid; events {{ worker_connections 8192; }}
             http {{
                 access_log off; keepalive_requests 1000000000; {temporary_paths}
                 server {{ listen 127.0.0.1:{port} reuseport; location / {{ return 200 "{"x" * 220}"; }} }}

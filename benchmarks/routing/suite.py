@@ -218,6 +218,9 @@ class Suite:
             run = self.load_node(node, batches, rate=2 * peak_rate / batches.batch_size, connection_count=32)
             figures |= select_overload_figures("batch_x2", run, peak_rate)
             sizes = [child.memory_info().rss for child in psutil.Process(node.process.pid).children()]
+        with peers.run_nginx() as peer:
+            runs = [run_load(peer, self.traffic, seconds=self.seconds, connection_count=count) for count in (128, 4096)]
+        figures |= select_overload_figures("nginx_c4096", runs[1], runs[0]["decisions_per_second"])
         return figures | {"rss_mib": max(sizes) / 2**20}
 
     def measure_restart(self):

@@ -4,16 +4,18 @@ import time
 
 # The work of one event-loop iteration, in pipelined queries, above which requests wait too long: 15 to 30 ms.
 MAX_ITERATION_LOAD = 4096
+# Part of a backlog waits in the senders' buffers, so only an iteration this small shows that it has drained.
+_DRAINED_ITERATION_LOAD = MAX_ITERATION_LOAD // 8
 # The backlog after a burst or a pause is served in full, so shedding starts only after this many such iterations.
 _GRACE_ITERATION_COUNT = 2
 # A refusal costs a third of a decision, so these limits on shedding time per serving time protect the goodput.
-# Pipelined queries cost a quarter of separate ones, which leaves them more time for refusals than batches have.
-QUERY_SHEDDING_RATIO = 3.0
+# Pipelined queries cost a third of separate ones, which leaves them more time for refusals than batches have.
+QUERY_SHEDDING_RATIO = 2.0
 BATCH_SHEDDING_RATIO = 0.25
 
 
 class LoadShedder:
-    """Under lasting overload, an iteration alternates between serving MAX_ITERATION_LOAD and shedding."""
+    """Under lasting overload, alternates between serving MAX_ITERATION_LOAD and shedding until the backlog drains."""
 
     def __init__(self) -> None:
         self._overloaded_iteration_count = 0
@@ -44,6 +46,8 @@ class LoadShedder:
             self._shedding_end_time = now + shedding_ratio * (now - self._serving_start_time)
 
     def end_iteration(self) -> None:
-        is_overloaded = self._iteration_load > MAX_ITERATION_LOAD
-        self._overloaded_iteration_count = self._overloaded_iteration_count + 1 if is_overloaded else 0
-        self._iteration_load, self._served_load, self._shedding_end_time = 0, 0, None
+        if self._iteration_load > MAX_ITERATION_LOAD:
+            self._overloaded_iteration_count += 1
+        elif self._iteration_load <= _DRAINED_ITERATION_LOAD or self._shedding_end_time is None:
+            self._overloaded_iteration_count, self._served_load, self._shedding_end_time = 0, 0, None
+        self._iteration_load = 0

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import os
 import ssl
 from pathlib import Path
 
@@ -66,12 +65,11 @@ class RouterServer:
         workers: dict[str, Worker] = {"sync": self._run_follower}
         for index in range(len(self._listeners)):
             workers[f"http-{index}"] = functools.partial(self._run_worker, index)
-        supervise_workers(workers, on_stop=self._close_inherited_files)
+        # Verifying a table or flushing the audit log must not delay the replies of a worker on the same core.
+        supervise_workers(workers, on_stop=self._close_inherited_files, background_names=["sync"])
 
     def _run_follower(self, heartbeat: Heartbeat) -> None:
         self._close_inherited_files()
-        # Verifying a table must not delay the replies of a worker on the same core.
-        os.nice(10)
         heartbeat.start_in_thread()
         self._follower.run()
 

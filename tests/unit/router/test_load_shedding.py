@@ -30,16 +30,18 @@ def run_iteration(monkeypatch):
     return offer_load
 
 
-def test_bursts_are_served_in_full_and_lasting_overload_is_shed(run_iteration):
-    factors = [1, 1, 1, 1, 10, 2, 1, 3, 3, 3, 3, 1, 3]
-    served_factors = [run_iteration(factor * MAX_ITERATION_LOAD) / MAX_ITERATION_LOAD for factor in factors]
-    assert served_factors == [1, 1, 1, 1, 10, 2, 1, 3, 3, 1, 1, 1, 3]
+def test_bursts_are_served_in_full_and_lasting_overload_is_shed_until_it_drains(run_iteration):
+    factors = [1, 1, 10, 1, 3, 3, 3, 1, 0.5, 0.125, 1, 3]
+    served_factors = [run_iteration(int(factor * MAX_ITERATION_LOAD)) / MAX_ITERATION_LOAD for factor in factors]
+    assert served_factors == [1, 1, 10, 1, 3, 3, 1 / 64, 0, 0, 0, 1, 3]
 
 
 @pytest.mark.parametrize(("shedding_ratio", "is_partly_exempt"), [(0.25, False), (3, False), (3, True)])
 def test_shedding_takes_a_bounded_share_of_the_time(run_iteration, shedding_ratio, is_partly_exempt):
     """A request that spans two reads is served in any case, and must not prolong the shedding."""
-    load = 310 * MAX_ITERATION_LOAD
-    served_load = [run_iteration(load, shedding_ratio, is_partly_exempt) for _ in range(3)][-1]
+    load = 2000 * MAX_ITERATION_LOAD
+    for _ in range(2):
+        run_iteration(MAX_ITERATION_LOAD + 64)
+    served_load = run_iteration(load, shedding_ratio, is_partly_exempt)
     actual_ratio = (load - served_load) * SHEDDING_SECONDS / (served_load * SERVING_SECONDS)
     assert actual_ratio == pytest.approx(shedding_ratio, rel=0.1)

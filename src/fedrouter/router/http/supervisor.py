@@ -13,18 +13,21 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import NoReturn
+
+from fedrouter.router.http.background import BackgroundScheduler, lower_priority
 
 _MIN_RESTART_INTERVAL_SECONDS = 0.25
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 _HEARTBEAT_INTERVAL_SECONDS = 0.5
+_TICK_SECONDS = 0.25
 
 _logger = logging.getLogger(__name__)
 
 
 class Heartbeat:
-    """A byte in shared memory that the supervisor increments once a second, and that a live worker clears.
+    """A byte in shared memory that the supervisor increments at each tick, and that a live worker clears.
 
     Counting ticks, not reading a clock, keeps a pause of the whole node or machine from killing its workers.
     """
@@ -64,11 +67,13 @@ def supervise_workers(
     on_stop: Callable[[], None] = lambda: None,
     stop_timeout_seconds: float = 8.0,
     heartbeat_timeout_seconds: int = 15,
+    background_names: Collection[str] = (),
 ) -> None:
     """Keep one process per named function running until SIGTERM or SIGINT; then call `on_stop` and end them.
 
     A worker receives SIGTERM when the supervisor stops or dies, and SIGKILL `stop_timeout_seconds` later. It must
-    start its heartbeat, and is killed and replaced after `heartbeat_timeout_seconds` (below 255) without one.
+    start its heartbeat, and is killed and replaced after `heartbeat_timeout_seconds` (at most 63) without one.
+    The workers in `background_names` yield the CPU to the others.
     """
     signals = {*_STOP_SIGNALS, signal.SIGCHLD, signal.SIGALRM}
     # An ignored signal, as a parent may pass on, would never become pending.
@@ -79,7 +84,8 @@ def supervise_workers(
     names_by_pid: dict[int, str] = {}
     start_times: dict[str, float] = {}
     heartbeats = {name: Heartbeat() for name in workers}
-    signal.setitimer(signal.ITIMER_REAL, 1, 1)
+    schedulers: dict[str, BackgroundScheduler] = {}
+    signal.setitimer(signal.ITIMER_REAL, _TICK_SECONDS, _TICK_SECONDS)
     gc.freeze()
     while True:
         for name in workers.keys() - names_by_pid.values():
@@ -88,19 +94,27 @@ def supervise_workers(
             heartbeats[name].reset_ticks()
             pid = os.fork()
             if pid == 0:
+                if name in background_names:
+                    lower_priority()
                 _run_worker(functools.partial(workers[name], heartbeats[name]), lifeline, stop_timeout_seconds)
             names_by_pid[pid] = name
+            if name in background_names:
+                schedulers[name] = BackgroundScheduler(pid)
         if (received_signal := signal.Signals(signal.sigwait(signals))) in _STOP_SIGNALS:
             break
         if received_signal == signal.SIGALRM:
             for pid, name in names_by_pid.items():
-                if heartbeats[name].count_tick() > heartbeat_timeout_seconds:
+                if name in schedulers:
+                    schedulers[name].count_tick()
+                if heartbeats[name].count_tick() * _TICK_SECONDS > heartbeat_timeout_seconds:
                     _logger.error("worker sent no heartbeat and is killed", extra={"worker": name})
                     os.kill(pid, signal.SIGKILL)
         for name, exit_code in _reap_workers(names_by_pid):
             _logger.error("worker exited and is replaced", extra={"worker": name, "exit_code": exit_code})
     signal.setitimer(signal.ITIMER_REAL, 0)
     on_stop()
+    for scheduler in schedulers.values():
+        scheduler.restore_priority()
     _signal_workers(names_by_pid, signal.SIGTERM)
     deadline = time.monotonic() + stop_timeout_seconds
     while names_by_pid:

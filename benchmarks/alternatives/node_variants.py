@@ -1,0 +1,81 @@
+"""Designs that the routing node does not use. See journal/routing-workers.md and journal/routing-latency.md.
+
+`reuse_port` lets the kernel assign connections to workers. `polling` keeps a worker awake after each request.
+"""
+
+import argparse
+import os
+import socket
+import sys
+import time
+
+from benchmarks.routing.federation import open_federation
+from benchmarks.routing.suite import REQUIRED_RATE, Suite
+
+POLLING_SECONDS = 0.0004
+
+
+def use_reuse_port():
+    from fedrouter.router.http import listeners
+
+    def bind_listeners(host, port, count):
+        result = []
+        for _ in range(count):
+            result.append(listeners.Listener(fileno=socket.create_server((host, port), reuse_port=True).detach()))
+            result[-1].worker_index, result[-1].connection_counts, port = 0, [0], result[-1].getsockname()[1]
+        return result
+
+    listeners.bind_listeners = bind_listeners
+
+
+def use_polling():
+    from fedrouter.router.query_queue import QueryQueue
+
+    end_iteration = QueryQueue._end_iteration
+
+    def end_iteration_and_poll(queue):
+        end_iteration(queue)
+        if time.perf_counter() < queue._start_time + POLLING_SECONDS:
+            queue._schedule_iteration_end()
+
+    QueryQueue._end_iteration = end_iteration_and_poll
+
+
+VARIANTS = {"default": lambda: None, "reuse_port": use_reuse_port, "polling": use_polling}
+
+
+def measure_variant(suite, variant, worker_count, rate, connection_count):
+    get_command = suite.federation.get_node_command
+    suite.federation.get_node_command = lambda *arguments: [
+        *(sys.executable, "-m", __spec__.name, variant),
+        *get_command(*arguments)[3:],
+    ]
+    with suite.federation.run_node(worker_count) as node:
+        figures = suite.load_node(node, rate=rate, connection_count=connection_count)
+    suite.federation.get_node_command = get_command
+    print(f"{variant} x{worker_count}:", *(figures[key] for key in ("p50_ms", "p99_ms", "shed_count")), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=float, default=2)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    worker_count = min(4, len(os.sched_getaffinity(0)) // 3)
+    print("p50 and p99 in ms, and refused requests")
+    with open_federation() as federation:
+        suite = Suite(federation, arguments.seconds)
+        for variant in ["default", "polling"] * arguments.repeats:
+            measure_variant(suite, variant, 1, REQUIRED_RATE, 64)
+        for variant in ["default", "reuse_port"] * arguments.repeats:
+            measure_variant(suite, variant, worker_count, 150_000 * worker_count, 2 * worker_count)
+
+
+if __name__ == "__main__":
+    if sys.argv[1:2] and sys.argv[1] in VARIANTS:
+        from fedrouter.cli.main import main as run_command
+
+        VARIANTS[sys.argv.pop(1)]()
+        run_command()
+    else:
+        main()

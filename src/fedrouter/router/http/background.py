@@ -1,0 +1,77 @@
+"""Lets a process use only idle CPU time, for as long as it gets enough. See journal/routing-latency.md.
+
+With a nice value alone, a worker on the same core still waits a scheduler tick, 4 ms, for its turn. Under SCHED_IDLE
+it does not, but a saturated core would leave the process 0.3% of its time. So the supervisor switches between the two.
+"""
+
+import contextlib
+import os
+import sys
+
+_NICE_INCREMENT = 10
+_MAX_NICE_VALUE = 19
+# A process that is runnable at this many ticks in a row gets its share of the CPU again.
+_MAX_RUNNABLE_TICK_COUNT = 2
+
+
+def lower_priority() -> None:
+    """Call this in the background process, before it starts a thread."""
+    os.nice(_NICE_INCREMENT)
+
+
+class BackgroundScheduler:
+    """Does nothing unless Linux lets the process leave SCHED_IDLE, which needs RLIMIT_NICE or CAP_SYS_NICE."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._is_permitted: bool | None = None
+        self._is_idle = False
+        self._runnable_tick_count = 0
+
+    def count_tick(self) -> None:
+        # The process or one of its threads may have exited.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if self._is_permitted is None:
+                self._is_permitted = sys.platform == "linux" and _can_restore_priority(self._pid)
+            if self._is_permitted:
+                is_runnable = any(_is_runnable(self._pid, thread_id) for thread_id in self._list_threads())
+                self._runnable_tick_count = self._runnable_tick_count + 1 if is_runnable else 0
+                if self._runnable_tick_count >= _MAX_RUNNABLE_TICK_COUNT:
+                    self._set_policy(os.SCHED_OTHER)
+                elif not is_runnable and not self._is_idle:
+                    self._set_policy(os.SCHED_IDLE)
+
+    def restore_priority(self) -> None:
+        if self._is_idle:
+            with contextlib.suppress(FileNotFoundError):
+                self._set_policy(os.SCHED_OTHER)
+
+    def _set_policy(self, policy: int) -> None:
+        self._is_idle = policy == os.SCHED_IDLE
+        for thread_id in self._list_threads():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setscheduler(thread_id, policy, os.sched_param(0))
+
+    def _list_threads(self) -> list[int]:
+        return list(map(int, os.listdir(f"/proc/{self._pid}/task")))
+
+
+def _can_restore_priority(pid: int) -> bool:
+    """Returning to a nice value needs the same permission as leaving SCHED_IDLE at that value."""
+    nice_value = os.getpriority(os.PRIO_PROCESS, pid)
+    if nice_value == _MAX_NICE_VALUE:
+        return False
+    try:
+        os.setpriority(os.PRIO_PROCESS, pid, nice_value + 1)
+        os.setpriority(os.PRIO_PROCESS, pid, nice_value)
+        # A sandbox may refuse these calls altogether.
+        os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+        os.sched_setscheduler(pid, os.SCHED_OTHER, os.sched_param(0))
+    except OSError:
+        return False
+    return True
+
+
+def _is_runnable(pid: int, thread_id: int) -> bool:
+    with open(f"/proc/{pid}/task/{thread_id}/stat", "rb", buffering=0) as file:
+        return file.read(128).rpartition(b") ")[2].startswith(b"R")
