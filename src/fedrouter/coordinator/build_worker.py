@@ -1,7 +1,8 @@
 """The process that builds and publishes one round's table, so that a build cannot stall or crash its coordinator.
 
-It starts while the round is open, reads the round ID from standard input, and exits when that input closes. On a
-failure it prints the reason on standard output and exits with status 1.
+It starts while the round is open, and prefetches the uploads as they arrive. It reads the ID of the sealed round from
+standard input, and exits when that input closes. On a failure it prints the reason on standard output and exits with
+status 1.
 """
 
 import logging
@@ -11,33 +12,41 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
 from fedrouter.coordinator.store.builds import publish_round, read_build_input
+from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.transactions import RestoreDetectedError, Store
 from fedrouter.coordinator.store.uploads import read_upload_contents
-from fedrouter.errors import InvalidSummaryError
-from fedrouter.formats.admin_messages import Manifest, TableRecord
+from fedrouter.errors import FedRouterError, InvalidSummaryError
+from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.logging_setup import configure_logging
 from fedrouter.policy.builder import build_table_data
 
 READ_BATCH_SIZE = 32
+PREFETCH_INTERVAL_SECONDS = 1.0
 NICENESS = 5
 
 logger = logging.getLogger("fedrouter.coordinator.build_worker")
 
 
-def finish_round(store: Store, round_id: int) -> TableRecord | None:
-    """Build and publish a sealed round's table. Return None if the round ended otherwise in the meantime."""
+def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | None = None) -> TableRecord | None:
+    """Build and publish a sealed round's table. Return None if the round ended otherwise in the meantime.
+
+    `prefetched` holds uploads that were already read, by digest. Only those in the sealed manifest are used.
+    """
     start_time = time.monotonic()
     build_input = retry_while_unavailable(partial(store.run, read_build_input, round_id), math.inf)
     manifest = build_input.manifest
-    summaries = list(_read_summaries(store, manifest))
+    summaries_by_digest = dict(prefetched or {})
+    summaries_by_digest.update(_read_summaries(store, manifest, summaries_by_digest))
+    summaries = [summaries_by_digest[entry.upload_digest or ""] for entry in manifest.uploads]
     read_time = time.monotonic()
     # `publish_round` assigns the version and the parent, under the exclusive lock.
     result = build_table_data(
@@ -61,16 +70,31 @@ def finish_round(store: Store, round_id: int) -> TableRecord | None:
     return record
 
 
-def _read_summaries(store: Store, manifest: Manifest) -> Iterator[Summary]:
-    for start_index in range(0, len(manifest.uploads), READ_BATCH_SIZE):
-        entries = manifest.uploads[start_index : start_index + READ_BATCH_SIZE]
+def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], stop_event: threading.Event) -> None:
+    """Keep adding the latest round's uploads. From a database on another machine, 400 take about as long as a build."""
+    while not stop_event.wait(PREFETCH_INTERVAL_SECONDS):
+        # `finish_round` reads whatever is missing, and reports any error that persists.
+        with suppress(FedRouterError):
+            for digest, summary in _read_summaries(
+                store, store.run(get_manifest, RoundSelector()), summaries_by_digest
+            ):
+                summaries_by_digest[digest] = summary
+                if stop_event.is_set():
+                    return
+
+
+def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[str]) -> Iterator[tuple[str, Summary]]:
+    """Yield the digest and the summary of each upload that is not in `known_digests`."""
+    missing_entries = [entry for entry in manifest.uploads if entry.upload_digest not in known_digests]
+    for start_index in range(0, len(missing_entries), READ_BATCH_SIZE):
+        entries = missing_entries[start_index : start_index + READ_BATCH_SIZE]
         read_batch = partial(store.run, read_upload_contents, manifest.round_id, [entry.firm_id for entry in entries])
         contents = retry_while_unavailable(read_batch, math.inf)
         for entry in entries:
             content = contents.get(entry.firm_id, b"")
-            if compute_digest(content) != entry.upload_digest:
+            if (digest := compute_digest(content)) != entry.upload_digest:
                 raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
-            yield Summary.from_bytes(content)
+            yield digest, Summary.from_bytes(content)
 
 
 def _exit_at_end_of_input() -> None:
@@ -84,12 +108,17 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_IGN)
     os.nice(NICENESS)
-    line = sys.stdin.readline()
-    if not line:
-        return
-    threading.Thread(target=_exit_at_end_of_input, daemon=True).start()
+    summaries_by_digest: dict[str, Summary] = {}
+    stop_event = threading.Event()
     try:
-        finish_round(open_store(Path(sys.argv[1])), int(line))
+        store = open_store(Path(sys.argv[1]))
+        threading.Thread(target=prefetch_summaries, args=(store, summaries_by_digest, stop_event), daemon=True).start()
+        line = sys.stdin.readline()
+        stop_event.set()
+        if not line:
+            return
+        threading.Thread(target=_exit_at_end_of_input, daemon=True).start()
+        finish_round(store, int(line), summaries_by_digest)
     except RestoreDetectedError:
         return
     except Exception as error:

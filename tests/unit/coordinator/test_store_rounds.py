@@ -1,5 +1,6 @@
 """Contract of rounds, builds and tables, on every dialect."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -8,14 +9,15 @@ from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from sqlalchemy import update
 
-from fedrouter.coordinator.build_worker import finish_round
+from fedrouter.coordinator.build_worker import finish_round, prefetch_summaries
 from fedrouter.coordinator.round_logic import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller
-from tests.support.samples import create_table_data
+from tests.support.samples import create_summary, create_table_data
 
 
 def get_price_factors(driver, version):
@@ -107,6 +109,24 @@ def test_racing_builders_publish_one_table(driver, open_driver):
     assert [record.version for record in records] == [driver.get_round().table_version]
     manifest = driver.run(rounds.get_manifest, api.RoundSelector())
     assert driver.read_table(records[0].version)[0].header.manifest_digest == manifest.manifest_digest
+
+
+def test_build_uses_prefetched_uploads_and_reads_the_later_ones(driver, monkeypatch):
+    monkeypatch.setattr("fedrouter.coordinator.build_worker.PREFETCH_INTERVAL_SECONDS", 0.01)
+    driver.add_firms(x=100, y=100)
+    round_id = driver.open_round()
+    driver.upload("x", round_id)
+    prefetched, stop_event = {"digest of another round": create_summary("z")}, threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(prefetch_summaries, driver.store, prefetched, stop_event)
+        try:
+            wait_until(lambda: len(prefetched) == 2)
+        finally:
+            stop_event.set()
+    overwrite_contents(driver, schema.upload_contents, b"reading this again would fail the build")
+    driver.upload("y", round_id)
+    driver.seal_round()
+    assert driver.read_table(finish_round(driver.store, round_id, prefetched).version)[0].header.firm_count == 2
 
 
 def test_build_refuses_a_damaged_upload(driver):
