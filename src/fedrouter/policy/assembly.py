@@ -40,7 +40,9 @@ def assemble_arrays(
     design = quality.design
     weights = np.bincount(regions.labels, evidence.sizes) / evidence.sizes.sum()
     sample_counts, firm_counts = count_evidence(design)
-    (scores, variances), (log_costs, _) = executor.map(_average_trees, (quality, cost))
+    tree_averages = executor.map(_average_trees, (quality, cost))
+    curvatures = fit_curvatures(quality, executor)
+    (scores, variances), (log_costs, _) = tree_averages
     smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
     qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
     costs[costs < 2 * MIN_COST] = 0
@@ -58,7 +60,6 @@ def assemble_arrays(
     def convert_slopes(regression: Regression) -> NDArray[np.float32]:
         return _append_zero_group(regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales)
 
-    curvatures = fit_curvatures(quality, executor)
     return TableArrays(
         region_vectors=region_vectors,
         min_region_scores=min_region_scores,
