@@ -15,6 +15,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import httpx
 
@@ -25,7 +26,6 @@ from fedrouter.transport import CoordinatorConnection
 
 SENDER_PROCESS_COUNT = 4
 PROBE_THREAD_COUNT = 16
-PROBE_INTERVAL_SECONDS = 0.02
 POLL_PATH = "/v1/tables/poll"
 
 
@@ -58,7 +58,7 @@ def stall_upload(credentials, round_id, content):
     return connection
 
 
-def probe_until(stop_event, send_request):
+def probe_until(stop_event, send_request, rate):
     """Return open-loop latencies: each is measured from the request's scheduled time."""
 
     def time_request(start_time):
@@ -69,7 +69,7 @@ def probe_until(stop_event, send_request):
     with ThreadPoolExecutor(PROBE_THREAD_COUNT) as executor:
         while not stop_event.wait(max(0.0, scheduled_time - time.monotonic())):
             futures.append(executor.submit(time_request, scheduled_time))
-            scheduled_time += PROBE_INTERVAL_SECONDS
+            scheduled_time += 1 / rate
     return [future.result() for future in futures]
 
 
@@ -85,14 +85,24 @@ def measure_uploads(executor, round_id, uploads, concurrency):
     return rate, [duration for durations, _ in results for duration in durations]
 
 
-def measure_build(admin, round_id, upload):
+def measure_build(admin, round_id, upload, probe_rate):
     credentials, content = upload
     stop_event = threading.Event()
-    with CoordinatorConnection(credentials) as connection, ThreadPoolExecutor(2) as executor:
-        table = connection.send_request("POST", POLL_PATH, TablePoll("probe")).content
+    # One pool of HTTP connections for both probes would exceed its limit and reconnect.
+    with (
+        CoordinatorConnection(credentials) as poller,
+        CoordinatorConnection(credentials) as uploader,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        table = poller.send_request("POST", POLL_PATH, TablePoll("probe")).content
         poll = TablePoll("probe", decode_table(table)[1] if table else None)
-        polls = executor.submit(probe_until, stop_event, lambda: connection.send_request("POST", POLL_PATH, poll))
-        repeats = executor.submit(probe_until, stop_event, lambda: workload.send_upload(connection, round_id, content))
+        polls, repeats = (
+            executor.submit(probe_until, stop_event, send_request, probe_rate)
+            for send_request in (
+                partial(poller.send_request, "POST", POLL_PATH, poll),
+                partial(workload.send_upload, uploader, round_id, content),
+            )
+        )
         try:
             report = workload.require_published(admin.close_round(round_id))
         finally:
@@ -100,9 +110,9 @@ def measure_build(admin, round_id, upload):
         return report, repeats.result(), polls.result()
 
 
-def run_round(executor, admin, credentials, summaries, stalled_count, concurrency):
+def run_round(executor, admin, credentials, summaries, stalled_count, arguments):
     round_id = admin.open_round().round_id
-    with ThreadPoolExecutor(concurrency) as threads:
+    with ThreadPoolExecutor(arguments.concurrency) as threads:
         uploads = list(
             threads.map(lambda entry: prepare_upload(credentials[entry.firm_id], entry, round_id), summaries)
         )
@@ -111,8 +121,9 @@ def run_round(executor, admin, credentials, summaries, stalled_count, concurrenc
     with contextlib.ExitStack() as stack:
         for firm_credentials, content in stalled:
             stack.enter_context(stall_upload(firm_credentials, round_id, content))
-        rate, durations = measure_uploads(executor, round_id, sent, concurrency)
-        report, repeat_latencies, poll_latencies = measure_build(admin, round_id, sent[0])
+        rate, durations = measure_uploads(executor, round_id, sent, arguments.concurrency)
+        time.sleep(arguments.seal_delay)
+        report, repeat_latencies, poll_latencies = measure_build(admin, round_id, sent[0], arguments.probe_rate)
     if report.upload_count != len(sent):
         raise RuntimeError(f"upload_count={report.upload_count}, expected {len(sent)}")
     print(
@@ -131,6 +142,8 @@ def main():
     parser.add_argument("--cores", type=int, default=8, help="cores for the coordinators and the store")
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--concurrency", type=int, default=32, help="uploads in progress at a time")
+    parser.add_argument("--probe-rate", type=float, default=50, help="uploads, and polls, per second of a build")
+    parser.add_argument("--seal-delay", type=float, default=0, help="seconds from the last upload to the seal")
     parser.add_argument("--credentials", help="the admin's, of a federation on other machines")
     arguments = parser.parse_args()
     summaries, cpus = workload.load_summaries(arguments.firms), sorted(os.sched_getaffinity(0))
@@ -146,7 +159,9 @@ def main():
         admin.add_firm("absent", 1)
         for round_index in range(arguments.rounds):
             stalled_count = len(summaries) // 5 if round_index % 2 else 0
-            run_round(executor, admin, credentials, summaries, stalled_count, arguments.concurrency)
+            run_round(
+                executor, admin, credentials, summaries, stalled_count, arguments.concurrency, arguments.probe_rate
+            )
 
 
 if __name__ == "__main__":
