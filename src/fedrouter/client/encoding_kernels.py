@@ -54,12 +54,12 @@ def encode_rows(
         if not read_rows(descriptor, offsets[start:end], file_values):
             return start
         source = values[start:end] if len(values) else file_values[: end - start]
-        invalid_row = _normalize_rows(source, origin, embeddings[start:end], tile)
+        invalid_row = normalize_rows(source, origin, embeddings[start:end], tile)
         if invalid_row != NO_INDEX:
             return start + invalid_row
         projections = products[: (end - start) * bit_count]
         multiply_rows(projection, tile[0][: end - start], projections.reshape(end - start, bit_count))
-        _pack_signs(projections, signatures[start:end].reshape(-1).view(np.uint8))
+        pack_signs(projections, signatures[start:end].reshape(-1).view(np.uint8))
         if len(sums):
             tile_assignment = (labels[start:end], distances[start:end], sums)
             _assign_tile(embeddings, indices[start:end], tile, centers, products, tile_assignment)
@@ -89,7 +89,7 @@ def _allocate_scratch(dimension: int) -> tuple[QuantizedTile, Array]:
 
 
 @njit(cache=True, nogil=True, fastmath={"reassoc", "contract"}, error_model="numpy")
-def _normalize_rows(source: Array, origin: Array, embeddings: Array, output: QuantizedTile) -> int:
+def normalize_rows(source: Array, origin: Array, embeddings: Array, output: QuantizedTile) -> int:
     """Fill the fixed-point `embeddings` and `output`. Return NO_INDEX, or the first row that is zero or not finite."""
     dimension = source.shape[1]
     totals = np.empty(_BLOCK_ROW_COUNT, np.float32)
@@ -136,7 +136,7 @@ def _quantize_row(embeddings: Array, row: int, origin: Array, output: QuantizedT
 
 
 @njit(cache=True, nogil=True)
-def _pack_signs(products: Array, signs: Array) -> None:
+def pack_signs(products: Array, signs: Array) -> None:
     """Store the sign bits in the bytes `signs`. Both inner loops vectorize, which a loop over bits does poorly."""
     flags = np.empty(4096, np.uint8)
     words = flags.view(np.uint64)
@@ -157,12 +157,25 @@ def _assign_tile(
     scratch: Array,
     assignment: AssignmentArrays,
 ) -> None:
-    """Find each row's nearest center and the squared distance to it, and add the row to that center's sum."""
-    quantized, scales, squared_norms = tile
     handle, center_factor, biases = centers
-    labels, distances, sums = assignment
     products = scratch[: len(indices) * len(biases)].reshape(len(indices), len(biases))
-    multiply_rows(handle, quantized[: len(indices)], products)
+    multiply_rows(handle, tile[0][: len(indices)], products)
+    add_to_nearest(embeddings, indices, tile, (center_factor, biases), products, assignment)
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def add_to_nearest(
+    embeddings: Array,
+    indices: Array,
+    tile: QuantizedTile,
+    scoring: tuple[np.float32, Array],
+    products: Array,
+    assignment: AssignmentArrays,
+) -> None:
+    """Find each row's nearest center and the squared distance to it, and add the row to that center's sum."""
+    _, scales, squared_norms = tile
+    center_factor, biases = scoring
+    labels, distances, sums = assignment
     for position in range(len(products)):
         best_key, factor = np.int32(-(2**31)), scales[position] * center_factor
         for center in range(products.shape[1]):

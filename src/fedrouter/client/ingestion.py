@@ -89,7 +89,7 @@ class _Ingestion:
     ) -> None:
         self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
         self._bar_queries, self._executor, self._thread_state = bar_queries, executor, threading.local()
-        self._window_row_count = get_window_row_count(ledger.group_means.buffer.shape[1])
+        self._dimension = ledger.group_means.buffer.shape[1]
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
@@ -108,7 +108,7 @@ class _Ingestion:
         ledger.drop_waiting_queries(is_missing[waiting] | is_expired)
 
     def read_windows(self, batches: Iterator[LogBatch]) -> Iterator[Window]:
-        for window in read_windows(batches, self._window_row_count):
+        for window in read_windows(batches, self._dimension):
             if not self._ledger.origin.count:
                 self._ledger.origin.replace(compute_origin(window.embedding_parts))
             yield window
@@ -117,7 +117,7 @@ class _Ingestion:
         """Return the number of rows in the ledger up to this window's last."""
         ledger, state = self._ledger, self._thread_state
         if not hasattr(state, "encoder"):
-            state.encoder = RowEncoder(ledger.origin.values, self._window_row_count)
+            state.encoder = RowEncoder(ledger.origin.values, get_window_row_count(self._dimension))
         assigner = self._clusters.assigner if self._expects_new_rows else None
         # Every later window waits for the first, which in most later rounds is the only one.
         rows = state.encoder.encode_rows(window.embedding_parts, assigner, self._executor if ticket.is_first else None)

@@ -7,6 +7,7 @@ import numpy as np
 
 from fedrouter.client.ledger import Array
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DeferredEmbeddings, LogBatch
+from fedrouter.errors import InvalidLogError
 
 # 32,768 rows at dimension 256.
 _WINDOW_VALUE_COUNT = 1 << 23
@@ -33,11 +34,16 @@ def get_window_row_count(dimension: int) -> int:
     return min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
 
 
-def read_windows(batches: Iterable[LogBatch], row_count: int) -> Iterator[Window]:
-    """Yield windows of `row_count` rows, and a shorter last one."""
+def read_windows(batches: Iterable[LogBatch], dimension: int) -> Iterator[Window]:
+    """Yield full windows, and a shorter last one."""
     parts: list[tuple[LogBatch, slice]] = []
-    free_count = row_count
+    free_count = row_count = get_window_row_count(dimension)
     for batch in batches:
+        # The kernels do not check bounds.
+        if batch.deferred_embeddings is None and batch.embeddings.shape != (shape := (len(batch.quality), dimension)):
+            raise InvalidLogError(
+                f"the log source yielded embeddings with shape={batch.embeddings.shape}, expected {shape}"
+            )
         start = 0
         while start < len(batch.quality):
             end = min(start + free_count, len(batch.quality))

@@ -11,11 +11,15 @@ import pytest
 from fedrouter import summarize_log
 from fedrouter.client import ledger_store, windows
 from fedrouter.client.file_reads import read_rows
+from fedrouter.client.int8_product import Int8Product, multiply_rows
+from fedrouter.client.ledger import Ledger
 from fedrouter.client.logs import parquet_pages
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.ordered_tasks import map_ordered_tasks
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError
+from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
 
 ROWS = create_rows(6000, dimension=32)
@@ -103,6 +107,23 @@ def test_invalid_embedding_is_skipped_if_the_config_allows_it(tmp_path):
 def test_invalid_embedding_from_a_custom_source_is_refused():
     with pytest.raises(InvalidLogError, match="zero or not finite"):
         summarize_rows(replace_embedding(ROWS, 10, np.nan))
+
+
+def test_other_dimension_from_a_custom_source_is_refused():
+    with pytest.raises(InvalidLogError, match=r"shape=\(6000, 32\), expected \(6000, 64\)"):
+        summarize_with_ledger(
+            Ledger(), ROWS, firm_id="firm", models=MODELS, embedding_space=EmbeddingSpace(dimension=64)
+        )
+
+
+@pytest.mark.parametrize("row_count", [1, 7, 256])
+def test_product_is_exact_at_the_largest_weights(row_count):
+    """A CPU without VNNI saturates with larger weights."""
+    matrix = np.repeat(np.int8([[63], [-63], [1]]), 257, axis=1)
+    quantized = np.repeat(np.uint8([[255], [1]] * 128), 257, axis=1)[:row_count]
+    product, products = Int8Product(matrix), np.empty((row_count, 3), np.int32)
+    multiply_rows(product.handle, quantized, products)
+    np.testing.assert_array_equal(products, (quantized.astype(int) - 128) @ matrix.T.astype(int))
 
 
 def test_sections_run_in_order_and_the_earliest_failure_is_raised():
