@@ -70,6 +70,9 @@ class RequestParser:
         except httptools.HttpParserInvalidURLError:
             raise InvalidInputError("the request target is not a valid URL", "invalid_http") from None
         method, is_current_version = self._parser.get_method(), self._parser.get_http_version() == "1.1"
+        # llhttp reads a request line without a version as HTTP/0.9.
+        if not is_current_version and self._parser.get_http_version() != "1.0":
+            raise InvalidInputError("the request line must end with HTTP/1.1 or HTTP/1.0", "invalid_http")
         if is_current_version and b"host" not in headers:
             raise InvalidInputError("an HTTP/1.1 request needs a Host header", "invalid_http")
         return RequestHead(
