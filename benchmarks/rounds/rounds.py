@@ -159,9 +159,7 @@ def main():
         admin.add_firm("absent", 1)
         for round_index in range(arguments.rounds):
             stalled_count = len(summaries) // 5 if round_index % 2 else 0
-            run_round(
-                executor, admin, credentials, summaries, stalled_count, arguments.concurrency, arguments.probe_rate
-            )
+            run_round(executor, admin, credentials, summaries, stalled_count, arguments)
 
 
 if __name__ == "__main__":
