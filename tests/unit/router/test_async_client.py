@@ -11,6 +11,7 @@ import pytest
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.policy.decision import Decision
 from fedrouter.router.client import AsyncRouterClient
+from fedrouter.router.client.async_connections import GROWTH_INTERVAL_SECONDS
 from fedrouter.router.http.messages import encode_error_reply, encode_reply
 
 INVALID_COST_WEIGHT = 13
@@ -166,7 +167,7 @@ def test_silent_connection_to_the_only_node_does_not_block_later_calls():
     async def route_after_stall(client):
         stalled_task = asyncio.create_task(client.route([1.0], 1))
         await first_request_event.wait()
-        await asyncio.sleep(2 * client.hedge_seconds)
+        await asyncio.sleep(GROWTH_INTERVAL_SECONDS + client.hedge_seconds)
         results = await route_all(client, [2, 3])
         await client.aclose()
         with pytest.raises(RetryLaterError, match="closed"):

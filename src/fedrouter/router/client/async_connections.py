@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import itertools
+import math
 import ssl
 import time
 from collections.abc import Callable
@@ -30,6 +31,9 @@ EXCLUSIVE_LIMITS = ConnectionLimits(max_depth=1, max_connection_count=256, max_c
 # If every connection is this deep, one more is opened. It may reach another worker of the node, and a proxy handles
 # the requests of one connection one at a time.
 _BUSY_DEPTH = 8
+# For this long after a connection was opened, busy and stalled connections are used as they are. A handshake takes
+# milliseconds of CPU time on both sides, so more of them would prolong the backlog of a cold start.
+GROWTH_INTERVAL_SECONDS = 1.0
 
 
 class Attempt:
@@ -69,14 +73,16 @@ class ConnectionPool:
         self._tls_context = tls_context if node.is_tls else None
         self._connections: list[_Connection] = []
         self._connect_tasks: set[asyncio.Task[None]] = set()
+        self._growth_time = 0.0
         self.waiting_attempts: dict[Attempt, None] = {}
 
     def send_attempts(self) -> None:
         waiting_attempts, limits = self.waiting_attempts, self._limits
         while waiting_attempts:
             now = time.monotonic()
-            connection, depth = self._select_connection(now)
-            if connection is None or depth >= _BUSY_DEPTH:
+            may_grow = now >= self._growth_time and len(self._connections) < limits.max_connection_count
+            connection, depth = self._select_connection(now - self._stall_seconds if may_grow else -math.inf)
+            if connection is None or (depth >= _BUSY_DEPTH and may_grow):
                 self._open_connection()
             if connection is None:
                 return
@@ -95,6 +101,7 @@ class ConnectionPool:
 
     def add_connection(self, connection: "_Connection") -> None:
         self._connections.append(connection)
+        self._growth_time = time.monotonic() + GROWTH_INTERVAL_SECONDS
         self.send_attempts()
 
     def remove_connection(self, connection: "_Connection") -> None:
@@ -109,15 +116,14 @@ class ConnectionPool:
         for connection in self._connections.copy():
             connection.close()
 
-    def _select_connection(self, now: float) -> "tuple[_Connection | None, int]":
-        """Return the connection with the lowest depth, and that depth, or None if no connection has room."""
-        is_full = len(self._connections) >= self._limits.max_connection_count
+    def _select_connection(self, min_send_time: float) -> "tuple[_Connection | None, int]":
+        """Return the connection with the lowest depth, and that depth, or None if all are full or stalled."""
         best_connection, best_depth = None, self._limits.max_depth
         for connection in self._connections:
             attempts = connection.attempts
             if not attempts:
                 return connection, 0
-            if len(attempts) < best_depth and (is_full or now - attempts[0].send_time < self._stall_seconds):
+            if len(attempts) < best_depth and attempts[0].send_time > min_send_time:
                 best_connection, best_depth = connection, len(attempts)
         return best_connection, best_depth
 
