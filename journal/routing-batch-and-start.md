@@ -70,7 +70,7 @@ The decision alone takes 600, and over half of that is the product. Receiving 1 
 ## JSON floats
 
 simdjson took 5.3 of the decoder's 7.1 us per body, because it rounds 17 digits correctly to float64. The node keeps
-only float32. `router/float_parsing.py` reads 16 decimal places, computes a lower and an upper bound, and accepts the
+only float32. `router/body_parsing.py` reads 16 decimal places, computes a lower and an upper bound, and accepts the
 number if both round to the same float32. Anything else, including every error, goes to simdjson as before.
 
 | Decoder | Microseconds per body |

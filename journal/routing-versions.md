@@ -16,11 +16,28 @@ memory-mapped file. Every worker reads that word after it has read its requests,
   in-process `Router`, form one node. The first process to attach, found by a file lock, clears the word.
 - **Floors hold the table's signed proof,** not a number. Damage is then detected, a damaged floor counts as missing
   and not as zero, and a node with an empty disk can still show a restored coordinator what it has served.
-- **Loading in the worker** blocks it for 2.0 ms with a table of 1.2 MB: 1.4 to verify and decode, 0.1 to pack and 0.5
-  for the ONNX Runtime session. We planned a second word to announce tables for preloading, and dropped it: on one core
-  the same work would compete with the same requests.
-- **A local blend** takes 0.5 s, which is too long for that. The follower computes it once before it raises the word,
-  and leaves it in a checksummed file.
+- **Loading in the worker** blocked it for 2 to 3 ms, and packing for the pruned region search would add 10 ms. A local
+  blend takes 0.5 s. So the follower does all of that once, before it raises the word, and leaves the result in a
+  checksummed file. See [routing-latency.md](routing-latency.md).
 
-`SO_REUSEPORT` lets a second server share a port silently, and so mix two nodes' versions behind one address. The node
-first binds without that option to find out.
+## A directory replaced under running processes
+
+The fault check restored an old data directory under an application with several in-process routers, and found 41
+decisions below an earlier version. A process that started afterwards had mapped a new word file and won a new
+follower lock, so it switched tables by itself.
+
+| Option | Verdict |
+| --- | --- |
+| Forked children keep the parent's mapping | Misses processes that start independently |
+| Each follower notices the new file and attaches again | Leaves a window of one polling interval |
+| Move the word beside the second floor | Splits containers that share only the data directory |
+| **Keep the word and the lock in both places** | A process reads the larger word, and a follower needs both locks |
+
+Replacing both directories at once under a running node still splits it. Reading two words and the clock for the block
+list takes 0.3 us per batch.
+
+## Blocking a model
+
+A block must work without the coordinator, on every process of the node. A shared word would need the command to find
+both directories. Instead each process reads `blocked-models.json` again if its copy is older than 0.1 s, and the
+command waits that long before it returns. An unreadable file gives 503, because ignoring it would lift the block.

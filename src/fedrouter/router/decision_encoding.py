@@ -16,12 +16,13 @@ from fedrouter.policy.kernels import DECISION_DTYPE, FLAG_EXPLORED, FLAG_UNFAMIL
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router.http.messages import get_json_head
 
-# Indices of fragments. Four endings follow _FIRST_ENDING, one per combination of the flags.
-_HEAD_END, _MODEL_KEY, _FALLBACK_KEY, _REGION_KEY, _QUALITY_KEY, _COST_KEY, _ID_KEY, _FIRST_ENDING = range(8)
+# Indices of fragments. Four endings follow _FIRST_ENDING, one per combination of the flags. Each model has
+# three: as the choice, as the first fallback and as a later one.
+_HEAD_END, _REGION_KEY, _QUALITY_KEY, _COST_KEY, _ID_KEY, _FIRST_ENDING = range(6)
 _FLAG_MASK = FLAG_UNFAMILIAR | FLAG_EXPLORED
 _FIRST_MODEL = _FIRST_ENDING + _FLAG_MASK + 1
 _MAX_NUMBERS_SIZE = 128
-_ZERO, _POINT, _COMMA, _MINUS, _EXPONENT = b"0.,-e"
+_ZERO, _POINT, _MINUS, _EXPONENT = b"0.-e"
 _POWERS_OF_TEN = 10 ** np.arange(19, dtype=np.int64)
 _SIGNIFICANT_DIGIT_COUNT = 17
 _MIN_BINARY_EXPONENT = -148
@@ -97,20 +98,16 @@ def _write_fragment(output: Array, position: int, fragments: bytes, offsets: Arr
 
 @compile_inline
 def _write_body(body: Array, decision: Any, sequence: int, fragments: bytes, offsets: Array) -> int:
-    position = _write_fragment(body, 0, fragments, offsets, _MODEL_KEY)
-    position = _write_fragment(body, position, fragments, offsets, _FIRST_MODEL + (decision.ranking & 255))
-    position = _write_fragment(body, position, fragments, offsets, _FALLBACK_KEY)
-    for rank in range(1, RANKING_LENGTH):
+    position = 0
+    for rank in range(RANKING_LENGTH):
         model = decision.ranking >> 8 * rank & 255
         if model != NO_MODEL:
-            body[position] = _COMMA
-            position = _write_fragment(body, position + (rank > 1), fragments, offsets, _FIRST_MODEL + model)
+            position = _write_fragment(body, position, fragments, offsets, _FIRST_MODEL + 3 * model + min(rank, 2))
     position = _write_fragment(body, position, fragments, offsets, _REGION_KEY)
     position = _write_digits(body, position, decision.region, _count_digits(decision.region))
-    position = _write_fragment(body, position, fragments, offsets, _QUALITY_KEY)
-    position = _write_float(body, position, decision.quality)
-    position = _write_fragment(body, position, fragments, offsets, _COST_KEY)
-    position = _write_float(body, position, decision.cost)
+    for key in range(_QUALITY_KEY, _COST_KEY + 1):
+        position = _write_fragment(body, position, fragments, offsets, key)
+        position = _write_float(body, position, decision.quality if key == _QUALITY_KEY else decision.cost)
     position = _write_fragment(body, position, fragments, offsets, _ID_KEY)
     position = _write_digits(body, position, sequence, _count_digits(sequence))
     return _write_fragment(body, position, fragments, offsets, _FIRST_ENDING + (decision.flags & _FLAG_MASK))
@@ -149,15 +146,14 @@ class DecisionEncoder:
         ]
         fragments = [
             b"\r\n\r\n",
-            b'{"model":',
-            b',"fallback_models":[',
             b'],"table_version":%d,"region":' % table.version,
             b',"expected_quality":',
             b',"expected_cost":',
             b',"decision_id":"%b-' % stream_id.encode(),
             *endings,
-            *map(encode, table.models),
         ]
+        for name in map(encode, table.models):
+            fragments += [b'{"model":%b,"fallback_models":[' % name, name, b"," + name]
         offsets, ends = np.cumsum([0, *map(len, fragments)]), np.empty(max_row_count, np.int64)
         # The space of one more reply holds each body until its size is known.
         output = np.empty((max_row_count + 1) * (len(get_json_head()) + offsets[-1] + _MAX_NUMBERS_SIZE), np.uint8)

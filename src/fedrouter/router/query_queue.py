@@ -51,7 +51,7 @@ class QueryQueue:
     def shed_requests(self, request_count: int, load: int | None = None) -> bytes:
         """Return the replies that refuse `request_count` requests, or nothing if they are to be served.
 
-        A query that is alone in its read is never refused: that would cost three quarters as much as answering it.
+        The server asks only for batches and pipelined queries. Refusing any other would save a quarter of its cost.
         """
         self._schedule_iteration_end()
         if not self._shedder.shed_load(load or request_count):

@@ -30,7 +30,7 @@ class BackgroundScheduler:
 
     def count_tick(self) -> None:
         # The process or one of its threads may have exited.
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        with contextlib.suppress(OSError):
             if self._is_permitted is None:
                 self._is_permitted = sys.platform == "linux" and _can_restore_priority(self._pid)
             if self._is_permitted:
@@ -43,7 +43,7 @@ class BackgroundScheduler:
 
     def restore_priority(self) -> None:
         if self._is_idle:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(OSError):
                 self._set_policy(os.SCHED_OTHER)
 
     def _set_policy(self, policy: int) -> None:
