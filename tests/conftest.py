@@ -3,9 +3,14 @@
 import contextlib
 import itertools
 
+import hypothesis
 import pytest
 
 from tests.support.cluster import DEFAULT_MODELS, run_cluster
+
+# No deadline: a test's first example may compile kernels.
+hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
+hypothesis.settings.load_profile("seeded")
 
 
 @pytest.fixture
