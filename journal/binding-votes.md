@@ -65,7 +65,7 @@ resumed it ("Resuming paused WAL replay for PostgreSQL 14+"). It now pauses the 
 
 ## Not closed
 
-Both are in `docs/replication.md`, and neither was reproduced.
+Neither was reproduced at first. [store-assumptions.md](store-assumptions.md) later reproduced and fixed both.
 
 - A machine resumed from a memory snapshot looks like one that was paused.
 - Under a running Patroni, a rolled-back primary can get a single-user crash recovery. Its two checkpoint records of 120
