@@ -96,6 +96,14 @@ def test_large_burst_is_spread_over_the_nodes():
     assert [sum(sum(connection.read_counts) for connection in server) for server in servers] == [64, 64]
 
 
+def test_large_requests_of_one_iteration_go_to_different_nodes():
+    async def route_large_queries(client):
+        await asyncio.gather(*(client.route([1.0] * 16384, weight) for weight in range(2)))
+
+    _, servers = run_client(route_large_queries, answer_all, answer_all, hedge_seconds=NO_HEDGE_SECONDS)
+    assert [sum(sum(connection.read_counts) for connection in server) for server in servers] == [1, 1]
+
+
 def test_call_is_sent_while_many_earlier_ones_are_unanswered():
     cost_weights = []
 

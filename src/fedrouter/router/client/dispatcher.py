@@ -26,8 +26,10 @@ ReplyT = TypeVar("ReplyT")
 
 # Further calls wait without hedges, which bounds the backlog that one client can build on the nodes.
 _MAX_ACTIVE_CALL_COUNT = 512
-# After this many attempts of one iteration, the next node takes its turn.
+# After this many attempts of one iteration, the next node takes its turn. A batch counts once more for each
+# `_RUN_UNIT_SIZE` bytes, so that large ones are spread over the nodes.
 _MAX_RUN_LENGTH = 32
+_RUN_UNIT_SIZE = 2048
 # While many calls are in flight, new ones wait for each other until they are half as many, or for one timer tick.
 # That limits a client to a few writes per round trip, so a slow network or node gets fewer and larger packets.
 _COALESCING_FACTOR = 2
@@ -140,12 +142,15 @@ class Dispatcher:
             self._pipelined_call_count += request.is_pipelined
             calls.append(call)
         used_pools: dict[ConnectionPool, None] = {}
-        node, wake_time = None, math.inf
-        for index, call in enumerate(calls):
+        node, run_length, wake_time = None, 0, math.inf
+        for call in calls:
             if call not in active_calls:
                 continue
-            node = self._advance_call(call, now, node if index % _MAX_RUN_LENGTH else None)
+            if run_length >= _MAX_RUN_LENGTH:
+                node, run_length = None, 0
+            node = self._advance_call(call, now, node)
             if node is not None:
+                run_length += 1 + len(call.request.body) // _RUN_UNIT_SIZE
                 connections = self._connection_pools[node, call.request.is_pipelined]
                 attempt = Attempt(connections, node.encode_request(call.request), call.record_outcome)
                 call.attempts.append(attempt)
