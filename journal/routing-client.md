@@ -1,0 +1,143 @@
+# The routing client at 300,000 decisions per second
+
+## Problem
+
+The target is p99 of 5 ms at 300,000 decisions/s on several machines, and p99.9 under 50 ms with no lost request when
+one is killed or paused. The first run had p99 83 ms, about 350 ms in faults, and a backlog of 2 s at the start. Over
+loopback, a paused node gave p99.9 of 21, 352 and 1,124 ms in three runs. We suspected a hedge storm, garbage
+collection, or the network.
+
+## The loopback tail: a saturated client
+
+We counted attempts, CPU time, collections and sockets in each client process. One process on a busy Zen 5 core, TLS,
+a node paused for half of the run:
+
+| Calls/s | CPU time per call | Attempts per call | Open files | Time in collections, of a 10 s run | p50 in 2 s intervals |
+| --- | --- | --- | --- | --- | --- |
+| 2,400 | 212 us | 1.007 | 120 | 0.04 s | 3 to 8 ms |
+| 4,300 | 196 us | 1.007 | 255 | 1.3 s | 7 to 669 ms |
+| 7,000 | 220 us | 1.006 | 290 | 4.8 s | 1,414 to 6,337 ms |
+
+- **There was no hedge storm.** That was the wrong guess.
+- **A call cost as much in a backlog as alone:** its own write, read, TLS records, timer and future. At half of its
+  capacity the process needed as long to drain a stall as the stall had lasted, and longer with a slower core.
+- **A stall made more work.** Each waiting call wanted its own connection, at 5 to 8 ms of CPU time per handshake on a
+  busy core, mostly in OpenSSL 3.0.
+- **Garbage collection amplified the backlog, but did not cause it.** At 5,500/s, `gc.disable()` lowered p99 during
+  the pause from 2,523 and 3,178 ms to 1,418 and 882 ms.
+
+The pause was only one trigger. On a quiet Zen 3 machine, in the original layout (16 clients at 2,400/s, 4 nodes), the
+cold start had p99 of 630, 387 and 486 ms, and the next 3 s still had 938, 209 and 395 ms.
+
+The old generator also spun between arrivals, and did not check that it had started on time. It now sleeps on a
+timerfd, and refuses a late start.
+
+## Decision: make a call cheaper when the process is behind
+
+The calls of one loop iteration go to one node, pipelined in one write. All calls share one timer, and run from
+callbacks without a semaphore. The node already joins consecutive replies, so both sides and the network get cheaper
+under backlog. In a closed loop a call takes about 65 us of CPU time alone, 17 us among 8, and 11 us among 32.
+
+Three clients against two nodes on busy cores, two runs each. At 15,000/s the paused half overloads the other node, so
+the table shows the first 4 s, with the cold start.
+
+| Client | Calls/s per process | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Old | 5,500 | 610; 964 | 1,470; 2,400 |
+| New | 5,500 | 0.39; 0.34 | 16; 14 |
+| New | 15,000 | 0.79; 0.94 | 41; 59 |
+| New, each call to the next node (`no-runs`) | 15,000 | 4.3; 7.4 | 46; 195 |
+| New, one request per connection (`no-pipelining`) | 15,000 | 7,597; 6,453 | over 9,800, with timeouts in one run |
+
+The names are variants of `benchmarks/alternatives/client_variants.py`. In the original layout, p99.9 during a pause
+is now 21.8 ms in all three runs, which is the hedge interval. Slots and a msgspec struct in place of instance
+dictionaries and a named tuple then cut the cost among 32 from 13.0 to 10.7 us (the best runs on a busy machine).
+
+Pipelining blocks requests behind a slow one. So feedback, which waits for the disk, and batches above 64 KiB have
+connections of their own, and a connection that has been silent for a hedge interval is avoided.
+
+We did not replace the event loop's TLS layer: `perf` gave it and OpenSSL about 12% of a call. We did not merge single
+queries into batch requests, because a batch reply lacks most fields of a decision.
+
+## The network's floor
+
+The only separate machines that we had are small virtual machines on shared hosts, joined by user-space tunnels that
+run on the machines' own cores. The C generator against nginx with a fixed reply, both with TLS, gives their floor:
+
+| Load | p50, ms | p99, ms |
+| --- | --- | --- |
+| Five pairs of machines, 2,500/s each | 1.6 to 2.6 | 3.3 to 7.1 |
+| The same, 20,000/s each | 2.2 to 11.6 | 5.8 to 66 |
+| 30 machines to 16, 30,000/s in all | 2.6 | 9.4 |
+| The same, 300,000/s | 5.3 | 37 |
+| The same, against our nodes | 6.5 | 49 |
+
+So 5 ms was out of reach there at any rate, and the tail had two parts that a client can influence: the packet rate,
+and slow machines. Every load machine had nearly the same p99, so the tail came from the nodes' side. The hosts withheld
+between 0.01 and 1.4 of a node's 4 cores, by the nodes' steal time.
+
+## Fewer packets, and fewer turns for slow nodes
+
+16 nodes with 2 workers, 60 client processes, 300,000/s, one run of 7 or 8 s per row. With coalescing factor `f`, new
+calls wait until they are `1/f` as many as those in flight, or for 1 ms. With exponent `e`, a node that is slower than
+the mean takes `(mean latency / its latency) ** e` of its turns.
+
+| Coalescing | Turns | p50, ms | p99, ms | p99 of the median load machine, ms | Busy cores per node |
+| --- | --- | --- | --- | --- | --- |
+| None | Equal | 5.8 | 29.6 | 27.9 | 2.2 |
+| 4 | Equal | 4.8 | 23.8 | 23.2 | 1.7 |
+| 2 | Equal | 4.1; 4.1 | 22.4; 21.8 | 21.8; 21.8 | 1.5 |
+| 1 | Equal | 4.4 | 22.0 | 21.8 | 1.6 |
+| None | Equal, `hedge_seconds=0.005` | 5.1 | 19.5 | 19.0 | 2.2 |
+| 2 | Skip a node whose oldest request is overdue | 4.1 | 16.5 | 14.8 | 1.5 |
+| 2 | `e` = 2, average over 8 samples | 3.5 | 13.2 | 9.6 | 1.6 |
+| **2** | **`e` = 4, average over 20 samples** | 3.1; 3.2 | 11.2; 10.5 | 7.8; 7.4 | 1.6 |
+| 2 | `e` = 8, average over 33 samples | 3.2 | 10.2 | 8.4 | |
+| 2 | `e` = 4 and skipping | 3.5 | 12.1 | 9.2 | 1.7 |
+| 2 | The same, `hedge_seconds=0.005` | 3.4 | 11.6 | 8.8 | 1.6 |
+| None | `e` = 4 and skipping | 4.1 | 13.1 | 11.4 | 2.1 |
+
+Weighted turns halve p99. Skipping and a shorter hedge interval add nothing to them, so we kept neither. What remains
+is the floor: a probe of 200 requests/s from each load machine to nginx, during the run with `e` = 4 and skipping,
+had p99 10.7 ms beside the clients' 12.1. Pinning the clients made no clear difference (12.3 ms without).
+
+Coalescing also helps over loopback at 300,000/s on 32 vCPUs, although it delays calls: p50 was 1.44 and 1.38 ms with
+it (2.44 on a contended host), and 1.74, 1.54 and 1.92 without.
+
+The prototype also counted a hedged attempt's 20 ms as a sample of its node's latency. A unit test showed that a node
+then came back from a pause with 1/32 of its turns, so only replies count now. Suspension covers the rest.
+
+## Handshakes at a cold start
+
+A busy or stalled connection makes the client open another. During a cold start all are both, and the handshakes
+prolong the backlog. Now a node gets at most one such connection per second. Three clients at 17,000/s with 14 nodes'
+URLs, p99 in ms of four runs:
+
+| Rule | 0 to 0.5 s | 0.5 to 1 s |
+| --- | --- | --- |
+| `unlimited-growth` | 222; 173; 145; 169 | 195; 121; 1.0; 1.0 |
+| One per second | 140; 132; 146; 143 | 2.6; 1.3; 1.7; 30 |
+
+The rest is the first handshake with each node, and the backlog that it leaves at 90% utilization.
+
+## Suspension
+
+A node that missed one hedge interval was avoided for 0.5 s, and so was a node that switched tables a few milliseconds
+after another. The suspension now starts at 25 ms and grows with the duration of the failure. We expected a gain, and
+could not show one above the noise: p99 was 12.1 ms with `long-suspension` against 10.0 to 11.2 on separate machines.
+It stays because it bounds how long all traffic goes to the first node that has a new table.
+
+## A test that failed once
+
+`test_clients_lose_no_request_when_a_node_fails` had failed once and then passed 20 times. We ran its body in a loop on
+one core, beside busy processes. A hedge timer that fired late was postponed by the call's whole age, on the theory that
+the client, not the node, was behind. Under CPU contention every timer is late.
+
+| Rule for a late timer | Busy processes | 200 calls with one of two nodes paused; the timeout is 10 s |
+| --- | --- | --- |
+| Postpone without a limit (an early version) | 8 | Timed out in 9 of 9 runs |
+| Postpone until half of the timeout | 8; 24 | 3.1 to 5.5 s; 4.0 to 9.95 s |
+| Postpone once, by a quarter of the hedge interval | 40 | 0.3 to 0.8 s, no failure |
+
+The output of the original failure was not kept, so this is the only cause that we could reproduce, not a proof. One
+postponement is enough for its purpose, which is to read the replies that arrived during the stall.
