@@ -77,6 +77,11 @@ What remains on the path for 1 KB, in us, before the head was reused: head 250, 
 embedding reply 150, decision with audit record 220, chat request 50, chat reply 130, and the system calls that any proxy
 makes. A body of 300 KB adds about 100 for receiving it in parts, 190 for decoding its JSON and 60 for sending it on.
 
+On an idle machine, before the head was reused, the aiohttp version added 2.17, 2.38, 1.97 and 2.89 ms (1 KB, 300 KB,
+stream, 100 x 1 KB) and this one 0.81, 1.32, 0.89 and 1.27, at 2.0 to 2.6 times the requests per core. With the head reused
+and on the busy machine, it added 0.90, 1.37 and 1.39 ms (no stream) at 30 requests/s and 0.67, 0.87 and 0.72 at 300, where
+caches stay warmer. A run at 300 two minutes later gave 1.35, 1.72 and 1.24, but nginx then added 0.7 to 0.8 ms too.
+
 `RouterClient` keeps its own connections: it pipelines and hedges, and never reads headers or streams. Both clients leave
 parsing to llhttp.
 
@@ -99,4 +104,4 @@ So it is the release and the machine, not the configuration. The profile is flat
 a rate limiter, cost calculation and logging, and under a tenth in the call to the provider. In 1.116.0 the Rust front end
 serves only `/v1/messages` and forwards chat requests, as its header `x-litellm-gateway: python` shows. The published
 figures are for whole clusters: 1,170 requests/s on 16 CPUs is 73 per core, and 3,000 on 132 with long prompts is 23.
-The benchmark now uses the production settings and the GC threshold, and includes 1.79.1 as the stronger peer.
+X reach 156 and 47 requests/s.
