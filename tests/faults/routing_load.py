@@ -99,7 +99,8 @@ async def _send_bursts(settings, node, requests, decision_file, stop_event):
             writer = None
         # A connection catches up on at most 0.2 s of its schedule.
         scheduled_time = max(scheduled_time + len(burst) / requests_per_second, time.monotonic() - 0.2)
-        await asyncio.sleep(0.02 if has_failed else scheduled_time - time.monotonic())
+        scheduled_time = time.monotonic() + 0.02 if has_failed else scheduled_time
+        await asyncio.sleep(scheduled_time - time.monotonic())
     if writer:
         writer.transport.abort()
 
