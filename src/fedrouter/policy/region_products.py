@@ -1,7 +1,8 @@
-"""The second step for large batches on a CPU with 8-bit dot products: multiplies every region vector.
+"""The second step for large batches: multiplies every region vector.
 
-There, ONNX Runtime needs a quarter of the instructions per product that Numba does, which outweighs the pruning of
-`fedrouter.policy.region_search` on real embeddings. See journal/region-pruning.md.
+With 8-bit dot products, ONNX Runtime needs a quarter of the instructions per product that Numba does, which outweighs
+the pruning of `fedrouter.policy.region_search`. On other CPUs it wins only if pruning fails, as it does for noise.
+See journal/region-pruning.md.
 """
 
 from collections.abc import Callable
@@ -21,7 +22,7 @@ def has_fast_product() -> bool:
     return is_onnx_product_exact(is_signed=True)
 
 
-def bind_region_products(table: PackedTable, dimension: int) -> Callable[[Array, Array, int, Array, Array], None]:
+def bind_region_products(table: PackedTable, dimension: int) -> Callable[[Array, Array, int, Array, Array], int]:
     """Return a replacement for the result of `bind_region_search`."""
     from fedrouter.policy.matrix_product import create_matrix_product
 
@@ -29,8 +30,9 @@ def bind_region_products(table: PackedTable, dimension: int) -> Callable[[Array,
     matrix = np.concatenate([table.region_vectors, feature_vectors])[:, :dimension].astype(np.int8)
     multiply, select_regions = create_matrix_product(matrix), load_region_selection()
 
-    def find_regions(queries: Array, inverse_norms: Array, row_count: int, features: Array, decisions: Array) -> None:
+    def find_regions(queries: Array, inverse_norms: Array, row_count: int, features: Array, decisions: Array) -> int:
         select_regions(table.min_region_scores, multiply(queries[:row_count]), inverse_norms, features, decisions)
+        return row_count * len(table.region_vectors)
 
     return find_regions
 

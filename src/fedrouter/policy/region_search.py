@@ -30,7 +30,7 @@ _MAX_BOUND = 2**15 - 1
 _GROUP_SIZE = 8
 
 
-def bind_region_search(table: PackedTable) -> Callable[[Array, Array, int, Array, Array], None]:
+def bind_region_search(table: PackedTable) -> Callable[[Array, Array, int, Array, Array], int]:
     """Return the kernel for one table. It holds the GIL, so threads can share its scratch arrays."""
     padded_region_count = len(table.region_vectors)
     scratch = allocate_arrays(
@@ -124,13 +124,17 @@ def _list_candidates(bounds: Array, low: Any, high: Any, flags: Array, candidate
 @compile_inline
 def _search_regions(
     query: Array, bounds: Array, scale: float, slack: int, region_vectors: Array, flags: Array, candidates: Array
-) -> Any:
-    """Return the highest `(score << 16) - region`, plus 0xFFFF. Every region has `score * scale <= bound + slack`."""
+) -> tuple[Any, Any]:
+    """Return the highest `(score << 16) + 0xFFFF - region`, and the number of candidates.
+
+    Every region has `score * scale <= bound + slack`.
+    """
     best_key: Any = -(2**62)
-    high = _MAX_BOUND
+    high, candidate_count = _MAX_BOUND, 0
     low = _find_highest_bound(bounds, high) - _FIRST_PASS_WIDTH
     while True:
         count = _list_candidates(bounds, np.int16(low), np.int16(high), flags, candidates)
+        candidate_count += count
         # The last group includes candidates of an earlier search. Multiplying any region is harmless.
         for step in range((count + _GROUP_SIZE - 1) // _GROUP_SIZE):
             group = candidates[_GROUP_SIZE * step :]
@@ -139,7 +143,7 @@ def _search_regions(
                 best_key = max(best_key, (np.int64(scores[index]) << 16) + 0xFFFF - np.int64(group[index]))
         high, low = low, np.int64((best_key >> 16) * scale) - slack
         if _find_highest_bound(bounds, high) < low:
-            return best_key
+            return best_key, candidate_count
 
 
 @define_kernel(
@@ -151,9 +155,9 @@ def load_region_search(
     directions: Array, region_coordinates: Array, region_vectors: Array, min_region_scores: Array, scales: Array,
     signed_queries: Array, products: Array, coordinates: Array, bounds: Array, flags: Array, candidates: Array,
     queries: Array, inverse_norms: Array, row_count: int, features: Array, decisions: Array,
-) -> None:  # fmt: skip
-    """For the first `row_count` queries, fill `features` and the decision's flags and region."""
-    term_count = coordinates.shape[1]
+) -> int:  # fmt: skip
+    """Fill the features, flags and region of the first `row_count` queries, and return the number of candidates."""
+    term_count, candidate_count = coordinates.shape[1], 0
     for start in range(0, row_count, _CHUNK_ROW_COUNT):
         chunk_size = min(_CHUNK_ROW_COUNT, row_count - start)
         for index in range(chunk_size):
@@ -181,9 +185,11 @@ def load_region_search(
             if decision.status == STATUS_OK:
                 # Each term is truncated by less than 1, and the rounded coordinates lose less than that again.
                 scale, slack = inverse_norm * scales[1] * _BOUND_SCALE, 2 * term_count
-                key = _search_regions(
+                key, count = _search_regions(
                     signed_queries[index], bounds[index], scale, slack, region_vectors, flags, candidates
                 )
+                candidate_count += count
                 decision.region = 0xFFFF - (key & 0xFFFF)
                 if (key >> 16) * inverse_norm < min_region_scores[decision.region]:
                     decision.flags = FLAG_UNFAMILIAR
+    return candidate_count

@@ -33,8 +33,11 @@ ALL_MODELS_MASK = 2**64 - 1
 _MIN_PRODUCT_ROW_COUNT = 64
 # The queries and products of one chunk stay in the L2 cache between the kernels.
 _CHUNK_ROW_COUNT = 256
+# Without 8-bit dot products, a batch is multiplied in full if pruning leaves this share of regions for its first rows.
+_MAX_CANDIDATE_SHARE = 1 / 3
+_SAMPLE_ROW_COUNT = 16
 
-Kernel = Callable[..., None]
+Kernel = Callable[..., Any]
 
 
 class DecisionBuffers(NamedTuple):
@@ -160,12 +163,16 @@ class RoutingTable:
         if row_count < _MIN_PRODUCT_ROW_COUNT:
             self.decide_into(embeddings, parameters, row_count, buffers)
             return buffers.queries, buffers.decisions
-        if self._multiply_regions is None and has_fast_product():
-            self._multiply_regions = bind_region_products(self._pack_table(), self.embedding_space.dimension)
-        for start in range(0, row_count, _CHUNK_ROW_COUNT):
+        first_row, is_pruned = 0, False
+        if not has_fast_product():
+            first_row = _SAMPLE_ROW_COUNT
+            candidate_count = self.decide_into(embeddings, parameters, first_row, buffers)
+            is_pruned = candidate_count < _MAX_CANDIDATE_SHARE * first_row * self.region_count
+        find_regions = None if is_pruned else self._multiply_regions or self._bind_product()
+        for start in range(first_row, row_count, _CHUNK_ROW_COUNT):
             self.decide_into(
                 embeddings[start:], parameters if len(parameters) == 1 else parameters[start:],
-                min(_CHUNK_ROW_COUNT, row_count - start), [array[start:] for array in buffers], self._multiply_regions,
+                min(_CHUNK_ROW_COUNT, row_count - start), [array[start:] for array in buffers], find_regions,
             )  # fmt: skip
         return buffers.queries, buffers.decisions
 
@@ -180,13 +187,17 @@ class RoutingTable:
     def decide_into(
         self, embeddings: NDArray[np.float32], parameters: NDArray[Any], row_count: int,
         buffers: Sequence[NDArray[Any]], find_regions: Kernel | None = None,
-    ) -> None:  # fmt: skip
-        """Fill the first `row_count` rows of DecisionBuffers. The caller guarantees dtypes, axis counts and C order."""
+    ) -> int:  # fmt: skip
+        """Fill the first `row_count` rows of DecisionBuffers, and return the number of regions multiplied.
+
+        The caller guarantees dtypes, axis counts and C order.
+        """
         quantize_queries, search_regions, choose_models = self._kernels or self._bind_kernels()
         queries, inverse_norms, features, decisions = buffers
         quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
-        (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
+        candidate_count: int = (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
         choose_models(features, parameters, row_count, decisions)
+        return candidate_count
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
         """Return the bit mask of `allowed_models`. Names outside the pool, such as retired models, are ignored."""
@@ -282,6 +293,10 @@ class RoutingTable:
             kernels.bind_model_choice(packed, len(self.models)),
         )
         return self._kernels
+
+    def _bind_product(self) -> Kernel:
+        self._multiply_regions = bind_region_products(self._pack_table(), self.embedding_space.dimension)
+        return self._multiply_regions
 
 
 def load_table(path: PathLike, public_key: str | None = None) -> RoutingTable:

@@ -48,13 +48,13 @@ def warm_up_kernels(is_http_server: bool = False) -> None:
     for load_kernel in (
         load_quantization,
         load_region_search,
+        load_region_selection,
         load_model_choice,
         load_record_packing,
         load_decision_counting,
     ):
         load_kernel()
-    if has_fast_product():
-        load_region_selection()
+    has_fast_product()  # Imports ONNX Runtime, which would stall the first batch.
     if is_http_server:
         load_body_parsing()
         load_reply_writing()

@@ -15,10 +15,11 @@ from tests.support.routing import create_embeddings
 from tests.support.samples import create_table_data
 
 
-@pytest.fixture(params=["search", "product"])
+@pytest.fixture(params=["search", "product", "both"])
 def batch_path(request, monkeypatch):
     """Large batches take each path on every CPU."""
     monkeypatch.setattr(table_module, "has_fast_product", lambda: request.param == "product")
+    monkeypatch.setattr(table_module, "_MAX_CANDIDATE_SHARE", np.inf if request.param == "search" else 0)
 
 
 def create_table_with_regions(vectors):
@@ -104,6 +105,17 @@ def test_region_whose_bound_is_rounded_below_its_score_wins_its_tie(monkeypatch,
 def test_equal_regions_give_the_lowest_index(vectors):
     embeddings = np.concatenate([create_embeddings(20, vectors.shape[1]), np.ones((1, vectors.shape[1]))])
     assert not find_regions(create_table_with_regions(vectors), embeddings).any()
+
+
+def test_only_a_batch_that_defeats_pruning_is_multiplied_in_full(monkeypatch):
+    monkeypatch.setattr(table_module, "has_fast_product", lambda: False)
+    rng = np.random.default_rng(0)
+    vectors = np.rint(np.repeat(rng.normal(0, 20, (20, 256)), 20, axis=0) + rng.normal(0, 10, (400, 256)))
+    table = RoutingTable(create_table_with_regions(vectors))
+    table.route_batch(vectors + rng.normal(0, 10, vectors.shape))
+    assert table._multiply_regions is None
+    table.route_batch(create_embeddings(400, seed=1))
+    assert table._multiply_regions is not None
 
 
 def test_fallbacks_are_the_choices_without_the_earlier_models():
