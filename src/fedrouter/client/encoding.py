@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.client import encoding_kernels as kernels
 from fedrouter.client.encoding_kernels import SCORE_SCALE, Centers
 from fedrouter.client.int8_product import NO_PRODUCT, Int8Product
-from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array
+from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array, allocate_aligned
 from fedrouter.client.log_source import DeferredEmbeddings, FileRows
 from fedrouter.client.ordered_tasks import map_row_ranges
 from fedrouter.client.windows import EmbeddingPart
@@ -67,6 +67,12 @@ def _read_tiles(part: EmbeddingPart, *, may_locate: bool) -> Iterator[tuple[Arra
         yield values, tile if isinstance(tile, FileRows) else _NO_FILE_ROWS
 
 
+def _allocate_sums(shape: tuple[int, ...]) -> Array:
+    sums = allocate_aligned(shape, np.int32)
+    sums.fill(0)
+    return sums
+
+
 def _allocate_assignment(row_count: int, center_count: int, dimension: int) -> kernels.AssignmentArrays:
     return np.empty(row_count, np.intp), np.empty(row_count, np.float32), np.zeros((center_count, dimension), np.int32)
 
@@ -90,7 +96,7 @@ class RowEncoder:
 
     def __init__(self, origin: NDArray[np.int16], max_row_count: int) -> None:
         self._origin = origin
-        self._embeddings = np.empty((max_row_count, len(origin)), np.int16)
+        self._embeddings = allocate_aligned((max_row_count, len(origin)), np.int16)
         self._signatures = np.empty((max_row_count, SIGNATURE_WORD_COUNT), np.uint64)
         self._projection = _get_projection(len(origin))
 
@@ -106,7 +112,7 @@ class RowEncoder:
         labels, distances, sums = _allocate_assignment(row_count, len(centers[2]), len(self._origin))
 
         def encode_part(part: EmbeddingPart, start: int, may_locate: bool = True) -> Array:
-            end, own_sums = start, np.zeros(sums.shape, sums.dtype)
+            end, own_sums = start, _allocate_sums(sums.shape)
             for values, file_rows in _read_tiles(part, may_locate=may_locate):
                 rows = slice(end, end + len(values) + len(file_rows.offsets))
                 outputs = (self._embeddings[rows], self._signatures[rows]), (labels[rows], distances[rows], own_sums)
@@ -158,7 +164,7 @@ class CenterAssigner:
         labels, distances, sums = _allocate_assignment(len(indices), len(self.centers[2]), len(self._origin))
 
         def assign_range(rows: slice) -> Array:
-            outputs = (labels[rows], distances[rows], np.zeros_like(sums))
+            outputs = (labels[rows], distances[rows], _allocate_sums(sums.shape))
             kernels.assign_rows(embeddings, indices[rows], self._origin, self.centers, outputs)
             return outputs[2]
 

@@ -3,7 +3,15 @@
 import numpy as np
 from numba import njit
 
-from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, WAITING, Array, GrowableArray, Ledger
+from fedrouter.client.ledger import (
+    FIXED_POINT_SCALE,
+    NO_INDEX,
+    SIGNATURE_WORD_COUNT,
+    WAITING,
+    Array,
+    GrowableArray,
+    Ledger,
+)
 from fedrouter.client.near_copies import compute_max_copy_distance, find_group_copies
 
 # Just below 0.99, so that rounding the stored mean cannot cross it.
@@ -166,6 +174,7 @@ def _cut_groups(
     run, is_close = np.empty(max_size + 2 * min_size, np.int64), np.empty(max_size + 2 * min_size, np.bool_)
     run_sources, mean = np.empty(len(run), np.int32), np.empty(means.shape[1], np.float32)
     rows = np.empty((min(len(run), len(members)), len(mean)), np.int16)
+    run_signatures = np.empty((len(rows), SIGNATURE_WORD_COUNT), np.uint64)
     for cluster in range(len(offsets) - 1):
         position, end, size = offsets[cluster], offsets[cluster + 1], 0
         while True:
@@ -176,11 +185,15 @@ def _cut_groups(
                 run[size], run_sources[size] = members[order[position]], sources[order[position]]
                 size, position = size + 1, position + 1
             while size >= min_size:
+                # A loop of only loads overlaps its cache misses. Inside the comparisons they took half the time.
+                for member in range(size):
+                    for word in range(SIGNATURE_WORD_COUNT):
+                        run_signatures[member, word] = signatures[np.uint64(run[member]), word]
                 _gather_rows(embeddings, waiting_embeddings, run_sources[:size], rows)
                 close_count = _find_close_members(rows[:size], mean, is_close)
                 if close_count == 0:
                     max_distance = compute_max_copy_distance(mean, FIXED_POINT_SCALE, origin)
-                    close_count = find_group_copies(rows, run[:size], signatures, max_distance, min_size, is_close)
+                    close_count = find_group_copies(rows[:size], run_signatures, max_distance, min_size, is_close)
                 if close_count == 0:
                     for member in range(size):
                         queries[run[member]].group = group_count

@@ -192,6 +192,8 @@ class _Ingestion:
         ):
             if hashes is None or not (is_given := hashes != 0).any():
                 continue
+            # Growing by copies would leave the old buffers in the heap.
+            identifiers.reserve(len(ledger.rows.buffer) - identifiers.count)
             records = identifiers.extend(int(is_given.sum()))
             records["hash"], records["query"] = hashes[is_given], query_indices[is_given]
             if (is_repeat := is_given & ~is_new).any():

@@ -6,7 +6,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array
+from fedrouter.client.ledger import NO_INDEX, SIGNATURE_WORD_COUNT, Array, allocate_aligned
 from fedrouter.client.ordered_tasks import map_row_ranges
 from fedrouter.client.signature_search import compute_distance
 
@@ -36,9 +36,9 @@ def allocate_table(entry_count: int, executor: Executor | None) -> NDArray[np.ui
     """Return empty buckets for `entry_count` entries, aligned to cache lines."""
     bucket_count = int(entry_count / MAX_LOAD_FACTOR) // _BUCKET_SIZE + 2
     # With `np.zeros`, a page that is read before it is written takes two faults.
-    slots = np.empty((bucket_count + 1) * _BUCKET_SIZE, np.uint64)
+    slots = allocate_aligned((bucket_count * _BUCKET_SIZE,), np.uint64)
     map_row_ranges(lambda rows: slots[rows].fill(0), len(slots), _TASK_SLOT_COUNT, executor)
-    return slots[-slots.ctypes.data // slots.itemsize % _BUCKET_SIZE :][: bucket_count * _BUCKET_SIZE]
+    return slots
 
 
 @njit(cache=True)

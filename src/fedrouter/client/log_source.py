@@ -4,6 +4,7 @@ import re
 import unicodedata
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import Any, Literal, NamedTuple, Protocol, Self, runtime_checkable
 
 import numpy as np
@@ -24,6 +25,7 @@ def normalize_label(value: object) -> str:
     return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
 
 
+@lru_cache(maxsize=1 << 14)
 def hash_identifier(kind: IdentifierKind, value: str) -> int:
     """Return the nonzero 64-bit hash under which the ledger stores an identifier."""
     text = value.strip() if kind == "query_id" else normalize_label(value)
@@ -94,8 +96,13 @@ class LogSource(Protocol):
 class SegmentedLogSource(LogSource, Protocol):
     """A log made of segments, such as files or row groups, so that a later round reads only those that changed."""
 
-    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterable[bytes]:
-        """Return one fingerprint per segment, in log order. Equal fingerprints imply equal usable rows."""
+    def list_segments(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
+    ) -> Iterable[bytes]:
+        """Return one fingerprint per segment, in log order. Equal fingerprints imply equal usable rows.
+
+        With `in_background`, the caller reads the segments meanwhile, and needs most of the cores for that.
+        """
         ...
 
     def read_segments(

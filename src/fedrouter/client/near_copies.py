@@ -43,16 +43,14 @@ def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
 
 
 @njit(cache=True, nogil=True, fastmath=True)
-def find_group_copies(
-    rows: Array, queries: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array
-) -> int:
-    """Mark the `queries` whose `rows` copy an earlier one. Return their count, or 0 if `min_size` others remain."""
+def find_group_copies(rows: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array) -> int:
+    """Mark the `rows` that copy an earlier one. Return their count, or 0 if `min_size` others remain."""
     copy_count = 0
-    for member in range(len(queries)):
+    for member in range(len(rows)):
         is_copy[member] = False
         for other in range(member):
             # The signatures only spare most products, so their limit is loose.
-            distance = compute_distance(signatures, queries[other], signatures, queries[member])
+            distance = compute_distance(signatures, other, signatures, member)
             if distance <= 2 * max_distance and not is_copy[other]:
                 product = np.float32(0)
                 for column in range(rows.shape[1]):
@@ -61,7 +59,7 @@ def find_group_copies(
                     is_copy[member] = True
                     copy_count += 1
                     break
-    return 0 if len(queries) - copy_count >= min_size else copy_count
+    return 0 if len(rows) - copy_count >= min_size else copy_count
 
 
 @njit(cache=True, nogil=True)

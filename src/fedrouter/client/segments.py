@@ -47,7 +47,7 @@ def read_changed_segments(
         return source.read_batches(header.models, space)
     prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
     context = msgspec.json.encode((header.models, prices))
-    parts = source.list_segments(header.models, space)
+    parts = source.list_segments(header.models, space, in_background=not header.segments)
     fingerprints: Iterable[bytes] = (xxhash.xxh3_128_digest(context + part) for part in parts)
     fingerprints = list(fingerprints) if header.segments else fingerprints
     _keep_segments(ledger, set(fingerprints) if header.segments else set())

@@ -181,6 +181,7 @@ def _freeze_evidence(ledger: Ledger, settings: ReleaseSettings, min_time_ms: int
     values = compute_current_values(ledger)
     edited_fields = apply_corrections(ledger, values, settings.min_cell_size)
     freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
+    ledger.evaluations.mark_settled()
     evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
     masses = _update_cluster_masses(ledger, evidence)
     if masses[masses < settings.min_centroid_size].sum() > _MAX_STRANDED_SHARE * masses.sum():

@@ -28,7 +28,9 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
     leaf_paths = [metadata.schema.column(index).path for index in range(metadata.num_columns)]
     leaves = {name: [i for i, leaf in enumerate(leaf_paths) if f"{leaf}.".startswith(f"{name}.")] for name in names}
     vector_name = next((name for name, keys in locations.get("embedding", []) if not keys), "")
-    model_names = [name for name, _ in locations.get("model", []) if name in leaf_paths]
+    label_names = [
+        name for role in ("model", "client", "matter") for name, _ in locations.get(role, []) if name in leaf_paths
+    ]
 
     group, vector_leaves = metadata.row_group(group_index), leaves.get(vector_name, [])
     vectors = plan_column(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
@@ -47,7 +49,7 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
         return RawBatch(segment, row_numbers, request.extract_fields(columns))
 
     # Without these options PyArrow holds a whole row group in memory: 1 GB for a file written by pandas.
-    options = {"pre_buffer": False, "buffer_size": 1 << 20, "read_dictionary": model_names}
+    options = {"pre_buffer": False, "buffer_size": 1 << 20, "read_dictionary": label_names}
     arrow_names = [name for name in names if not (vectors and name == vector_name)]
     size = sum(_estimate_decoded_size(group.column(index)) for name in arrow_names for index in leaves[name])
     batch_size = min(max(4 * BATCH_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)

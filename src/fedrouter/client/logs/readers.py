@@ -65,7 +65,7 @@ def list_segments(files: Iterable[Path]) -> list[Segment]:
     return segments
 
 
-def compute_fingerprints(segments: Sequence[Segment]) -> Iterator[bytes]:
+def compute_fingerprints(segments: Sequence[Segment], *, in_background: bool = False) -> Iterator[bytes]:
     """Yield a hash of each segment's content. File names, sizes and times are not trusted to show a change."""
     digests, pieces = [], []
     for index, segment in enumerate(segments):
@@ -92,7 +92,7 @@ def compute_fingerprints(segments: Sequence[Segment]) -> Iterator[bytes]:
         return digest.digest()
 
     piece_counts = Counter(index for index, _ in pieces)
-    executor = ThreadPoolExecutor(_get_thread_count(), "log-hasher")
+    executor = ThreadPoolExecutor(max(_get_thread_count() // (4 if in_background else 1), 1), "log-hasher")
     try:
         piece_digests = executor.map(hash_piece, pieces)
         for index, digest in enumerate(digests):

@@ -165,7 +165,7 @@ class LabelHashes(NamedTuple):
 
 def hash_labels(kind: IdentifierKind, cells: pa.Array) -> LabelHashes:
     """Do the same for a column with few distinct values: clients or matters."""
-    texts, indices = encode_categories(_convert_identifiers(cells))
+    texts, indices = encode_categories(_convert_labels(cells))
     first_hashes: list[int] = []
     extra_hashes: list[list[int] | None] = []
     for text in texts:
@@ -193,6 +193,14 @@ def _split_labels(text: str) -> list[str]:
     return list(dict.fromkeys([text, *labels, *map(str.strip, text[1:-1].split(","))]))
 
 
+def _convert_labels(cells: pa.Array) -> pa.Array:
+    """Convert each distinct label once."""
+    cells = cells.dictionary_encode() if pa.types.is_string(cells.type) else cells
+    if pa.types.is_dictionary(cells.type):
+        return pa.DictionaryArray.from_arrays(cells.indices, _convert_identifiers(cells.dictionary), safe=False)
+    return _convert_identifiers(cells)
+
+
 def _convert_identifiers(cells: pa.Array) -> pa.Array:
     """pandas stores an integer column that has a missing value as floats, and writes 7 as 7.0."""
     if pa.types.is_floating(cells.type):
@@ -213,4 +221,4 @@ def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]
     def is_match(text: str) -> bool:
         return not expected_labels.isdisjoint(map(normalize_label, [text, *_split_labels(text)]))
 
-    return map_cells(_convert_identifiers(cells), is_match, np.bool_)
+    return map_cells(_convert_labels(cells), is_match, np.bool_)

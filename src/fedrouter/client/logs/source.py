@@ -106,13 +106,17 @@ class FileLog:
                     names.update(encode_categories(batch.get_cells("model"))[0])
         return sorted(names - {""})
 
-    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[bytes]:
+    def list_segments(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
+    ) -> Iterator[bytes]:
         """Yield a fingerprint of each row group or text file and of all else that its rows depend on."""
         self._check_embedding_space(embedding_space)
         self._listed_parts = self._list_parts()
-        return self._compute_fingerprints(models, embedding_space)
+        return self._compute_fingerprints(models, embedding_space, in_background)
 
-    def _compute_fingerprints(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[bytes]:
+    def _compute_fingerprints(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, in_background: bool
+    ) -> Iterator[bytes]:
         for part in self._listed_parts:
             joins = (part.config.scores, part.config.embeddings)
             joined_files = [file for join in joins if join and join.path for file in readers.find_files(join.path)]
@@ -122,7 +126,8 @@ class FileLog:
             context = msgspec.json.encode(settings, enc_hook=str)
             context += b"".join(readers.compute_fingerprints(readers.list_segments(joined_files)))
             digest = xxhash.xxh3_128_digest(context)
-            yield from (digest + content for content in readers.compute_fingerprints(part.segments))
+            contents = readers.compute_fingerprints(part.segments, in_background=in_background)
+            yield from (digest + content for content in contents)
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
