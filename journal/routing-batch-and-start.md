@@ -108,3 +108,38 @@ of their logs. Cells hold the region count, 1,000 times the regret, and microsec
 
 A speed gain may cost at most 2% in regret. A limit of 256 saves 13% of the time for 34% more regret, and a limit of
 512 doubles the regret with rare topics. The limit of 1,024 is within 2% of the best in both worlds, on this one seed.
+
+## Where a batch's time goes over HTTP
+
+This section is later than the ones above, and follows [the pruned search](region-pruning.md). Nanoseconds per row from
+`perf` on the node's core of a busy Zen 5 machine, default table. The load varies, so compare each column with its own
+ONNX Runtime row.
+
+| Part | 256 rows, body copied | 256 rows, received in place | 4,096 rows, copied | 4,096 rows, in place |
+| --- | --- | --- | --- | --- |
+| ONNX Runtime | 414 | 508 | 368 | 399 |
+| Numba: quantize, argmax, choose, pack records | 319 | 363 | 330 | 420 |
+| Interpreter | 348 | 339 | 129 | 154 |
+| Operating system: receive | 276 | 201 | 125 | 191 |
+| Operating system: audit write | 220 | 241 | 139 | 164 |
+| Follower: delete and, later, flush segments | 89 | 128 | 52 | 103 |
+| C library, mostly copies | 125 | 49 | 191 | 27 |
+| NumPy | 67 | 73 | 30 | 37 |
+| Operating system: send | 61 | 59 | 16 | 15 |
+| All | 2,044 | 2,053 | 1,434 | 1,553 |
+
+The interpreter's share surprised us: 87 us for a request of a few dozen calls. Its profile is flat, and checking the
+parameters takes 6 to 10 us there. One batch moves more than 1 MiB through a 1 MiB L2 cache, so all code runs cold.
+Attempts that gained nothing:
+
+| Attempt | Result |
+| --- | --- |
+| Smaller chunks, for a smaller footprint | In process 632, 540, 494, 467 and 465 ns at 32, 64, 128, 256 and 512 rows. No better over HTTP. |
+| The search in place of the product with VNNI, for the same reason | Equal CPU time within the noise. |
+| Binding ONNX Runtime's buffers | 293 against 304 ns, and the buffers would need a lock. |
+| Slices of bytes in place of NumPy for the reply | 79 against 82 ns, and 365 against 122 when most rows are flagged. |
+
+Removing the suspect settles the target: with a table of one region, a batch of 256 still takes 765 to 785 ns per row
+on Zen 5, of which 120 are its region step, and 1,450 to 1,710 on Zen 3, of which 360 to 550. Five times
+`KMeans.predict` on the default table allows about 600 and 830. What is left is many parts of 3 to 10% each: a compiled
+reply, [reused segment files](audit-durability.md), and deciding a large body while it arrives.

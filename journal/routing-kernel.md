@@ -1,5 +1,7 @@
 # The decision kernel
 
+[region-pruning.md](region-pruning.md) continues this entry, and replaces its kernels for small batches.
+
 ## Problem
 
 A decision must be the same on every CPU and at every batch size, because the audit log is replayed elsewhere and the
