@@ -25,6 +25,9 @@ _SUBSPACE_ITERATION_COUNT, _DIRECTION_ITERATION_COUNT = 5, 15
 _RIDGE = 0.05
 # Directions fitted to noisy matrices miss part of them. A share of 1 gave 3% more regret at a twentieth of the data.
 _EXPLAINED_SHARE = 0.5
+# A wrong covariance of queries shifts whole regions. It is trusted only if the means over many queries have this many
+# times the size of the others, and sampling noise is this share of the latter's variance in every direction.
+_MIN_SIZE_RATIO, _MIN_SAMPLING_SHARE = 2.0, 0.9
 
 
 class Curvatures(NamedTuple):
@@ -63,11 +66,10 @@ def fit_curvatures(quality: Regression, executor: Executor) -> Curvatures:
     samples = _select_samples(quality, feature_count)
     folds = _Moments(*(np.stack(arrays, 1) for arrays in zip(*executor.map(_compute_moments, samples), strict=True)))
     covariance = _estimate_covariance(folds)
-    if covariance is None:
+    if covariance is None or (query_covariance := _estimate_query_covariance(quality.design, feature_count)) is None:
         return empty
     total = _Moments(*(array.sum(axis=0) for array in folds))
     training = _Moments(total.sums - folds.sums, total.precisions - folds.precisions)
-    query_covariance = _estimate_query_covariance(quality.design, feature_count)
 
     def validate_terms(term_count: int) -> float:
         """Return the fall in the weighted squared error of held-out firms, with isotropic features assumed."""
@@ -163,15 +165,27 @@ def _estimate_covariance(folds: _Moments) -> Floats | None:
     return create_covariance(model_count, shared_energy, energy - shared_energy)
 
 
-def _estimate_query_covariance(design: Design, feature_count: int) -> Floats:
-    """Return the covariance [F, F] of single queries' features: n times that of a firm's mean over n in a region."""
+def _estimate_query_covariance(design: Design, feature_count: int) -> Floats | None:
+    """Return the covariance [F, F] of single queries' features, or None if differences between firms hide it.
+
+    n times the covariance of a firm's mean over n queries in a region is that of the queries, plus n times that between
+    firms. The means over few and over many queries give two such equations.
+    """
     labels = design.centroid_firm_regions
     averaging = create_membership_matrix(labels, labels.max() + 1, design.centroid_shares)
-    distances = averaging @ design.centroid_mixture_distances
+    distances, sizes = averaging @ design.centroid_mixture_distances, np.bincount(labels, design.centroid_sizes)
+    means = averaging @ design.centroid_features[:, :feature_count]
     # A centroid that mixes topics is displaced by more than its sampling noise.
-    is_pure = distances <= np.median(distances)
-    means = (averaging @ design.centroid_features[:, :feature_count])[is_pure]
-    return np.asarray((means.T * np.bincount(labels, design.centroid_sizes)[is_pure]) @ means / len(means))
+    rows = np.flatnonzero(distances <= np.median(distances))
+    if len(rows) < 2 * feature_count:
+        return None
+    halves = np.array_split(rows[np.argsort(sizes[rows], kind="stable")], 2)
+    small, large = ((means[half].T * sizes[half]) @ means[half] / len(half) for half in halves)
+    small_size, large_size = (sizes[half].mean() for half in halves)
+    if large_size < _MIN_SIZE_RATIO * small_size:
+        return None
+    covariance = small - (large - small) * (small_size / (large_size - small_size))
+    return covariance if np.linalg.eigvalsh(covariance - _MIN_SAMPLING_SHARE * small).min() > 0 else None
 
 
 def _fit_coefficients(moments: _Moments, directions: Floats, grams: Floats, covariance: Floats) -> Floats:

@@ -9,7 +9,7 @@ from fedrouter import build_table
 from fedrouter.policy import reference
 from tests.support.cooperative import MODELS, create_cooperative
 
-TOPIC_COUNT, LATENT_COUNT, LATENT_NORM, QUERY_COUNT, CLUSTER_COUNT = 6, 5, 0.05, 2400, 12
+TOPIC_COUNT, LATENT_COUNT, LATENT_NORM, CLUSTER_COUNT = 6, 5, 0.05, 12
 CENTERS = create_cooperative(topic_count=TOPIC_COUNT + LATENT_COUNT).centers
 TOPIC_CENTERS, LATENT_BASIS = CENTERS[:TOPIC_COUNT], LATENT_NORM / 0.8 * CENTERS[TOPIC_COUNT:]
 # Orthogonal to the topics and the latent directions. It completes a query to unit length.
@@ -20,16 +20,16 @@ def compute_quality(latents, curvatures):
     return expit(np.outer(latents[:, 0] ** 2 - 1, curvatures))
 
 
-def create_summaries(curvatures, firm_count=24):
+def create_summaries(curvatures, firm_count=48, firm_deviation=0.0):
     """Each firm splits its queries of each topic by the nearest of a few random points, as k-means would."""
     cooperative, summaries = create_cooperative(topic_count=TOPIC_COUNT), []
     rng = cooperative.rng
     for index in range(firm_count):
-        latents = rng.normal(size=(TOPIC_COUNT * QUERY_COUNT, LATENT_COUNT))
-        topics = np.repeat(range(TOPIC_COUNT), QUERY_COUNT)
+        topics = np.repeat(range(TOPIC_COUNT), 12_000 if index % 2 else 600)
+        latents = rng.normal(size=(len(topics), LATENT_COUNT)) + rng.normal(0, firm_deviation, LATENT_COUNT)
         seeds = rng.normal(size=(LATENT_COUNT, CLUSTER_COUNT))
         labels = topics * CLUSTER_COUNT + (latents @ (seeds / np.linalg.norm(seeds, axis=0))).argmax(axis=1)
-        membership = np.eye(TOPIC_COUNT * CLUSTER_COUNT)[labels].T
+        membership = np.eye(TOPIC_COUNT * CLUSTER_COUNT)[:, labels]
         membership = membership[membership.sum(axis=1) >= 20]
         sizes = membership.sum(axis=1).astype(np.int64)
         summary = cooperative.create_summary(index, sizes[:, None], np.zeros(len(sizes), int))
@@ -68,6 +68,11 @@ def test_quadratic_quality_is_recovered_for_single_queries(table, latents):
 def test_constant_quality_gets_no_curvature():
     arrays = build_table(create_summaries([0, 0, 0]), MODELS).data.arrays
     assert arrays.feature_vectors.size > 0
+    assert arrays.quality_curvatures.size == 0
+
+
+def test_curvature_is_omitted_if_differences_between_firms_hide_the_spread_of_queries():
+    arrays = build_table(create_summaries([0.3, 0, -0.3], firm_deviation=0.2), MODELS).data.arrays
     assert arrays.quality_curvatures.size == 0
 
 
