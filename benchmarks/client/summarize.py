@@ -37,7 +37,6 @@ MAX_FILE_ROW_COUNT = 2_000_000
 
 def measure_run(contender, log_path, work_directory, sample_size, iteration_count):
     """Run in a child process. The inertia of unit vectors follows from the centroids and sizes."""
-    small_path = work_directory / "small.parquet"
     if contender == "fedrouter":
         from fedrouter import summarize_log
 
@@ -54,7 +53,9 @@ def measure_run(contender, log_path, work_directory, sample_size, iteration_coun
             return summarize_with_peer(train, path, MODELS, *settings, core_count)
 
     with tempfile.TemporaryDirectory(dir=work_directory) as directory:
-        summarize(small_path, directory)
+        # The second call loads the code of a later round.
+        for name in ("small.parquet", "small-next.parquet"):
+            summarize(work_directory / name, directory)
     start, cpu_start = time.perf_counter(), time.process_time()
     centroids, sizes = summarize(log_path, work_directory / "state")
     return {
@@ -121,7 +122,10 @@ def write_logs(directory, options):
     from fedrouter.simulation.world import create_world
 
     world = create_world(options.family, seed=options.seed)
-    logs = {directory / "small.parquet": world.get_log(options.firm, 5000)}
+    logs = {
+        directory / "small.parquet": world.get_log(options.firm, 20_000),
+        directory / "small-next.parquet": world.get_log(options.firm, 20_200),
+    }
     if options.rows <= MAX_FILE_ROW_COUNT:
         logs[directory / "first.parquet"] = world.get_log(options.firm, options.rows)
         logs[directory / "next.parquet"] = world.get_log(options.firm, options.rows * 101 // 100)

@@ -10,6 +10,7 @@ Replacing `ledger` is the only commit point. Blocks are durable before it and ar
 """
 
 import fcntl
+import mmap
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,7 @@ import numpy as np
 import xxhash
 
 from fedrouter.client.ledger import Array, Ledger, LedgerHeader, get_bytes
+from fedrouter.client.mapped_blocks import map_block, reserve_address_range
 from fedrouter.errors import LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.files import PathLike, create_private_directory, sync_directory, write_file_atomically
@@ -84,7 +86,10 @@ class LedgerStore:
             digests, block_size = manifest.block_digests[name], manifest.block_size
             tail_offset = len(digests) * block_size
             entry_size = array.buffer.itemsize * int(np.prod(array.buffer.shape[1:]))
-            content = get_bytes(array.extend((tail_offset + len(tails[name])) // entry_size))
+            count = (tail_offset + len(tails[name])) // entry_size
+            if digests:
+                reserve_address_range(array, count)
+            content = get_bytes(array.extend(count))
             content[tail_offset:] = tails[name]
             blocks += zip(digests, content[:tail_offset].reshape(-1, block_size), strict=True)
         with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
@@ -197,11 +202,16 @@ class LedgerStore:
     def _read_block(self, digest: str, block: Array) -> None:
         try:
             with open(self._block_directory / digest, "rb") as file:
-                read_size = file.readinto(block.data)
+                # Reading reports a disk error, which in mapped memory would be a signal.
+                content = file.read(len(block) + 1)
+                if len(content) != len(block) or xxhash.xxh3_128_hexdigest(content) != digest:
+                    raise self._create_error(f"is damaged: block={digest} does not match its checksum")
+                if len(block) % mmap.PAGESIZE:
+                    block[:] = np.frombuffer(content, np.uint8)
+                else:
+                    map_block(file.fileno(), block)
         except FileNotFoundError:
             raise self._create_error(f"is damaged: block={digest} is missing") from None
-        if read_size != len(block) or xxhash.xxh3_128_hexdigest(block.data) != digest:
-            raise self._create_error(f"is damaged: block={digest} does not match its checksum")
 
     def _create_error(self, problem: str) -> LedgerError:
         return LedgerError(f"the ledger in state_directory={str(self.directory)!r} {problem}; {RESET_ADVICE}")

@@ -60,6 +60,24 @@ def test_damage_is_refused(tmp_path, target, damage):
         summarize(ROWS, tmp_path)
 
 
+def test_change_to_a_loaded_ledger_does_not_reach_its_files(tmp_path):
+    summarize(ROWS, tmp_path)
+    store = LedgerStore(tmp_path)
+    signatures = store.load_ledger().signatures.values
+    expected = signatures.copy()
+    signatures[:] = 0
+    assert expected.any() and (store.load_ledger().signatures.values == expected).all()
+
+
+def test_failed_update_leaves_the_files_unchanged(tmp_path):
+    summarize(ROWS[:2000], tmp_path)
+    blocks, content = list_blocks(tmp_path), (tmp_path / "ledger").read_bytes()
+    with pytest.raises(KeyboardInterrupt), LedgerStore(tmp_path).update_ledger() as ledger:
+        summarize_rows(ROWS, ledger)
+        raise KeyboardInterrupt
+    assert (list_blocks(tmp_path), (tmp_path / "ledger").read_bytes()) == (blocks, content)
+
+
 def test_second_run_is_refused_while_the_lock_is_held(tmp_path):
     with LedgerStore(tmp_path).hold_lock(), pytest.raises(RetryLaterError, match="in use"):
         summarize(ROWS, tmp_path)
