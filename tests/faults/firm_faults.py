@@ -29,7 +29,7 @@ class RouterFaults(FaultInjector):
 
     def list_faults(self):
         kinds = ("restart", "kill_child", "pause_child", "kill_supervisor", "reboot", "corrupt_disk", "full_disk_kill")
-        kinds += ("old_disk_while_running", "corrupt_disk_while_running", "full_disk_kill_child")
+        kinds += ("old_disk_while_running", "corrupt_disk_while_running", "full_disk_kill_child", "kill_beside_lag")
         return [("router", kind) for kind in (*_COMMON_KINDS, *kinds)]
 
     def choose_names(self, role):
@@ -48,6 +48,17 @@ class RouterFaults(FaultInjector):
             super().inject_kill(names, seconds / 4, change_disks)
             self._wait_until_listening(names[0])
             time.sleep(0.5)
+
+    def inject_kill_beside_lag(self, names, seconds):
+        """A server dies while the other one lags. Clients must use that one, unless they send `min_table_version`."""
+        # Only a server qualifies, so this fault replaces its target.
+        names[0], lagging_name = self.rng.sample([router.name for router in self.cluster.routers], 2)
+        node, lagging_node, get_version = *map(self._get_node, (*names, lagging_name)), self.workload.get_served_version
+        with self.partition_party(lagging_name):
+            wait_until(lambda: get_version(node) > get_version(lagging_node), RECOVERY_TIMEOUT_SECONDS, 0.2)
+            time.sleep(0.5)
+            self.inject_kill(names, seconds)
+            self.wait_until_recovered(names)
 
     def inject_partition(self, names, seconds):
         with self.partition_party(names[0]):
