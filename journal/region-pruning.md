@@ -2,8 +2,8 @@
 
 ## Problem
 
-A decision multiplied the query by all of about 410 region vectors and 12 feature vectors of 256 values. One query took
-8 us in a plain Numba loop, half of an engine call. Batches went through ONNX Runtime, which on a CPU without VNNI
+A decision multiplied the query by all of about 410 region vectors and 12 feature vectors of 256 values. For one query,
+`table.decide` took 8 us with a plain Numba loop. Batches went through ONNX Runtime, which on a CPU without VNNI
 needs 1,630 ns per row, where 5 times `KMeans.predict` allows 800 for the whole request. A table swap built an ONNX
 session in every worker. No fix may change a decision, and the project has no C or intrinsics of its own.
 
@@ -71,7 +71,7 @@ loads, not with a broadcast query. That rules out a register-blocked 8-bit filte
 | Candidates from 64-bit masks, not from 8-byte flag words | RouterBench 1,004 to 850; simulated 446 to 462 | yes |
 | Bounds in tiles with a constant row length, which removes address arithmetic | 850 to 865 | no |
 | Low-half multiplication with 8-bit coordinates | 5% faster bounds, with several times the rounding error | no |
-| Eight rows per pass, and quantization as its own kernel | RouterBench 1,282 to 1,211; simulated 626 to 667 | yes, the product shares the quantizer |
+| The masks, eight rows per pass, and quantization as its own kernel, together | RouterBench 1,282 to 1,211; simulated 626 to 667 | yes, the product shares the quantizer |
 
 ## Numba does not replace ONNX Runtime
 

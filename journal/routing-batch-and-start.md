@@ -138,6 +138,11 @@ Attempts that gained nothing:
 | The search in place of the product with VNNI, for the same reason | Equal CPU time within the noise. |
 | Binding ONNX Runtime's buffers | 293 against 304 ns, and the buffers would need a lock. |
 | Slices of bytes in place of NumPy for the reply | 79 against 82 ns, and 365 against 122 when most rows are flagged. |
+| An argmax whose second pass reads only the winning block of 256 | 1,704 against 1,723 ns at 2,048 regions, and no gain at 411. |
+
+One did gain. At 2,048 regions the products evict the regions' estimates, and choosing took 324 to 495 ns per row. A
+short loop that first reads one value of each cache line, for 16 queries, brought that to 136 to 232. Copying the rows
+in that loop gained only a quarter, and cost 15 ns at 411 regions.
 
 Removing the suspect settles the target: with a table of one region, a batch of 256 still takes 765 to 785 ns per row
 on Zen 5, of which 120 are its region step, and 1,450 to 1,710 on Zen 3, of which 360 to 550. Five times

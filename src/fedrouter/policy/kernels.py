@@ -151,6 +151,12 @@ def load_model_choice(
         raise ValueError("parameters has neither 1 nor row_count rows")
     for start in range(0, row_count, _CHUNK_ROW_COUNT):
         chunk_size = min(_CHUNK_ROW_COUNT, row_count - start)
+        # A prefetch of the regions' rows: in this short loop their cache misses overlap. The sum is overwritten below.
+        for index in range(chunk_size):
+            region = decisions[np.uint64(start + index)].region
+            total = scores[region, 0] + scores[region, -1] + costs_and_margins[region, 0, 0]
+            total += costs_and_margins[region, 1, 0] + np.float32(slope_groups[region])
+            factors[index, 0] = total + feature_means[region, 0] if feature_means.shape[1] else total
         for index in range(chunk_size):
             row = np.uint64(start + index)
             region = np.uint64(len(scores) - 1 if decisions[row].flags else decisions[row].region)
