@@ -198,7 +198,7 @@ def test_segment_that_never_reached_the_disk_is_a_gap(publisher, open_router, re
     second_path.unlink()
     assert get_gaps(replay()) == [(10, None, "dropped")]
     first_path.write_bytes(content)
-    assert (replay().is_verified, get_gaps(replay())) == (True, [(0, None, "crash")])
+    assert (replay().is_verified, get_gaps(replay())) == (True, [(0, None, "dropped")])
 
 
 def test_block_that_never_reached_the_disk_is_a_gap(publisher, open_router, replay, directory):
@@ -241,6 +241,22 @@ def test_full_disk_drops_or_blocks_and_leaves_a_gap(open_router, replay, monkeyp
     router.route_batch(embeddings)
     report = replay()
     assert (report.is_verified, report.replayed_count, get_gaps(report)) == (True, 8, [(4, 4, "dropped")])
+
+
+@pytest.mark.parametrize("can_create_files", [True, False])
+def test_process_that_starts_on_a_full_disk_leaves_a_gap(open_router, replay, monkeypatch, can_create_files):
+    monkeypatch.setattr(writer, "_RETRY_SECONDS", 0)
+    router, embeddings = open_router(), create_embeddings(4)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            *((writer, "_write_content") if can_create_files else (writer.AuditWriter, "_create_file")), fail_writing
+        )
+        router.route_batch(embeddings)
+        router.route_batch(embeddings)
+    assert get_gaps(replay()) == [(0, None, "dropped")] * can_create_files
+    router.route_batch(embeddings)
+    report = replay()
+    assert (report.is_verified, report.replayed_count, get_gaps(report)) == (True, 4, [(0, 8, "dropped")])
 
 
 def test_log_is_bounded_and_keeps_the_tables_that_it_needs(publisher, open_router, replay, directory):

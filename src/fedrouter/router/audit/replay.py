@@ -74,13 +74,15 @@ def replay_log(data_directory: Path, load_table: TableSource) -> ReplayReport:
 
 def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: TableSource, report: ReplayReport) -> None:
     next_sequence, header, is_running, is_torn = 0, None, False, False
+    has_start = False  # A process that starts on a full disk leaves an empty first segment.
     for segment in segments:
         try:
             with FileIO(segment.get_path(directory)) as file:
                 if is_torn := not has_header(file):
                     is_running = is_running or has_writer(file)
+                    has_start |= segment.first_sequence == 0
                     continue
-                is_running, is_first = has_writer(file), header is None
+                is_running, is_first = has_writer(file), header is None and not has_start
                 header = read_header(file)
                 if (count := segment.first_sequence - next_sequence) > 0:
                     report.gaps.append(
@@ -96,7 +98,9 @@ def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: Tab
         report.gaps.append(Gap(segment.stream_id, next_sequence, header.end_sequence - next_sequence, "dropped"))
         next_sequence = header.end_sequence
     state = header and header.state
-    if (is_torn or state == SegmentState.OPEN) and not is_running:
+    if header is None and has_start and not is_running:
+        report.gaps.append(Gap(segment.stream_id, 0, None, "dropped"))
+    elif (is_torn or state == SegmentState.OPEN) and not is_running:
         report.gaps.append(Gap(segment.stream_id, next_sequence, None, "crash"))
     elif state == SegmentState.ROTATED and list_segments(directory, segment.stream_id)[-1:] == [segment]:
         report.gaps.append(Gap(segment.stream_id, next_sequence, None, "dropped"))

@@ -35,6 +35,8 @@ class AuditWriter:
         self.stream_id = f"{get_time_ms():012x}{secrets.token_hex(4)}"
         self.next_sequence = 0
         self._directory = os.fspath(settings.data_directory / "audit")
+        with contextlib.suppress(OSError):  # Unlike an empty file, a new directory needs free space.
+            os.mkdir(self._directory, 0o700)
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
@@ -98,29 +100,38 @@ class AuditWriter:
             self._record_size = get_record_dtype(dimension).itemsize
             self._records = np.zeros((_WRITE_RECORD_COUNT, self._record_size // 4), np.uint32)
             self._record_bytes = self._records.data.cast("B")
-        path = f"{self._directory}/{Segment(self.stream_id, sequence, table.version).get_name()}"
-        try:
-            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-        except FileNotFoundError:
-            os.makedirs(self._directory, 0o700, exist_ok=True)
-            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-        file = FileIO(descriptor, "w")
+        if self._header is None and sequence > 0:
+            # An empty first segment tells a replay that the stream's start was dropped, not rotated out.
+            self._create_file(0, table.version).close()
+        file = self._create_file(sequence, table.version)
         try:
             fcntl.flock(file, fcntl.LOCK_EX)
             _write_content(file, header.to_bytes())
             if self._header is None:
                 # Otherwise a power loss could erase a whole stream without a gap. A later segment needs no wait,
                 # because its predecessor shows that it is missing.
-                os.fsync(descriptor)
+                os.fsync(file.fileno())
                 sync_directory(self._directory)
                 sync_directory(os.path.dirname(self._directory))
         except OSError:
             file.close()
-            os.unlink(path)
+            if sequence > 0:
+                os.unlink(self._get_path(sequence, table.version))
             raise
         self._update_header(SegmentState.ROTATED)
         self.abandon_segment()
         self._file, self._header, self._table, self._size = file, header, table, 0
+
+    def _get_path(self, sequence: int, table_version: int) -> str:
+        return f"{self._directory}/{Segment(self.stream_id, sequence, table_version).get_name()}"
+
+    def _create_file(self, sequence: int, table_version: int) -> FileIO:
+        arguments = self._get_path(sequence, table_version), os.O_WRONLY | os.O_CREAT, 0o600
+        try:
+            return FileIO(os.open(*arguments), "w")
+        except FileNotFoundError:
+            os.makedirs(self._directory, 0o700, exist_ok=True)
+            return FileIO(os.open(*arguments), "w")
 
     def _update_header(self, state: SegmentState) -> None:
         """Overwrite the header in place, which needs no free space. If that fails, the segment reads as crashed."""
