@@ -3,9 +3,9 @@
     python -m benchmarks.client.summarize [--rows 2000000] [--cores 4] [--repeats 3] [--peers ""]
 
 Every run is a new process on the same cores, with the log in the page cache. `seconds` starts after the imports and
-a warm-up on a small log; `process_seconds` includes both. The next round's log is the same file written again with
-1% more rows. A peer is compared at its fastest setting whose inertia is within 0.5% of the client's, or else at its
-lowest inertia.
+a warm-up of two rounds on a small log; `process_seconds` includes both. The next round's log is the same file written
+again with 1% more rows. A peer is compared at its fastest setting whose inertia is within 0.5% of the client's, or
+else at its lowest inertia.
 """
 
 import argparse
@@ -93,6 +93,10 @@ def describe_runs(name, runs):
     return {"run": name, **medians, "range": f"{min(seconds):.2f}-{max(seconds):.2f}"}
 
 
+def measure_size_mib(path):
+    return sum(file.stat().st_size for file in (path, *path.rglob("*")) if file.is_file()) / 2**20
+
+
 def write_parquet(log, path):
     """Write with PyArrow's default encodings, in row groups small enough for the peers to use every core."""
     import pyarrow as pa
@@ -167,8 +171,7 @@ def run_benchmark(directory, options):
     rows = {name: describe_runs(name, values) for name, values in runs.items()}
     print(format_value(list(rows.values())))
     seconds = rows["first round"]["seconds"]
-    ledger_size = sum(path.stat().st_size for path in (directory / "state").rglob("*") if path.is_file())
-    print(f"log {log_path.stat().st_size / 2**20:.0f} MiB, ledger {ledger_size / 2**20:.0f} MiB")
+    print(f"log {measure_size_mib(log_path):.0f} MiB, ledger {measure_size_mib(directory / 'state'):.0f} MiB")
     print(
         f"{1e6 * seconds / options.rows:.2f} us/row; next round {seconds / rows['next round']['seconds']:.1f}x faster"
     )

@@ -111,27 +111,44 @@ class RowEncoder:
         *starts, row_count = itertools.accumulate(map(len, parts), initial=0)
         labels, distances, sums = _allocate_assignment(row_count, len(centers[2]), len(self._origin))
 
-        def encode_part(part: EmbeddingPart, start: int, may_locate: bool = True) -> Array:
-            end, own_sums = start, _allocate_sums(sums.shape)
-            for values, file_rows in _read_tiles(part, may_locate=may_locate):
-                rows = slice(end, end + len(values) + len(file_rows.offsets))
-                outputs = (self._embeddings[rows], self._signatures[rows]), (labels[rows], distances[rows], own_sums)
-                invalid_row = kernels.encode_rows(
-                    values, file_rows, self._origin, self._projection.handle, centers, *outputs
-                )
-                if invalid_row != NO_INDEX:
-                    if not len(values):
-                        # The reader reports the cause of a failed read, and the values tell why a row is invalid.
-                        return encode_part(part, start, may_locate=False)
-                    if isinstance(part, DeferredEmbeddings):
-                        raise part.create_error(part.rows[end - start + invalid_row], values[invalid_row])
-                    raise InvalidLogError("the log source yielded an embedding that is zero or not finite")
-                end = rows.stop
-            return own_sums
+        def encode_part(part: EmbeddingPart, start: int) -> Array:
+            outputs = (labels[start:], distances[start:], _allocate_sums(sums.shape))
+            if not self._encode_tiles(part, start, centers, outputs, may_locate=True):
+                # The reader reports the cause of a failed read, and the values tell why a row is invalid.
+                outputs[2].fill(0)
+                self._encode_tiles(part, start, centers, outputs, may_locate=False)
+            return outputs[2]
 
         sums = reduce(np.add, (executor.map if executor and len(parts) > 1 else map)(encode_part, parts, starts))
         assignment = Assignment(assigner, labels, distances, sums) if assigner else None
         return EncodedRows(self._embeddings[:row_count], self._signatures[:row_count], assignment)
+
+    def _encode_tiles(
+        self,
+        part: EmbeddingPart,
+        start: int,
+        centers: Centers,
+        assignment: kernels.AssignmentArrays,
+        *,
+        may_locate: bool,
+    ) -> bool:
+        """Encode `part` into the buffers from row `start` on. Return False if a row that was located is unusable."""
+        (labels, distances, sums), end = assignment, 0
+        embeddings, signatures = self._embeddings[start:], self._signatures[start:]
+        for values, file_rows in _read_tiles(part, may_locate=may_locate):
+            rows = slice(end, end + len(values) + len(file_rows.offsets))
+            outputs = (embeddings[rows], signatures[rows]), (labels[rows], distances[rows], sums)
+            invalid_row = kernels.encode_rows(
+                values, file_rows, self._origin, self._projection.handle, centers, *outputs
+            )
+            if invalid_row != NO_INDEX:
+                if not len(values):
+                    return False
+                if isinstance(part, DeferredEmbeddings):
+                    raise part.create_error(part.rows[end + invalid_row], values[invalid_row])
+                raise InvalidLogError("the log source yielded an embedding that is zero or not finite")
+            end = rows.stop
+        return True
 
 
 def compute_signatures(embeddings: NDArray[np.float32], origin: NDArray[np.int16]) -> NDArray[np.uint64]:
