@@ -60,6 +60,18 @@ comes from products between folds, whose noise is independent. The same products
 The last two rows are what is left. Clusters do not have equal covariances, so the coefficients are a little too small;
 and k-means cuts 24 areas into 43 groups, which splits their evidence.
 
+## A hazard that only the ablation showed
+
+With merging turned off, regret was 24.8 with the terms and 11.6 without. Regions then cut through topics, so a firm's
+mean differs from its region's center for other reasons than sampling, and the spread of queries came out up to 2.3 times too
+large. The terms' mean was no longer 0, and every region was shifted. Validation on centroids cannot see that, because it
+centers the terms itself. Real firms also differ within a region, so this would not have stayed in an ablation.
+
+Sampling noise falls with n and differences between firms do not, so the builder now compares small and large firms. It
+omits the terms unless sampling noise explains 90% of the small ones' variance in every direction. That share was 100% to
+102% in the normal builds, and 60% to 90% without merging. Extrapolating instead of omitting is not enough: the corrected
+spread was still up to 1.9 times too large. The price is that a cooperative whose firms differ much gets no curvature.
+
 ## The format
 
 A table with terms is format version 2. One without is still written as version 1, byte for byte, because parent digests

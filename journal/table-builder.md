@@ -31,30 +31,30 @@ that matters, which is noise amplified on single queries, and a closed-form post
 the region count. Lower is better, except for RouterBench (10 seeds). Changing only the clustering seed moves the
 36-firm columns by 5% to 10%, and RouterBench by 0.0003.
 
-| Change | default, twentieth | confounded, twentieth | rare-topics, twentieth | default, 36-firms | flat, 36-firms | RouterBench |
-|---|---|---|---|---|---|---|
-| Defaults | 3.25 (411) | 3.53 (415) | 5.79 (853) | 8.87 (274) | 5.25 (272) | 0.7290 |
-| No slopes | 18.36 (411) | 20.28 (415) | 17.77 (853) | 25.74 (274) | 5.39 (272) | 0.7291 |
-| One slope group | 3.75 (411) | 3.81 (415) | 6.22 (853) | 9.31 (274) | 5.25 (272) | 0.7290 |
-| No floor or gate on slopes | 4.02 (411) | 4.24 (415) | 6.32 (853) | 11.49 (274) | 6.08 (272) | 0.7289 |
-| No firm effects | 4.73 (411) | 8.61 (415) | 7.50 (853) | 12.78 (274) | 10.14 (272) | 0.7293 |
-| Grader offset only | 3.50 (411) | 4.50 (415) | 6.13 (853) | 9.23 (274) | 5.78 (272) | 0.7293 |
-| No selection term | 3.25 (411) | 7.89 (415) | 5.79 (853) | 8.86 (274) | 5.25 (272) | 0.7292 |
-| Equal correlations between models | 3.38 (411) | 3.60 (415) | 5.96 (853) | 9.12 (274) | 4.72 (272) | 0.7278 |
-| One tree | 3.26 (411) | 3.52 (415) | 5.82 (853) | 9.31 (274) | 5.15 (272) | 0.7285 |
-| No smoothing | 3.25 (411) | 3.54 (415) | 5.79 (853) | 8.98 (274) | 5.29 (272) | 0.7249 |
-| No leverage correction | 3.25 (411) | 3.54 (415) | 5.80 (853) | 8.87 (274) | 5.23 (272) | 0.7287 |
-| No mixture variance | 3.27 (411) | 3.54 (415) | 6.49 (853) | 9.08 (274) | 5.74 (272) | 0.7287 |
-| No whitening | 3.37 (372) | 3.71 (388) | 5.96 (841) | 9.61 (286) | 5.38 (285) | 0.7290 |
-| No merging | 3.62 (695) | 3.76 (710) | 6.54 (948) | 10.63 (466) | 4.84 (444) | 0.7276 |
-| No margin | 3.24 (411) | 3.53 (415) | 5.84 (853) | 9.08 (274) | 5.17 (272) | 0.7289 |
-| No rule for thin evidence | 3.09 (411) | 3.38 (415) | 5.37 (853) | 8.53 (274) | 4.65 (272) | 0.7289 |
-| At most 256 regions | 4.57 (237) | 5.09 (229) | 17.33 (256) | 10.69 (212) | 5.79 (208) | 0.7290 |
-| At most 512 regions | 3.37 (362) | 3.68 (356) | 11.35 (502) | 9.00 (272) | 5.37 (266) | 0.7290 |
-| At most 2,048 regions | 3.32 (467) | 3.54 (450) | 5.03 (977) | 9.12 (278) | 4.98 (284) | 0.7290 |
-
-The RouterBench entry for "No smoothing" includes a fault that was fixed afterwards (see `thin-evidence.md`). Since
-then, smoothing gains 0.0023 (0.7267 to 0.7290, 20 seeds).
+| Change | default, twentieth | confounded, twentieth | rare-topics, twentieth | nonlinear, twentieth | default, 36-firms | flat, 36-firms | RouterBench |
+|---|---|---|---|---|---|---|---|
+| Defaults | 3.11 (421) | 3.47 (413) | 4.68 (950) | 9.23 (421) | 8.99 (268) | 4.84 (272) | 0.7283 |
+| No slopes | 18.17 (421) | 20.33 (413) | 16.81 (950) | 16.02 (421) | 25.88 (268) | 4.93 (272) | 0.7286 |
+| One slope group | 3.56 (421) | 3.81 (413) | 5.09 (950) | 17.08 (421) | 9.36 (268) | 4.84 (272) | 0.7284 |
+| No floor or gate on slopes | 3.95 (421) | 4.25 (413) | 5.30 (950) | 11.77 (421) | 12.29 (268) | 6.18 (272) | 0.7284 |
+| No curvature | 3.11 (421) | 3.47 (413) | 4.68 (950) | 11.31 (421) | 8.99 (268) | 4.84 (272) | 0.7283 |
+| No firm effects | 4.77 (421) | 8.87 (413) | 6.52 (950) | 11.00 (421) | 13.25 (268) | 9.47 (272) | 0.7284 |
+| Grader offset only | 3.39 (421) | 4.52 (413) | 5.04 (950) | 9.19 (421) | 9.56 (268) | 5.56 (272) | 0.7283 |
+| No selection term | 3.11 (421) | 7.90 (413) | 4.68 (950) | 9.23 (421) | 8.98 (268) | 4.84 (272) | 0.7284 |
+| Equal correlations between models | 3.14 (421) | 3.50 (413) | 4.80 (950) | 9.25 (421) | 8.63 (268) | 4.25 (272) | 0.7289 |
+| One tree | 3.14 (421) | 3.45 (413) | 4.75 (950) | 9.20 (421) | 9.22 (268) | 5.04 (272) | 0.7277 |
+| No smoothing | 3.09 (421) | 3.47 (413) | 4.68 (950) | 9.23 (421) | 9.03 (268) | 4.85 (272) | 0.7261 |
+| No leverage correction | 3.11 (421) | 3.47 (413) | 4.67 (950) | 9.23 (421) | 8.95 (268) | 4.76 (272) | 0.7279 |
+| No mixture variance | 3.12 (421) | 3.49 (413) | 4.96 (950) | 8.88 (421) | 9.10 (268) | 5.49 (272) | 0.7284 |
+| No whitening | 3.13 (388) | 3.55 (393) | 4.71 (940) | 9.04 (404) | 9.48 (291) | 4.83 (289) | 0.7283 |
+| No merging | 3.35 (714) | 3.80 (703) | 5.34 (1011) | 11.59 (722) | 10.52 (490) | 4.81 (443) | 0.7285 |
+| No search for missed topics | 3.14 (418) | 3.50 (405) | 5.20 (867) | 8.84 (420) | 8.99 (268) | 4.84 (272) | 0.7283 |
+| No outlier variances | 3.10 (421) | 3.45 (413) | 4.69 (950) | 9.24 (421) | 8.89 (268) | 4.88 (272) | 0.7283 |
+| No joint step | 3.11 (421) | 3.47 (413) | 4.68 (950) | 9.23 (421) | 8.99 (268) | 4.84 (272) | 0.7283 |
+| No margin | 3.08 (421) | 3.45 (413) | 4.71 (950) | 9.19 (421) | 9.14 (268) | 4.91 (272) | 0.7284 |
+| No rule for thin evidence | 3.08 (421) | 3.45 (413) | 4.48 (950) | 9.14 (421) | 8.94 (268) | 4.55 (272) | 0.7280 |
+| At most 256 regions | 4.08 (256) | 4.52 (256) | 18.47 (256) | 12.62 (256) | 8.37 (254) | 4.52 (253) | 0.7283 |
+| At most 512 regions | 3.12 (390) | 3.46 (393) | 10.81 (512) | 8.88 (395) | 8.99 (264) | 4.18 (267) | 0.7283 |
 
 ### Slopes
 
@@ -113,12 +113,12 @@ Time per decision in a batch, on one core of a loaded machine (median of 15 alte
 | 1,024 | 12 | 2.04 | 1.1 MB |
 | 2,048 | 12 | 3.17 | 2.2 MB |
 
-Merging lets the data choose: about 410 regions for 384 topics, and 850 with 600 rare topics added. It is faster
-and, except on `flat`, 10% to 17% better than not merging. The build's clustering time is linear in the limit, and the
+Merging lets the data choose: about 420 regions for 384 topics, and 950 with 600 rare topics added. It is faster
+and, except on `flat`, 7% to 20% better than not merging. The build's clustering time is linear in the limit, and the
 build has a budget of 5 s.
 
-In the ablation above, the limit of 1,024 costs the rare-topics world 13% against 2,048 (5.79 against 5.03), while
-`benchmarks.alternatives.region_count` later gave 1.6% (5.14 against 5.06). The ablation predates the search for missed
+In an early ablation, the limit of 1,024 costs the rare-topics world 13% against 2,048 (5.79 against 5.03), while
+`benchmarks.alternatives.region_count` later gave 1.6% (5.14 against 5.06). That ablation predated the search for missed
 topics, which finds the topics that the extra seeds used to find. Rerun with three clustering seeds, the two limits give
 5.26 and 4.58 without the search (+15%), and 4.68 and 4.57 with it (+2.3%).
 
