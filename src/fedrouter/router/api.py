@@ -25,7 +25,7 @@ MAX_ROUTE_BODY_SIZE = 256 << 10
 MAX_BATCH_BODY_SIZE = 128 << 20
 MAX_FEEDBACK_BODY_SIZE = 4 << 10
 # For load shedding, this many bytes of a batch count as one single query.
-_BATCH_BYTES_PER_QUERY = 8 << 10
+_BATCH_BYTES_PER_QUERY = 16 << 10
 
 
 class RouterApi:

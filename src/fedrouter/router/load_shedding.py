@@ -2,10 +2,10 @@
 
 import time
 
-# The work of one event-loop iteration, in pipelined queries, above which requests wait too long: 15 to 30 ms.
-MAX_ITERATION_LOAD = 4096
+# The work of one event-loop iteration, in pipelined queries, above which requests wait too long: 10 to 15 ms.
+MAX_ITERATION_LOAD = 2048
 # Part of a backlog waits in the senders' buffers, so only an iteration this small shows that it has drained.
-_DRAINED_ITERATION_LOAD = MAX_ITERATION_LOAD // 8
+_DRAINED_ITERATION_LOAD = MAX_ITERATION_LOAD // 4
 # The backlog after a burst or a pause is served in full, so shedding starts only after this many such iterations.
 _GRACE_ITERATION_COUNT = 2
 # A refusal costs a third of a decision, so these limits on shedding time per serving time protect the goodput.
@@ -40,14 +40,16 @@ class LoadShedder:
             self._serving_start_time = start_time
         self._iteration_load += load
         self._served_load += load
-        is_overloaded = self._overloaded_iteration_count >= _GRACE_ITERATION_COUNT
-        if is_overloaded and self._served_load >= MAX_ITERATION_LOAD and self._shedding_end_time is None:
+        if self._served_load >= MAX_ITERATION_LOAD and self._shedding_end_time is None and self._is_overloaded():
             now = time.perf_counter()
             self._shedding_end_time = now + shedding_ratio * (now - self._serving_start_time)
 
     def end_iteration(self) -> None:
         if self._iteration_load > MAX_ITERATION_LOAD:
             self._overloaded_iteration_count += 1
-        elif self._iteration_load <= _DRAINED_ITERATION_LOAD or self._shedding_end_time is None:
+        elif self._iteration_load <= _DRAINED_ITERATION_LOAD or not self._is_overloaded():
             self._overloaded_iteration_count, self._served_load, self._shedding_end_time = 0, 0, None
         self._iteration_load = 0
+
+    def _is_overloaded(self) -> bool:
+        return self._overloaded_iteration_count >= _GRACE_ITERATION_COUNT

@@ -39,13 +39,19 @@ def count_tick(scheduler, process):
     return {os.sched_getscheduler(int(thread_id)) for thread_id in os.listdir(f"/proc/{process.pid}/task")}
 
 
-def test_process_leaves_the_idle_policy_while_it_stays_runnable(process):
+def test_process_leaves_the_idle_policy_while_it_is_starved(process):
     if resource.getrlimit(resource.RLIMIT_NICE)[0] == 0 and subprocess.getoutput("nice -n -1 true"):
         pytest.skip("needs RLIMIT_NICE or CAP_SYS_NICE")
     scheduler = BackgroundScheduler(process.pid)
     wait_until(lambda: count_tick(scheduler, process) == {os.SCHED_IDLE})
-    process.stdin.close()
-    wait_until(lambda: count_tick(scheduler, process) == {os.SCHED_OTHER})
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as competitor:
+        try:
+            for thread_id in (competitor.pid, *os.listdir(f"/proc/{process.pid}/task")):
+                os.sched_setaffinity(int(thread_id), [min(os.sched_getaffinity(0))])
+            process.stdin.close()
+            wait_until(lambda: count_tick(scheduler, process) == {os.SCHED_OTHER})
+        finally:
+            competitor.kill()
 
 
 def test_process_that_could_not_leave_the_idle_policy_never_enters_it(process, monkeypatch):

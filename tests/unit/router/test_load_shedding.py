@@ -31,9 +31,9 @@ def run_iteration(monkeypatch):
 
 
 def test_bursts_are_served_in_full_and_lasting_overload_is_shed_until_it_drains(run_iteration):
-    factors = [1, 1, 10, 1, 3, 3, 3, 1, 0.5, 0.125, 1, 3]
+    factors = [1, 1, 10, 1, 3, 3, 3, 1, 0.5, 0.25, 1, 3]
     served_factors = [run_iteration(int(factor * MAX_ITERATION_LOAD)) / MAX_ITERATION_LOAD for factor in factors]
-    assert served_factors == [1, 1, 10, 1, 3, 3, 1 / 64, 0, 0, 0, 1, 3]
+    assert served_factors == [1, 1, 10, 1, 3, 3, 64 / MAX_ITERATION_LOAD, 0, 0, 0, 1, 3]
 
 
 @pytest.mark.parametrize(("shedding_ratio", "is_partly_exempt"), [(0.25, False), (3, False), (3, True)])

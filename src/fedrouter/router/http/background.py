@@ -10,8 +10,6 @@ import sys
 
 _NICE_INCREMENT = 10
 _MAX_NICE_VALUE = 19
-# A process that is runnable at this many ticks in a row gets its share of the CPU again.
-_MAX_RUNNABLE_TICK_COUNT = 2
 
 
 def lower_priority() -> None:
@@ -26,7 +24,7 @@ class BackgroundScheduler:
         self._pid = pid
         self._is_permitted: bool | None = None
         self._is_idle = False
-        self._runnable_tick_count = 0
+        self._last_usage = False, 0
 
     def count_tick(self) -> None:
         # The process or one of its threads may have exited.
@@ -34,12 +32,14 @@ class BackgroundScheduler:
             if self._is_permitted is None:
                 self._is_permitted = sys.platform == "linux" and _can_restore_priority(self._pid)
             if self._is_permitted:
-                is_runnable = any(_is_runnable(self._pid, thread_id) for thread_id in self._list_threads())
-                self._runnable_tick_count = self._runnable_tick_count + 1 if is_runnable else 0
-                if self._runnable_tick_count >= _MAX_RUNNABLE_TICK_COUNT:
-                    self._set_policy(os.SCHED_OTHER)
-                elif not is_runnable and not self._is_idle:
+                usages = [_read_usage(self._pid, thread_id) for thread_id in self._list_threads()]
+                usage = any(is_runnable for is_runnable, _ in usages), sum(cpu_time for _, cpu_time in usages)
+                if not usage[0] and not self._is_idle:
                     self._set_policy(os.SCHED_IDLE)
+                elif usage[0] and usage == self._last_usage:
+                    # It has waited since the last tick, and has run for less than one unit of CPU time, 10 ms.
+                    self._set_policy(os.SCHED_OTHER)
+                self._last_usage = usage
 
     def restore_priority(self) -> None:
         if self._is_idle:
@@ -72,6 +72,8 @@ def _can_restore_priority(pid: int) -> bool:
     return True
 
 
-def _is_runnable(pid: int, thread_id: int) -> bool:
+def _read_usage(pid: int, thread_id: int) -> tuple[bool, int]:
+    """Return whether the thread is runnable, and its CPU time: the fields state, utime and stime of proc(5)."""
     with open(f"/proc/{pid}/task/{thread_id}/stat", "rb", buffering=0) as file:
-        return file.read(128).rpartition(b") ")[2].startswith(b"R")
+        fields = file.read(512).rpartition(b") ")[2].split()
+    return fields[0] == b"R", int(fields[11]) + int(fields[12])
