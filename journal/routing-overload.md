@@ -21,12 +21,44 @@ One worker, open loop on 32 connections. The first two rows ran on a busy machin
 | --- | --- | --- | --- |
 | Refuse all of the excess, one request at a time | 4.8 | 0.59 | 4.0 s |
 | Refuse pipelined runs in bulk, for at most 0.3 of the serving time | 1.8 and 3.6 | 0.92 and 0.96 | 2.0 and 3.7 s |
-| The same, for at most the serving time (**chosen**) | 2 | 0.91 to 0.94 | 1.2 to 1.5 s |
+| The same, for at most the serving time | 2 | 0.91 to 0.94 | 1.2 to 1.5 s |
 | | 4 | 0.75 to 1.07 | 1.9 to 3.7 s |
 
 Goodput and memory hold. The refusals are not prompt under pipelining: the backlog waits in the sockets, and libuv
 reads up to 8 MiB from one connection before it turns to the next. Clients that do not pipeline cannot build such a
 backlog, because it is bounded by their connections.
+
+## Making the refusals prompt
+
+With compiled parsing and replies, a pipelined query costs 3 to 5 us, a third of a separate one. Twice the closed-loop
+peak is now simply served. Beyond the pipelined peak, refusals still took a second, for three reasons that a log of
+iteration sizes and a profile showed.
+
+| Cause | Change |
+| --- | --- |
+| Much of the backlog waits in the senders' buffers. An iteration that refused all it could read looked like the end of the overload. | Shedding continues until an iteration holds at most 512 queries. |
+| A backlog leaves the CPU's caches, and then a refusal costs 2 to 4 us, half of it in the kernel. The state sustains itself. | Start early, at 2,048 queries. |
+| Refusals were limited to the serving time. | Twice the serving time. A third of the pipelined peak is about the closed-loop peak. |
+
+One Zen 5 core with a closed-loop peak of 70,000 to 100,000/s, on a busy machine. Each cell lists goodput in thousands
+per second, and p99 of the 503 replies in ms.
+
+| Rule | 250,000/s offered | 350,000/s offered |
+| --- | --- | --- |
+| Start at 4,096, drained at 512 | 116, 110; 227, 33; 140, 109 | 60, 995; 129, 456; 65, 606 |
+| Start at 2,048, drained at 256 | 68, 39; 250, none; 96, 37 | 54, 12; 61, 229; 145, 27 |
+| **Start at 2,048, drained at 512** | 101, 30; 233, 23 | 121, 47; 271, 36 |
+| nginx with a fixed reply, which refuses nothing; p99 of its replies | 91, 3,482; 68, 4,422 | 65, 5,607; 68, 5,362 |
+
+We guessed that receive buffers of 1 MiB would reveal the backlog sooner. They only made it colder: goodput fell in
+three of four pairs of runs.
+
+A query that is not pipelined is no longer refused. nginx shows that reading and answering it are three quarters of its
+cost, so a refusal would shorten no one's wait by much, and the connections bound that backlog.
+
+For batches the conflict remains, since receiving the body is over a third of the cost. They keep a limit of a quarter
+of the serving time, which favors goodput. Refusing at the head and closing the connection would be cheaper, but would
+fail the other requests on that connection without a reply.
 
 ## The client made overload worse
 
