@@ -43,8 +43,6 @@ services:
     command: [router, serve, --credentials, /credentials/node.json, --data-directory, /data, --floor-directory, /floor]
     # Never restore the volume `floor` from a backup: it detects a restored data directory.
     volumes: ["router:/data", "credentials:/credentials:ro", "floor:/floor", "cache:/cache"]
-    # Lets the node prepare tables and flush its audit log in idle time only.
-    ulimits: {nice: 10}
     depends_on:
       enroll: {condition: service_completed_successfully}
     restart: unless-stopped

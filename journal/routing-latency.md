@@ -59,8 +59,8 @@ HTTP client, three durable writes and verification take 2 to 5 ms each. It also 
 which by itself stalled the worker for 3.5 to 7 ms. With a nice value, a worker that wakes up does not preempt it
 before the next scheduler tick, 4 ms later. So the cure had to be scheduling.
 
-`python -m benchmarks.alternatives.follower_scheduling --table-delay` on Zen 3 and Linux 6.18, at 30,000/s with two
-swaps per second. The wait is the worker's run-queue delay in 3.5 s.
+`python -m benchmarks.alternatives.follower_scheduling --table-delay` compares the policies. These runs are on Zen 3 and
+Linux 6.18, at 30,000/s with two swaps per second. The wait is the worker's run-queue delay in 3.5 s.
 
 | Follower | p99, ms | Worker's wait, ms | New table on a saturated core, s |
 | --- | --- | --- | --- |
@@ -83,7 +83,7 @@ than that in idle time, and p99 was 4.2 ms against 2.2 ms for plain `SCHED_IDLE`
 Stopping the follower does not change p99 (1.1 and 1.0 ms against 0.94 and 0.85), and no step in the worker took over
 0.7 ms. The slow episodes fall at the same times in each run with one seed: they are the largest bursts.
 
-We guessed that smaller batches would answer the oldest request sooner. In a queueing simulation with measured costs,
+We guessed that smaller batches would answer the oldest request sooner. In a queueing simulation with estimated costs,
 limits of 32, 16 and 8 gave a p99 of 0.40, 0.41 and 0.45 ms against 0.40, so we did not try it.
 
 The real tail is twice the simulated one, because a worker that sleeps between bursts runs with cold caches, and waking

@@ -22,24 +22,26 @@ class BackgroundScheduler:
 
     def __init__(self, pid: int) -> None:
         self._pid = pid
-        self._is_permitted: bool | None = None
+        self._is_permitted: bool | None = None if sys.platform == "linux" else False
         self._is_idle = False
         self._last_usage = False, 0
 
     def count_tick(self) -> None:
+        if self._is_permitted is False:
+            return
         # The process or one of its threads may have exited.
         with contextlib.suppress(OSError):
-            if self._is_permitted is None:
-                self._is_permitted = sys.platform == "linux" and _can_restore_priority(self._pid)
-            if self._is_permitted:
-                usages = [_read_usage(self._pid, thread_id) for thread_id in self._list_threads()]
-                usage = any(is_runnable for is_runnable, _ in usages), sum(cpu_time for _, cpu_time in usages)
-                if not usage[0] and not self._is_idle:
+            usages = [_read_usage(self._pid, thread_id) for thread_id in self._list_threads()]
+            usage = any(is_runnable for is_runnable, _ in usages), sum(cpu_time for _, cpu_time in usages)
+            if not usage[0] and not self._is_idle:
+                # A process that sleeps has run, and so has lowered its priority.
+                self._is_permitted = self._is_permitted or _can_restore_priority(self._pid)
+                if self._is_permitted:
                     self._set_policy(os.SCHED_IDLE)
-                elif usage[0] and usage == self._last_usage:
-                    # It has waited since the last tick, and has run for less than one unit of CPU time, 10 ms.
-                    self._set_policy(os.SCHED_OTHER)
-                self._last_usage = usage
+            elif usage[0] and usage == self._last_usage:
+                # It has waited since the last tick, and has run for less than one unit of CPU time, 10 ms.
+                self._set_policy(os.SCHED_OTHER)
+            self._last_usage = usage
 
     def restore_priority(self) -> None:
         if self._is_idle:
