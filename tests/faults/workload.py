@@ -24,6 +24,8 @@ RAW_FIRM_COUNT = 12
 LATE_FIRM_COUNT, RACE_SECONDS = 3, 0.1
 CLIENT_FIRM_COUNT = 2
 RECOVERY_TIMEOUT_SECONDS = 150.0
+# A client's first run compiles its kernels, which is no part of a recovery.
+_START_TIMEOUT_SECONDS = 600.0
 # Every query text holds it.
 MARKER = "PRIVILEGED-5c1e8f30a9d47b62"
 
@@ -85,13 +87,14 @@ class Workload:
         self.writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
 
     def start(self):
-        """Return once every node serves a table."""
+        """Return once every node serves a table, and every client has uploaded."""
         self._start_loop(self._run_round)
         for firm in self.client_firms:
             self._start_loop(lambda firm=firm: self._run_client(firm))
         for url in self.admin.credentials.coordinator_urls:
             observer = Observer(msgspec.structs.replace(self.admin.credentials, coordinator_urls=(url,)), self.writer)
             self._start_loop(observer.read_latest_state, interval_seconds=0.2)
+        wait_for_uploads(self.client_firms, _START_TIMEOUT_SECONDS)
         self.wait_for_progress()
 
     def get_served_version(self, node):
