@@ -41,3 +41,4 @@ list takes 0.3 us per batch.
 A block must work without the coordinator, on every process of the node. A shared word would need the command to find
 both directories. Instead each process reads `blocked-models.json` again if its copy is older than 0.1 s, and the
 command waits that long before it returns. An unreadable file gives 503, because ignoring it would lift the block.
+The fault check pointed out that a restore would lift it too, so the follower keeps a copy beside the second floor.

@@ -1,16 +1,23 @@
-"""The models that the firm has blocked on one node, in a file that every process of the node watches."""
+"""The models that the firm has blocked on one node, in a file that every process of the node watches.
 
+The follower keeps a copy beside the second floor and the later file counts, so a restore does not lift a block.
+"""
+
+import contextlib
 import fcntl
 import os
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError, RetryLaterError, convert_os_errors
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import write_file_atomically
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
 _CHECK_INTERVAL_SECONDS = 0.1
@@ -19,21 +26,32 @@ _CHECK_INTERVAL_SECONDS = 0.1
 class _BlockFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format_version: Literal[1]
     models: frozenset[str]
+    change_time_ms: int = 0
 
 
 class BlockList:
-    def __init__(self, data_directory: Path) -> None:
-        self._path = os.fspath(data_directory / _FILE_NAME)
+    def __init__(self, settings: NodeSettings) -> None:
+        self._paths = settings.data_directory / _FILE_NAME, open_floors(settings)[1].path.with_suffix(".blocked")
         self._models: frozenset[str] = frozenset()
         self._check_time = -_CHECK_INTERVAL_SECONDS
 
     def get_models(self) -> frozenset[str]:
-        """Return the same object until the set changes. Raises RetryLaterError while the file is unreadable."""
+        """Return the same object until the set changes. Raises RetryLaterError while a file is unreadable."""
         if (now := time.monotonic()) >= self._check_time:
-            models = _read_models(self._path)
+            models = self._read_latest_file().models
             self._models = self._models if models == self._models else models
             self._check_time = now + _CHECK_INTERVAL_SECONDS
         return self._models
+
+    def update_copies(self) -> None:
+        """Overwrite the earlier file with the later one."""
+        for path in self._paths:
+            if _read_file(path) != self._read_latest_file():
+                with _lock_directory(self._paths[0].parent):
+                    _write_file(path, self._read_latest_file())
+
+    def _read_latest_file(self) -> _BlockFile:
+        return max(map(_read_file, self._paths), key=lambda file: file.change_time_ms)
 
 
 @convert_os_errors()
@@ -41,28 +59,39 @@ def change_blocked_models(
     data_directory: Path, added_models: Collection[str] = (), removed_models: Collection[str] = ()
 ) -> list[str]:
     """Return the blocked models. The change is durable, and applies to every request that is sent afterwards."""
-    descriptor = os.open(data_directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        old_models = _read_models(os.fspath(data_directory / _FILE_NAME))
-        if unknown_models := sorted(set(removed_models) - old_models):
-            raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
-        models = old_models.union(added_models).difference(removed_models)
-        # The node may run as another user than this command. The data directory is private.
-        content = msgspec.json.encode(_BlockFile(1, models), order="deterministic")
-        write_file_atomically(data_directory / _FILE_NAME, content, mode=0o644)
-    finally:
-        os.close(descriptor)
+    with _lock_directory(data_directory):
+        old_file = _read_file(data_directory / _FILE_NAME)
+        if unknown_models := sorted(set(removed_models) - old_file.models):
+            raise InvalidInputError(
+                f"models={unknown_models} are not blocked, expected some of {sorted(old_file.models)}"
+            )
+        models = old_file.models.union(added_models).difference(removed_models)
+        _write_file(data_directory / _FILE_NAME, _BlockFile(1, models, max(get_time_ms(), old_file.change_time_ms + 1)))
     time.sleep(_CHECK_INTERVAL_SECONDS)
     return sorted(models)
 
 
-def _read_models(path: str) -> frozenset[str]:
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _write_file(path: Path, file: _BlockFile) -> None:
+    # The node may run as another user than the command. Both directories are private.
+    write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
+
+
+def _read_file(path: Path) -> _BlockFile:
     try:
         with open(path, "rb", buffering=0) as file:
-            return msgspec.json.decode(file.read(), type=_BlockFile).models
+            return msgspec.json.decode(file.read(), type=_BlockFile)
     except FileNotFoundError:
-        return frozenset()
+        return _BlockFile(1, frozenset(), change_time_ms=-1)
     except (OSError, ValueError) as error:
         # Ignoring the file would lift the block.
         raise RetryLaterError(f"{path} cannot be read; repair or delete it: {error}", "invalid_block_list") from error

@@ -43,7 +43,7 @@ class DecisionEngine:
         self._exploration = ExplorationSchedule(settings.exploration_rate) if settings.exploration_rate else None
         self._table: RoutingTable | None = None
         self._load_retry_time = 0.0
-        self._block_list = BlockList(settings.data_directory)
+        self._block_list = BlockList(settings)
         self._blocked_models: frozenset[str] | None = None
         self._node_mask = 0
 

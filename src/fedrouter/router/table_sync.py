@@ -21,6 +21,7 @@ from fedrouter.formats.proofs import TableProof
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router.audit.durability import SegmentFlusher
 from fedrouter.router.audit.segments import delete_old_segments
+from fedrouter.router.block_list import BlockList
 from fedrouter.router.locks import open_private_file, try_lock_file
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, SYNC_FAILURE_COUNT, SharedState
@@ -48,6 +49,7 @@ class TableFollower:
         self._state = state
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
         self._floors = open_floors(settings)
+        self._block_list = BlockList(settings)
         self._connection = CoordinatorConnection(settings.credentials, retry_seconds=0)
         self._lock_files: list[FileIO] = []
         self._stop_event = threading.Event()
@@ -75,6 +77,7 @@ class TableFollower:
                         poll_thread = threading.Thread(target=self._follow, name="fedrouter-poll", daemon=True)
                         poll_thread.start()
                     self._delete_old_files()
+                    self._copy_block_list()
             self._stop_event.wait(_MAINTENANCE_INTERVAL_SECONDS)
         if poll_thread is None:
             self._connection.close()
@@ -197,6 +200,12 @@ class TableFollower:
                 {self._state.get_word(ACTIVE_VERSION), *(entry.table_version for entry in segments)}
             )
         except OSError as error:
+            self._count_failure(error)
+
+    def _copy_block_list(self) -> None:
+        try:
+            self._block_list.update_copies()
+        except (FedRouterError, OSError) as error:
             self._count_failure(error)
 
     def _report_failure(self, error: FedRouterError | OSError) -> None:

@@ -1,11 +1,14 @@
 import collections
 import concurrent.futures
+import shutil
 
 import numpy as np
 import pytest
 
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
+from fedrouter.router.block_list import change_blocked_models
 from fedrouter.router.exploration import ExplorationSchedule
+from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 
 MODELS = ("a", "b", "c", "d", "e")
@@ -102,3 +105,19 @@ def test_threads_get_right_answers_and_distinct_ids(table, open_router):
         decisions = list(executor.map(router.route, embeddings))
     assert [decision.model for decision in decisions] == table.route_batch(embeddings).models
     assert len({decision.decision_id for decision in decisions}) == 2000
+
+
+def test_block_outlasts_a_restore_of_the_data_directory_and_can_then_be_lifted(table, open_router, tmp_path):
+    data_directory, embedding = tmp_path / "data", create_embeddings(1)[0]
+    with open_router() as router:
+        model = router.route(embedding).model
+        shutil.copytree(data_directory, tmp_path / "backup")
+        change_blocked_models(data_directory, added_models=[model])
+        wait_until(lambda: list((tmp_path / "floor").glob("*.blocked")))
+    data_directory.rename(tmp_path / "replaced")
+    (tmp_path / "backup").rename(data_directory)
+    router = open_router()
+    assert router.route(embedding).model != model
+    wait_until((data_directory / "blocked-models.json").exists)
+    change_blocked_models(data_directory, removed_models=[model])
+    assert router.route(embedding).model == model

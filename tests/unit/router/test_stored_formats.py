@@ -7,7 +7,7 @@ from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.router.audit.replay import replay_log
-from fedrouter.router.block_list import BlockList
+from fedrouter.router.block_list import change_blocked_models
 from fedrouter.router.table_loader import load_served_table
 from fedrouter.router.version_floor import VersionFloor
 
@@ -22,7 +22,7 @@ def test_floor_opens():
 
 def test_block_list_opens(tmp_path):
     shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v1.json", tmp_path / "blocked-models.json")
-    assert BlockList(tmp_path).get_models() == {"a", "b"}
+    assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "b", "c"]
 
 
 def test_recorded_decisions_replay_bit_for_bit():
