@@ -210,6 +210,18 @@ def test_reset_releases_only_rows_added_since(firm):
     assert statistics.released_query_count == 200 and statistics.released_evaluation_count <= 200
 
 
+def test_reset_bars_the_queries_of_a_model_that_has_left_the_pool(firm, tmp_path):
+    firm.upload_rows(ROWS[:400])
+    firm.start_round()
+    shutil.rmtree(firm.directory)
+    retired_rows = ROWS[:200].replace_columns(model="retired")
+    (retired_rows + ROWS[200:400]).write_parquet(tmp_path / "log.parquet")
+    assert reset_ledger(tmp_path / "log.parquet", firm.credentials, firm.directory).barred_query_count == 400
+    ROWS.write_parquet(tmp_path / "log.parquet")
+    statistics = firm.upload_rows(tmp_path / "log.parquet").statistics
+    assert statistics.released_query_count == 200 and statistics.released_evaluation_count <= 200
+
+
 def test_erasure_discards_prepared_bytes_and_outdates_earlier_copies(firm, tmp_path):
     prepared = firm.prepare_rows(ROWS)
     backup_directory = shutil.copytree(firm.directory, tmp_path / "backup")

@@ -11,6 +11,7 @@ from fedrouter.client.ingestion import ingest_log
 from fedrouter.client.ledger import Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import IdentifierKind, LogSource, hash_identifier
+from fedrouter.client.logs import FileLog
 from fedrouter.client.retirement import erase_frozen_sums, find_tagged_queries
 from fedrouter.client.session import LedgerSession, open_session
 from fedrouter.client.settings import ReleaseSettings
@@ -164,7 +165,11 @@ def reset_ledger(
                 "ledger_current",
             )
         ledger.bind_identity(credentials.name, status.embedding_space)
-        bar_existing_queries(ledger, open_source(log, log_config, store), status.models, settings)
+        source = open_source(log, log_config, store)
+        if isinstance(source, FileLog):
+            # The lost ledger may have released rows of a model that has left the pool since.
+            source.accept_all_models([model.name for model in status.models])
+        bar_existing_queries(ledger, source, status.models, settings)
         last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)
         store.save_ledger(ledger, rewrite_blocks=True)

@@ -65,6 +65,12 @@ class FileLog:
         self.report = LogReport()
         self._paths, self._erased_hashes = paths, erased_hashes
         self._cache_directory = config.cache_directory or cache_directory
+        self._config_overrides: dict[str, object] = {}
+        self._listed_parts = self._list_parts()
+
+    def accept_all_models(self, pool: Sequence[str]) -> None:
+        """Stop skipping rows for their model or cost, for a caller that needs only the queries."""
+        self._config_overrides = {"aliases": {"*": pool[0]}, "default_costs": dict.fromkeys(pool, 0.0)}
         self._listed_parts = self._list_parts()
 
     def estimate_row_count(self) -> int | None:
@@ -248,7 +254,10 @@ class FileLog:
             (name, [file for key, file in main_files.items() if key not in feedback_files], config),
             ("the feedback log", list(feedback_files.values()), feedback_config),
         ]
-        return [_Part(name, files, readers.list_segments(files), config) for name, files, config in layouts]
+        return [
+            _Part(name, files, readers.list_segments(files), replace(config, **self._config_overrides))
+            for name, files, config in layouts
+        ]
 
     def _check_embedding_space(self, expected_space: EmbeddingSpace) -> None:
         declared_name = self.config.embedding_space
