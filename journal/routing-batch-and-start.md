@@ -144,7 +144,16 @@ One did gain. At 2,048 regions the products evict the regions' estimates, and ch
 short loop that first reads one value of each cache line, for 16 queries, brought that to 136 to 232. Copying the rows
 in that loop gained only a quarter, and cost 15 ns at 411 regions.
 
-Removing the suspect settles the target: with a table of one region, a batch of 256 still takes 765 to 785 ns per row
-on Zen 5, of which 120 are its region step, and 1,450 to 1,710 on Zen 3, of which 360 to 550. Five times
-`KMeans.predict` on the default table allows about 600 and 830. What is left is many parts of 3 to 10% each: a compiled
+Old and new code alternated, three runs each, with the default table. Nanoseconds per row over HTTP:
+
+| Machine | Rows | Before | After |
+| --- | --- | --- | --- |
+| Zen 3 | 256 | 3,198; 3,521; 2,981 | 1,816; 1,900; 1,876 |
+| Zen 3 | 4,096 | 2,543; 2,668; 2,479 | 1,356; 1,375; 1,655 |
+| Zen 5, busy | 256 | 1,547; 1,488; 1,799 | 1,118; 1,446; 1,144 |
+| Zen 5, busy | 4,096 | 2,504; 2,556; 2,261 | 1,092; 1,039; 1,922 |
+
+Removing the suspect settles the target: with a table of one region, a batch of 256 still takes 765 to 1,285 ns per row
+on Zen 5, of which about 130 are its region step, and 1,450 to 1,710 on Zen 3, of which 360 to 550. Five times
+`KMeans.predict` on the default table allows about 570 and 830. What is left is many parts of 3 to 10% each: a compiled
 reply, [reused segment files](audit-durability.md), and deciding a large body while it arrives.
