@@ -12,11 +12,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
+from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.formats.table import TableHeader
 from fedrouter.policy.kernels import NO_MODEL
-from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.reader import AuditRecord, find_record
 from fedrouter.router.locks import open_private_file
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.settings import NodeSettings
@@ -75,7 +75,7 @@ class FeedbackLog:
 
     def record_feedback(self, feedback: Feedback) -> FeedbackReceipt:
         """Return once the row is durable. Repeating a call changes nothing, and other values are a conflict."""
-        record = find_record(self._data_directory, feedback.decision_id)
+        record = self._find_record(feedback.decision_id)
         header = self._get_header(record.header.table_version)
         model = feedback.model or header.models[int(record.decision["ranking"]) & NO_MODEL].name
         if all(entry.name != model for entry in header.models):
@@ -92,8 +92,20 @@ class FeedbackLog:
             raise RetryLaterError(f"feedback cannot be written: {error}", "feedback_failed") from error
         return FeedbackReceipt(feedback.decision_id, model)
 
+    def _find_record(self, decision_id: str) -> AuditRecord:
+        """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""
+        try:
+            return find_record(self._data_directory, decision_id)
+        except InvalidInputError as error:
+            if error.code == "invalid_audit_log":
+                raise NotFoundError(str(error)) from error
+            raise
+
     def _load_header(self, version: int) -> TableHeader:
-        return self._store.load_table(version)[0].header
+        try:
+            return self._store.load_table(version)[0].header
+        except InvalidInputError as error:
+            raise RetryLaterError(f"the node's table file is unusable: {error}", "feedback_failed") from error
 
     def _delete_expired_files(self, new_path: Path) -> None:
         if self._retention_days is not None:

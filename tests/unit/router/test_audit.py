@@ -19,7 +19,11 @@ from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
+from fedrouter.router.feedback import FeedbackLog
+from fedrouter.router.messages import Feedback
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.table_loader import load_served_table
+from fedrouter.router.table_store import TableStore
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 
@@ -295,6 +299,25 @@ def test_feedback_becomes_one_row_per_decision_and_model(open_router, directory)
     ]
     stored_embedding = np.frombuffer(base64.b64decode(rows[0]["embedding"]), "<f4")
     assert stored_embedding @ embedding / np.linalg.norm(embedding) == pytest.approx(1, abs=1e-4)
+
+
+def test_damaged_node_files_are_not_the_feedback_senders_error(publisher, open_router, directory):
+    router = open_router()
+    decision_id = router.route(create_embeddings(1)[0]).decision_id
+    router.close()
+    feedback_log = FeedbackLog(NodeSettings(credentials=publisher.credentials, data_directory=directory))
+    feedback = Feedback(decision_id=decision_id, quality=0.5, cost=0.01)
+    table_path = TableStore(directory, publisher.credentials.public_key).get_path(5)
+    content = table_path.read_bytes()
+    table_path.write_bytes(content[:-1])
+    with pytest.raises(RetryLaterError, match="table file"):
+        feedback_log.record_feedback(feedback)
+    table_path.write_bytes(content)
+    feedback_log.record_feedback(feedback)
+    segment_path = list_segments(directory)[0].get_path(directory)
+    segment_path.write_bytes(b"?" + segment_path.read_bytes()[1:])
+    with pytest.raises(NotFoundError, match="damaged"):
+        feedback_log.record_feedback(feedback)
 
 
 def test_feedback_of_an_excluded_client_is_left_out_of_the_log(publisher, open_router, directory, tmp_path):
