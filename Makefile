@@ -6,10 +6,10 @@ PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 
 .PHONY: demo install lint lock test test-replicated
 
-demo: .venv/core.stamp
+demo: .venv/core.stamp .venv/kernels.stamp
 	$(BIN)/fedrouter demo
 
-install: .venv/development.stamp
+install: .venv/development.stamp .venv/kernels.stamp
 
 lint: install
 	$(BIN)/ruff check .
@@ -38,4 +38,9 @@ $(BIN)/uv:
 
 .venv/development.stamp: pyproject.toml requirements.lock | $(BIN)/uv
 	$(INSTALL) --editable ".[embedder,litellm,replicated]" --group test --group benchmark
+	touch $@
+
+# Numba's cache does not notice a change to a function that a kernel imports from another file.
+.venv/kernels.stamp: $(shell grep -rlE --include='*.py' 'njit|compile_inline' src) | $(BIN)/uv
+	find src -name '*.nb[ic]' -delete
 	touch $@
