@@ -1,10 +1,8 @@
 """Starts and stops a cluster of local processes."""
 
-import contextlib
-import fcntl
 import os
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -47,7 +45,7 @@ from fedrouter.formats.federation import (
     EmbeddingSpace,
     parse_model_pool,
 )
-from fedrouter.formats.files import PathLike, create_private_directory
+from fedrouter.formats.files import PathLike, create_private_directory, lock_directory
 
 START_TIMEOUT_SECONDS = 120.0
 MAX_PROCESS_COUNT = 1024
@@ -86,7 +84,8 @@ def start_cluster(
     given_settings = {name: value for name, value in arguments.items() if value is not None}
     path = Path(directory).resolve()
     settings = None if (path / INFO_FILE_NAME).exists() else _create_settings(path, given_settings)
-    with _lock_directory(create_private_directory(path)):
+    # Concurrent launchers would otherwise start a process twice.
+    with lock_directory(create_private_directory(path)):
         if settings is not None and not (path / INFO_FILE_NAME).exists():
             create_layout(path, settings).save()
         cluster = load_cluster_info(path)
@@ -103,7 +102,7 @@ def start_cluster(
 
 def start_process(directory: PathLike, name: str) -> ClusterInfo:
     """Start the process `name` if it is down, and return without waiting for it to listen."""
-    with _lock_directory(Path(directory)):
+    with lock_directory(Path(directory)):
         cluster = load_cluster_info(directory)
         _spawn_missing_processes(cluster, [cluster.get_process(name)])
         return cluster
@@ -112,19 +111,8 @@ def start_process(directory: PathLike, name: str) -> ClusterInfo:
 def stop_cluster(directory: PathLike) -> list[str]:
     """Stop all processes and keep their data. Return the names of those that were running."""
     load_cluster_info(directory)
-    with _lock_directory(Path(directory)):
+    with lock_directory(Path(directory)):
         return _stop_processes(load_cluster_info(directory))
-
-
-@contextlib.contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    """Serialize launchers, which would otherwise start a process twice."""
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def _create_settings(directory: Path, given_settings: dict[str, Any]) -> ClusterSettings:

@@ -1,7 +1,10 @@
 """Crash-safe file writes."""
 
+import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from fedrouter.errors import InvalidInputError, check_type
@@ -22,6 +25,17 @@ def sync_directory(directory: PathLike) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def lock_directory(directory: PathLike) -> Iterator[None]:
+    """Wait for an exclusive lock on `directory`, and hold it for the block."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
     finally:
         os.close(descriptor)
 

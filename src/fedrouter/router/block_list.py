@@ -3,11 +3,8 @@
 The follower keeps a copy beside the second floor and the later file counts, so a restore does not lift a block.
 """
 
-import contextlib
-import fcntl
-import os
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
 
@@ -15,7 +12,7 @@ import msgspec
 
 from fedrouter.errors import InvalidInputError, RetryLaterError, convert_os_errors
 from fedrouter.formats.federation import get_time_ms
-from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.version_floor import open_floors
 
@@ -47,7 +44,7 @@ class BlockList:
         """Overwrite the earlier file with the later one."""
         for path in self._paths:
             if _read_file(path) != self._read_latest_file():
-                with _lock_directory(self._paths[0].parent):
+                with lock_directory(self._paths[0].parent):
                     _write_file(path, self._read_latest_file())
 
     def _read_latest_file(self) -> _BlockFile:
@@ -59,7 +56,7 @@ def change_blocked_models(
     data_directory: Path, added_models: Collection[str] = (), removed_models: Collection[str] = ()
 ) -> list[str]:
     """Return the blocked models. The change is durable, and applies to every request that is sent afterwards."""
-    with _lock_directory(data_directory):
+    with lock_directory(data_directory):
         old_file = _read_file(data_directory / _FILE_NAME)
         if unknown_models := sorted(set(removed_models) - old_file.models):
             raise InvalidInputError(
@@ -69,16 +66,6 @@ def change_blocked_models(
         _write_file(data_directory / _FILE_NAME, _BlockFile(1, models, max(get_time_ms(), old_file.change_time_ms + 1)))
     time.sleep(_CHECK_INTERVAL_SECONDS)
     return sorted(models)
-
-
-@contextlib.contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def _write_file(path: Path, file: _BlockFile) -> None:
