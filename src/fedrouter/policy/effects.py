@@ -87,14 +87,11 @@ class RegionEffects:
         np.einsum("kii->ki", covariances)[:] += shares * self._outlier_variances
         return posterior._replace(means=means + self._initial_scores, covariances=covariances)
 
-    def compute_held_out_residuals(self) -> tuple[Floats, Floats]:
-        """Return each observed score minus its prediction from all other evidence, and that difference's precision."""
-        precisions = np.maximum(self.precisions * (1 - self.precisions * self.variances), 1e-9)
-        return (self.weighted_sums - self.precisions * self.scores) / precisions, precisions
-
     def update_outlier_variances(self) -> None:
         """Widen the prior of each well-observed score that is far from what all other evidence predicts."""
-        residuals, precisions = self.compute_held_out_residuals()
+        # Leave-one-out residuals and their precisions.
+        precisions = np.maximum(self.precisions * (1 - self.precisions * self.variances), 1e-9)
+        residuals = (self.weighted_sums - self.precisions * self.scores) / precisions
         variances = np.maximum(1 / precisions - self._outlier_variances, 0)
         excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
         self._outlier_variances = np.where(self._is_well_observed, excess, 0)

@@ -16,8 +16,8 @@ _MIN_MODEL_STRENGTH = 300
 # all that most regions have, and shrinkage alone does better.
 _THIN_SHARES = (0.08, 0.2)
 _MAX_UPSET_PENALTY = 1.8
-# Between these surprises, in logits, doubt fades in. Samples that agree with the other evidence are not luck, and
-# doubting them too raised regret by 13% instead of 2%. See journal/thin-evidence.md.
+# Between these surprises, in logits, doubt fades in. Samples that agree with the trusted evidence are not luck, and
+# doubting them too raised regret by up to 26%. See journal/thin-evidence.md.
 _SURPRISES = (0.8, 1.3)
 # A model tried only in regions with less than this share of all samples has a bound of 0 in the other regions.
 _MIN_MODEL_COVERAGE = 0.02
@@ -45,9 +45,8 @@ def compute_margins(
         doubts = np.clip((MIN_EVIDENCE_STRENGTH - strengths[:-1]) / (MIN_EVIDENCE_STRENGTH - _IGNORED_STRENGTH), 0, 1)
         thin_share = (sample_counts[:-1] * (doubts > 0)).sum() / sample_counts[-1].sum()
         doubts *= (strengths[:-1] > 0) * own_shares[:, None] ** 2 * np.interp(thin_share, _THIN_SHARES, (1, 0))
-        skeptical_bounds, deviations = _compute_skeptical_bounds(quality, strengths[:-1] >= MIN_EVIDENCE_STRENGTH)
-        surprises = quality.regions.compute_held_out_residuals()[0] + deviations
-        doubts *= np.where(quality.regions.precisions > 0, np.interp(surprises, _SURPRISES, (0, 1)), 1)
+        skeptical_bounds, surprises = _compute_skeptical_bounds(quality, strengths[:-1] >= MIN_EVIDENCE_STRENGTH)
+        doubts *= np.interp(surprises, _SURPRISES, (0, 1))
         bounds -= doubts * np.maximum(bounds - skeptical_bounds, 0)
         is_model_thin = (strengths[:-1].max(axis=0) < MIN_EVIDENCE_STRENGTH) & (strengths[-1] < _MIN_MODEL_STRENGTH)
         if strengths[:-1].max() >= MIN_EVIDENCE_STRENGTH:
@@ -70,7 +69,9 @@ def _compute_skeptical_bounds(quality: Regression, is_trusted: NDArray[np.bool_]
 
     An upset is a win over a model that has trusted evidence in the region and is better in the cooperative as a
     whole. Its penalty grows with the variance of the comparison, so it is largest in a region unlike any other.
-    The standard deviations [K, M] of those comparisons are returned too.
+
+    Also return the surprises [K, M]: each observed score plus one standard deviation, minus its prediction.
+    Only trusted evidence predicts, so that several lucky regions cannot confirm each other.
     """
     effects = quality.regions
     precisions = effects.precisions * is_trusted
@@ -82,4 +83,7 @@ def _compute_skeptical_bounds(quality: Regression, is_trusted: NDArray[np.bool_]
     overall_scores = effects.scores.mean(axis=0)
     is_upset = overall_scores < np.where(is_trusted, overall_scores, -np.inf).max(axis=1, keepdims=True)
     penalties = np.minimum(quality.settings.upset_penalty * variances, _MAX_UPSET_PENALTY)
-    return posterior.means - is_upset * penalties, np.sqrt(np.maximum(variances, 0))
+    observed = np.divide(
+        effects.weighted_sums, effects.precisions, out=np.full_like(variances, np.inf), where=effects.precisions > 0
+    )
+    return posterior.means - is_upset * penalties, observed + np.sqrt(np.maximum(variances, 0)) - posterior.means
