@@ -18,7 +18,7 @@ FIRM_COUNT, TRIAL_COUNT, TEST_COUNT, COST_WEIGHT, NEW_MODEL = 3, 200, 60, 10.0, 
 FIRMS = [f"firm-{index:03d}" for index in range(FIRM_COUNT)]
 COMMAND = [sys.executable, "-m", "fedrouter"]
 directory = Path(sys.argv[1]).absolute()
-directory.mkdir(exist_ok=True)
+directory.mkdir(parents=True, exist_ok=True)
 
 
 def run_command(arguments):
