@@ -19,8 +19,8 @@ The demo was written after that commit, so its two figures come from the baselin
 
 At `bc58b28`, the same commands gave 133 s for the demo, and 487 s, 10.3 GiB, 400 firms won and regret 0.0022 for the
 full demo; the machine's other load differed, so the times do not compare. RouterBench rose to 0.7313. The 60-firm demo's
-regret rose from 0.0083 to 0.0096. We did not isolate that; the rule against thin evidence, added in between, cost 4% to
-13% on other small worlds.
+regret rose from 0.0083 to 0.0096. That was a regression, caused by the rule against thin evidence; `thin-evidence.md`
+isolates and removes it.
 
 The prototypes before it had regret 0.007 on their own full-size world (0.021 for the published method and 0.085 for
 local routers), 0.726 on RouterBench, and about 42,000 requests per second without a durable audit log. The worlds

@@ -29,3 +29,20 @@ The build runs in a child process. A thread would share the GIL with uploads, an
 - **SQLite's WAL-reset bug.** A review pointed out that, up to SQLite 3.51.2, a checkpoint in one process can lose another process's concurrent commit. A file lock now spans each write including its checkpoint. This was not reproduced either.
 - **Server-generated tokens cannot be retried** when only digests are stored: a lost reply loses the token. The operator's client generates it, writes the file, and sends the digest.
 - **The frozen pool must not freeze prices.** Clients divide logged costs by the price history and freeze the sums in their ledgers, so a stale history would be permanent. A round freezes only the names.
+
+## Reading uploads before the seal
+
+On one machine, reading 400 uploads took 0.5 s of the time from seal to publication. With three coordinators and the
+replicated store on separate machines it took 2.2 to 3.9 s, and the whole time was 5.9 to 8.7 s against a target of 5 s.
+
+| Reading 139 MB from the primary | Seconds, two runs |
+|---|---|
+| One connection, text results | 2.5, 2.3 |
+| One connection, binary results | 2.6, 3.1 |
+| Four connections, text | 1.8, 2.1 |
+| Four connections, binary | 1.2, 1.5 |
+
+No variant removed the transfer, so we moved it. The build worker already starts when a round opens; it now reads new
+uploads once a second and keeps them by digest. The sealed manifest still decides which ones count. The read after the
+seal fell to 0.02 to 0.04 s when the seal came 5 s after the last upload, and to between 0.02 and 1.6 s when it followed a burst of
+all uploads at once. The price is that every coordinator reads each upload and holds it in memory while the round is open.

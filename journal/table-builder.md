@@ -28,7 +28,8 @@ that matters, which is noise amplified on single queries, and a closed-form post
 ## What each part gains by itself
 
 `python -m benchmarks.policy.ablation`, tuning seeds, with the release ledger. Cells are 1,000 times the regret, with
-the region count. Lower is better, except for RouterBench (10 seeds). Changing only the clustering seed moves the
+the region count. Lower is better, except for RouterBench (10 seeds). This run predates the last change in
+`thin-evidence.md`. Changing only the clustering seed moves the
 36-firm columns by 5% to 10%, and RouterBench by 0.0003.
 
 | Change | default, twentieth | confounded, twentieth | rare-topics, twentieth | nonlinear, twentieth | default, 36-firms | flat, 36-firms | RouterBench |

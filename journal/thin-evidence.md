@@ -54,7 +54,7 @@ crossed both clients with both builders on five more worlds of that size, with t
 | Baseline | 8.70; 10.93 | 8.43; 11.12 |
 | With the rule above | 9.24; 11.84 | 9.33; 12.09 |
 | The same without the rule | | 8.26; 10.46 |
-| With the rule for surprises only | | 8.54; 10.91 |
+| With the rule for surprises only (final) | | 8.56; 11.02 |
 
 So it was a regression of 9%, and all of it was the rule. The rule penalized every thin estimate, although most agree
 with the prior and deserve no doubt. We stored the inputs of the margins for 13 to 15 tuning worlds and their trials, and
@@ -68,8 +68,23 @@ compared rules offline. "Residual" is the observed logit minus its prediction fr
 | As the samples raise the estimate by 0.1 to 0.3 / 0.2 to 0.4 | +4.7% / +2.1% | 0.2% / 1.0% |
 | At a residual of 0.5 to 1 | +2.3% | 0.2% |
 | At a residual plus one standard deviation of 0.6 to 1.1 | +4.7% | 0.1% |
-| ... of **0.8 to 1.3** (chosen) | +2.4% | 0.1% |
+| ... of **0.8 to 1.3** | +2.4% | 0.1% |
 | ... of 1.0 to 1.5 / 1.2 to 1.7 / 2 to 3 | +1.4% / +0.7% / 0% | 0.0% / 0.6% / 4.1% |
 
-Adding the standard deviation keeps the full rule where nothing predicts the model, so that several lucky regions
-cannot vouch for each other. We stayed two steps below the first threshold that let luck through.
+Adding the standard deviation keeps the full rule where nothing predicts the model.
+
+That version failed on the reported seed: the lucky model got 1.0% to 2.1% in five worlds of 400 firms. Our tuning had
+only 20 trials in each of two such worlds, and the failure occurs in about 1 trial of 50. We then ran 200 trials in each of
+30 new tuning worlds. In the failed trials, other lucky regions of the same build had raised the prediction: one had a
+residual of 0.24 against all other evidence, and of 1.79 against the trusted evidence.
+
+| Doubt applies, 30 worlds of 400 firms | Regret against no rule | Lucky share, worst world |
+|---|---|---|
+| Always | +2% to +26% | 0.1% |
+| Always, without the penalty for an upset | 0% to +6% | 1.6% |
+| At 0.8 to 1.3, predicted from all other evidence | -1% to +9% | 0.5% |
+| The same at 0.4 to 0.9 | 0% to +16% | 0.3% |
+| At 0.8 to 1.3, predicted from trusted evidence (**chosen**) | -1% to +9% | 0.2% |
+
+The reported seed was run again after this change, so it has now prompted two changes of the rule, and is no longer
+fully independent of it.
