@@ -53,3 +53,9 @@ is a copy. Code: `client/checkpoint.py`. Test: `tests/integration/test_restored_
 
 A client that runs as a daemon continues by itself. One that runs in a new container each time needs `confirm-ledger` once
 per restore. The second record also catches a coordinator that does not know about its restore.
+
+## A reset skipped excluded rows
+
+A client was released, then excluded, the ledger was lost and reset, and the exclusion ended. The reset had never seen
+those rows, so 90 of 400 released queries were released again. It now reads them. With an embedder it cannot, because the
+exclusion also promises that their text stays away from the provider.

@@ -210,6 +210,16 @@ def test_reset_releases_only_rows_added_since(firm):
     assert statistics.released_query_count == 200 and statistics.released_evaluation_count <= 200
 
 
+def test_reset_bars_the_queries_of_a_client_that_is_excluded_by_then(firm, tmp_path):
+    firm.upload_rows(ROWS[:400])
+    firm.start_round()
+    shutil.rmtree(firm.directory)
+    log_path, config_path = ROWS[:400].write_parquet(tmp_path / "log.parquet"), tmp_path / "log.toml"
+    config_path.write_text('exclude = {clients = ["client-0"]}')
+    reset_ledger(log_path, firm.credentials, firm.directory, log_config=config_path)
+    assert firm.upload_rows(ROWS.write_parquet(log_path)).statistics.released_query_count <= 200
+
+
 def test_reset_bars_the_queries_of_a_model_that_has_left_the_pool(firm, tmp_path):
     firm.upload_rows(ROWS[:400])
     firm.start_round()

@@ -167,8 +167,8 @@ def reset_ledger(
         ledger.bind_identity(credentials.name, status.embedding_space)
         source = open_source(log, log_config, store)
         if isinstance(source, FileLog):
-            # The lost ledger may have released rows of a model that has left the pool since.
-            source.accept_all_models([model.name for model in status.models])
+            # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
+            source.accept_all_queries([model.name for model in status.models])
         bar_existing_queries(ledger, source, status.models, settings)
         last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)

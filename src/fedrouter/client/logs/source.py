@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from fedrouter.client.log_source import LogBatch, hash_identifier
 from fedrouter.client.logs import readers
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
-from fedrouter.client.logs.config import JoinSettings, LogConfig, load_log_config
+from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.presets import find_langfuse_observations
 from fedrouter.client.logs.report import LogReport, Problem, describe_invalid_row
@@ -68,9 +68,12 @@ class FileLog:
         self._config_overrides: dict[str, object] = {}
         self._listed_parts = self._list_parts()
 
-    def accept_all_models(self, pool: Sequence[str]) -> None:
-        """Stop skipping rows for their model or cost, for a caller that needs only the queries."""
+    def accept_all_queries(self, pool: Sequence[str]) -> None:
+        """Stop skipping rows for their model, cost or exclusion, for a caller that releases none of them."""
         self._config_overrides = {"aliases": {"*": pool[0]}, "default_costs": dict.fromkeys(pool, 0.0)}
+        # An embedder must never receive the text of an excluded row.
+        if not self.config.embedder:
+            self._config_overrides["exclude"] = Exclusions()
         self._listed_parts = self._list_parts()
 
     def estimate_row_count(self) -> int | None:
