@@ -59,3 +59,15 @@ four causes:
 The costs are read from single traces; the fixes were not timed one by one. Two of them were wrong at first. The script
 compared its parent with the one it saw at its start, but Patroni can die during Python's imports. And the early election
 also stopped the winner of the very first election, which the tests survived with about 15 s more per start.
+
+Seconds from the last repair to the next commit, 3 trials each. The old and the new code ran one after the other on the
+same 2 cores. In one old trial, commits resumed after 3.8 s; its log was not examined.
+
+| After a partition of all nodes for 20 s | Before | After |
+|---|---|---|
+| The former primary was still rejoining | 21.2 to 21.5 | 2.5 to 2.7 |
+| A standby crashes | 16.7 to 19.0 | 8.6 to 9.1 |
+| The candidate crashes during its promotion | 18.7, 18.7 and 3.8 | 7.1 to 11.1 |
+
+With both versions sharing the cores, the first schedule gave the old code gaps of 48 and 52 s, including the partition.
+What remains is an election: Patroni and PostgreSQL start on the winner, and then on a standby.
