@@ -93,7 +93,8 @@ instructions against 4, with its horizontal sum and loop set-up. So all three us
 | Larger batches with VNNI | The full product |
 | Larger batches without | The search, unless it leaves a third of the regions for the first 16 rows |
 
-Without that last exception, noise took 5,300 to 5,700 ns per row over HTTP, against about 3,200 before this work.
+Without that last exception, noise took 5,300 to 5,700 ns per row over HTTP, against 3,400 to 3,700 with it.
+The old code took 3,000 to 3,500 on any queries, so noise is still about a tenth slower than it was.
 `python -m benchmarks.routing.batch` times both kernels on every CPU.
 
 ONNX Runtime's quantization guide confirms the self-test's premise: unsigned by signed values saturate on AVX2 and
