@@ -62,3 +62,99 @@ waits, batches of 2,048 rows (440 MiB) and assigning with NumPy did not make it 
 The target is 1.25 s, which is 5 CPU seconds on 4 fully busy cores. The client needs 8 to 11, in a dozen parts of 0.2 to
 1.3 s each, and hashing and saving the ledger add 0.5 s outside the pipeline. Not tried: hashing during the read, saving
 full blocks during the pass, the probe as one kernel, and worker processes in place of threads.
+
+# Second redesign: one thread per window
+
+The pipeline above is gone. It ended at 0.57 times the speed of faiss, and this design at 1.1 to 1.3. The target of 2 is
+still missed.
+
+## What the profile showed
+
+A preloaded library counted calls of `PyEval_SaveThread` by Python line, and timed how long each line held the GIL and
+waited for it. Three causes came out:
+
+- Each row passed through memory about five times as floats, int16 or int8, and one core of these machines copies only 5
+  to 8 GB/s.
+- A thread that finds the GIL taken sleeps, and waking its virtual CPU took about 0.6 ms on a busy host. Even after the
+  first step below, threads held the GIL for 1.6 s and waited for it for 6.2 s.
+- Seven fits of six Lloyd iterations each multiplied nearly as many rows as the log has.
+
+## Design
+
+A thread takes a window of 32,768 rows from the file to its groups. One kernel reads 256 rows with `pread`, validates,
+normalizes and quantizes them, computes both products and adds the rows to their clusters, all in the second-level cache.
+Registering, accepting the assignment and grouping are three sections that windows enter in log order. The assignment is
+speculative: if a fit changed the centers meanwhile, it is repeated, so the result is the same for any thread count.
+
+A window is a fixed number of usable rows, and whether a row is usable depends on its embedding, which is not read yet. A
+ring of row slots and a copy per batch were both designed and dropped. By default an invalid embedding ends the pass
+anyway, so the reader may defer embeddings exactly when `max_invalid_rows` is 0.
+
+## Each step
+
+Medians and ranges of alternating runs on 4 cores, each step on top of the last: 5 runs on a Zen 5 host that was busy, and
+3 on a Zen 3 machine that slowed by a third during the series.
+
+| Step | Zen 5, seconds | Zen 3, seconds | Context switches |
+|---|---|---|---|
+| The stage pipeline | 4.05 (3.69 to 5.21) | 5.35 (4.16 to 6.08) | 50,000 |
+| Thread per window, deferred reads, the probe as a kernel, 3 fits, hashing and writing during the pass | 3.16 (2.15 to 3.86) | 3.54 (3.11 to 4.03) | 21,000 |
+| Products through ONNX Runtime's C API inside the kernel, and hashing in reads of 4 MiB | 2.93 (2.27 to 3.08) | 2.75 (2.45 to 3.13) | 12,000 |
+| One iteration in later fits, and threads share the first window | 2.61 (2.42 to 2.98) | 2.78 (2.68 to 3.19) | 14,000 |
+| `pread` inside the kernel, and the sections as kernels | 2.53 (2.07 to 2.64) | | 7,300 |
+| Signatures gathered before they are compared, and one hashing thread | 2.08 (1.91 to 2.65) | 2.53 (2.17 to 2.83) | 6,500 |
+
+The parts that were measured alone, on Zen 5 unless stated:
+
+| Change | Effect by itself |
+|---|---|
+| C API in place of the Python binding, with nothing else running (`benchmarks.alternatives.client_encoding`) | 0.55 to 0.51 s, and no gain on Zen 3 (1.07 s). The binding with tiles of 256 rows takes 2.25 s. The gain in the table comes from the other threads, which also need the GIL: it was held for 1.05 s in place of 1.6 s. |
+| Gather a group's signatures in one loop | Grouping 0.82 to 0.47 CPU seconds. One load, serialized behind the comparisons, had 42% of the samples. |
+| One hashing thread in a first pass in place of 4 | 2.19 to 1.74 s. The hashers delayed the first fit, which every window waits for. |
+| Fewer fits | Inertia 0.49013 with 7, 0.49015 with 3. Without updating the centers when the mass doubles, 0.49042. |
+| One iteration in later fits | Inertia 0.49021. A log sorted by topic improves from 0.534 to 0.520. |
+| Insert a row's four keys in one scan | Index 0.51 to 0.38 s. Merely touching the buckets takes 0.15 s. |
+| Map the ledger's blocks in place of copying them | 244 MiB in 0.05 s in place of 0.1 to 0.3 s. Blocks are still read once, so that a disk error is an exception and not SIGBUS, which costs half of that gain. |
+
+The routing node keeps the Python binding: it has one thread, and binding its buffers saved only 10 to 20 of 330 ns per row.
+
+Regret before and after, in ten comparisons (`benchmarks.client.cluster_quality`; 400 firms at a twentieth, and 60 at full
+size): -4.2%, -4.1%, -1.7%, -1.3%, -0.6%, -0.6%, +0.9%, +1.8%, +2.2% and +2.7%, a mean of -0.5%. The inertia agreed within
+0.0001 in each, so the spread is that of another random clustering.
+
+The cost is compilation: a client's first two rounds take 31 s in place of 19 s with an empty cache.
+
+## Why the target is still missed
+
+On Zen 3, half of faiss's time is 4.6 CPU seconds. Encoding alone takes 3.8 with the rows already in memory, about 2.9 of
+them in two products that run near the CPU's limit. faiss computes one product, and keeps no ledger. Removing each product
+was measured or bounded:
+
+| Alternative | Result | Why not |
+|---|---|---|
+| Signatures from two Walsh-Hadamard transforms | 0.46 CPU seconds in place of 1.56 on Zen 3, and 0.46 in place of 0.64 on Zen 5 | A ledger keeps no embeddings, so existing ones would need the dense product forever, and every recognition rate would have to be established again. |
+| Prune centers by the triangle inequality | All 256 remain, even when the nearest distance is given | Noise dominates the distances in 256 dimensions. |
+| Prune by a projection to 16 dimensions | 27 remain, and the bounds cost as much as 32: at most 1.1 CPU seconds on Zen 3 | Not built. The remaining products are no longer a matrix product, the gain depends on the simulator's low rank, and with VNNI at most 0.4 CPU seconds are at stake. |
+
+Both together would leave 4.4 CPU seconds, or 1.4 s at the 3.2 cores that a pass keeps busy: 1.7 times the speed of faiss.
+
+On Zen 5 the products take 1.1 CPU seconds, but the host takes back free pages and charges 1.5 to 5 ms per MiB to return
+them. Touching and freeing 1.5 GiB just before a run lowered system time from 3.2 s to 1.2 s, and the run from 2.73 s (1.97
+to 3.29) to 2.24 s (1.46 to 2.65). The rest is flat: no loop of our kernels has more than 6% of the samples. In such a run
+the first six windows took 0.5 s because they wait for four fits, the other 56 took 0.85 s, and cells and the commit
+0.25 s on about one core. Cheaper fits and parallel cells are what to try next.
+
+## Tried without gain
+
+| Attempt | Result |
+|---|---|
+| `mmap` of the log in place of `pread` | Hashing 2 GB takes 0.32 s both ways, and a truncated file would be a signal |
+| Touching a group's rows before gathering them | 0.34 to 0.43 s in place of 0.25 s |
+| 5 or 6 window threads on 4 cores | No clear change, and 35 MiB more each |
+| No huge pages | Four times the page faults, the same time |
+
+A wrong guess: the encoding kernel first seemed twice as slow through the C API as through the binding. A recursive closure
+had kept each encoder's buffers in a reference cycle, so every call faulted in new memory.
+
+A weakness that both designs have: ten firms' logs in sequence end at an inertia of 0.54 to 0.58, against 0.49 for one
+firm's shuffled log, because rows cannot leave their clusters.

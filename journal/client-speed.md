@@ -4,6 +4,7 @@
 
 Twice the speed of the faster of faiss and scikit-learn on 2 million Parquet rows and 4 cores, under 1 GiB, and a round with
 1% new rows five times faster than the first. The first is missed: 4.13 s against 2.41 s for faiss.
+[client-pipeline.md](client-pipeline.md) continues from here.
 
 ## The wrong guess
 

@@ -27,6 +27,20 @@ CPU time for 106 MB of JSON Lines (30,000 rows), on a busy machine:
 
 The second and fourth rows hold the GIL, so JSON Lines does not scale past about two cores.
 
+Later, a kernel took the lists of numbers out of the raw bytes and left a placeholder, so that msgspec decodes about 100 bytes
+of a line in place of 3,500. For 350 MB on 4 busy cores, where PyArrow takes 0.75 to 1.2 s:
+
+| Version | Seconds |
+|---|---|
+| Before | 1.9 |
+| Placeholders | 1.1 to 1.6 |
+| Buffers from Arrow's pool in place of NumPy's | 1.3 to 1.4 |
+| Blocks that grow from 4 to 16 MiB, and lines split as bytes | 0.46 to 0.63 |
+
+Placeholders alone gained little, because each batch still releases the GIL hundreds of times. Starting at 1 MiB doubled the
+time for a file of 7 MB. A JSON parser of our own was not built: msgspec still validates all but the lists, which the vector
+parser does. Rewritten sample files found one bug, an IndexError for a block without any list.
+
 A mistake: the kernel first returned values of the `Problem` enum. Removing two members left the old numbers in Numba's
 cache, which tracks only the kernel's own file, and rows got the wrong cause. Statuses are now literals beside the
 kernel.

@@ -76,7 +76,30 @@ and its docstring claimed that LLVM makes a popcount of it. The assembly had non
 parallel bit count does compile to popcount and takes 1.2 ns, and the search takes 11 to 15 s. It remains quadratic, which
 extrapolates to over an hour for 2 million queries without a `query_id`.
 
+## Searching a whole log
+
+The missing queries are now partitioned by the nearest of about sqrt(n) of their own signatures. A row scans the partitions
+in the order of their pivots' distance, and stops once it has a match. A row without one still scans them all, so exactly
+the same rows are recognized: on 100,000 queries the shares agreed to five digits, in 0.3 to 0.5 s on 4 cores in place of 8
+to 14 s on one. The signatures are stored by word, so the distances vectorize, and 2,048 rows share each block while it is
+in the cache.
+
+`python -m benchmarks.client.reembedding --rows 2000000 --whole-log`, shuffled, on 4 busy Zen 5 cores:
+
+| World | Cosine | Seconds | Recognized |
+|---|---|---|---|
+| default | 0.99 | 19 | 100% |
+| default | 0.9 | 44 | 98.8% |
+| anisotropic | 0.99 | 35 | 99.77% |
+
+Stopping by the triangle inequality, which always finds the nearest query, took 123 s in the second row and recognized no
+more. The anisotropic share is below the 99.8% measured on smaller logs, and was 99.80% with other noise. New rows in such a
+log remain quadratic.
+
+Rejected without building: predicting the next match from the log's order fails for a shuffled export. Hashing on sampled
+bits needs over 100 tables, 1 GB or more, to reach 99.8% at 29 bits. Sixteen keys of 16 bits find only 92%.
+
 ## Cost
 
-The table lookups take 0.24 microseconds per row at 2 million rows. For a small increment, building the table would
+The table lookups take 0.14 microseconds per row at 2 million rows. For a small increment, building the table would
 dominate the round, so the known signatures are scanned for the new rows' keys instead: 0.03 s against about 0.5 s.
