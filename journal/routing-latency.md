@@ -130,6 +130,6 @@ timed out beside a healthy node. Postponing now ends at half of the timeout.
 
 ## Hung workers
 
-The supervisor keeps each listener open, so a stopped worker kept receiving its share of new connections. `waitpid`
+With one listener per worker, a stopped worker kept receiving its share of new connections. `waitpid`
 can report a stopped process but not a blocked event loop, so the loop clears a shared byte twice a second. The
 supervisor counts its own ticks and not elapsed time, because after a pause of the whole machine every heartbeat is old.

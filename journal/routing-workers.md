@@ -7,8 +7,8 @@ lines, audit writes to one directory, uneven connections, the load generators an
 
 ## The machine is the limit
 
-The benchmark machine has 32 virtual CPUs, which are hyperthreads of a shared host. One worker usually has a core and
-its L3 cache to itself. Eight workers and their 16 generators do not. We removed the suspects in turn:
+The benchmark machine has 32 virtual CPUs on a shared host. It hides their topology, so we can only suppose that busy
+ones come to share cores and caches. We removed the suspects in turn:
 
 | Experiment, Zen 3 | Share of linear |
 | --- | --- |
@@ -18,7 +18,8 @@ its L3 cache to itself. Eight workers and their 16 generators do not. We removed
 | A Python loop without I/O, in 8, 16, 24 and 32 processes (another run) | 0.77; 0.78; 0.72; 0.64 |
 | One node, with 8 generators in place of 16 (that run, twice) | 0.78; 0.92, from a slower single worker |
 
-Processes that share nothing scale no better, so the node loses about 3% to sharing, and the machine the rest. The
+Processes that share nothing scale no better, and six later runs put the node at 93% to 99% of the separate
+nodes. The machine takes the rest. The
 suite now reports the separate nodes beside the workers. We had no machine with dedicated cores.
 
 ## Connections
