@@ -143,6 +143,19 @@ def test_requests_behind_the_last_reply_of_a_connection_are_sent_again(headers):
     assert run_client(lambda client: route_all(client, range(10)), answer_first)[0] == list(range(10))
 
 
+@pytest.mark.parametrize("status_line", [b"HTTP/1.1 100 Continue", b"HTTP/1.1 103 Early Hints"])
+def test_interim_reply_does_not_shift_the_replies(status_line):
+    def answer_after_interim_reply(connection, cost_weights):
+        replies = [status_line + b"\r\n\r\n", *map(encode_decision, cost_weights)]
+        for index, reply in enumerate(replies):
+            asyncio.get_running_loop().call_later(0.02 * index, connection.transport.write, reply)
+
+    results, _ = run_client(
+        lambda client: route_all(client, range(4)), answer_after_interim_reply, hedge_seconds=NO_HEDGE_SECONDS
+    )
+    assert results == [0, 1, 2, 3]
+
+
 def test_reply_without_a_request_is_never_used():
     def answer_twice_at_first(connection, cost_weights):
         answer_all(connection, [99, *cost_weights] if connection.index == 0 else cost_weights)

@@ -91,7 +91,9 @@ class ReplyParser:
         self._parts.append(content)
 
     def on_message_complete(self) -> None:
-        self._replies.append((self._parser.get_status_code(), b"".join(self._parts)))
+        if (status := self._parser.get_status_code()) < 200:
+            return  # A proxy may send an interim reply, such as 100 or 103, before the final one.
+        self._replies.append((status, b"".join(self._parts)))
         self._parts = []
         self.is_keep_alive = self._parser.should_keep_alive()
 
