@@ -9,6 +9,7 @@ import fedrouter
 from fedrouter.client.erasure import erase_rows
 from fedrouter.client.logs import open_log
 from fedrouter.embedders.cache import FILE_NAME
+from fedrouter.errors import InvalidLogError
 from tests.support.cluster import run_command
 from tests.support.logs import MODELS, create_frame, read_log, serve_embeddings, write_config, write_json_lines
 
@@ -49,6 +50,23 @@ def test_erasure_finds_a_row_without_id_that_was_labeled_after_its_release(tmp_p
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
     frame.assign(client=["Acme", *[None] * (ROW_COUNT - 1)]).to_parquet(path)
     assert summarize_log(path).sizes.sum() <= ROW_COUNT - 20
+
+
+@pytest.mark.parametrize("is_excluded_first", [False, True])
+def test_exclusion_does_not_hide_a_row_from_an_erasure(tmp_path, is_excluded_first):
+    frame, path = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet"
+    config_text = 'exclude = {clients = ["Acme"]}'
+    frame.to_parquet(path)
+    first_summary = summarize_log(path)
+    frame.assign(client=["Acme", *[None] * (ROW_COUNT - 1)]).to_parquet(path)
+    if is_excluded_first:
+        summarize_log(path, config_text)
+    erase_rows(tmp_path / "state", {"client": ["acme"]})
+    summary = summarize_log(path, config_text)
+    assert summary.sizes.sum() <= ROW_COUNT - 20 and summary.counts.sum() <= first_summary.counts.sum() - 5
+    frame.to_parquet(path)
+    with pytest.raises(InvalidLogError, match="client"):
+        summarize_log(path, config_text)
 
 
 def test_exclusion_applies_to_feedback_rows(tmp_path):

@@ -12,7 +12,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from fedrouter.client.log_source import LogBatch, hash_identifier
+from fedrouter.client.log_source import IdentifierKind, LogBatch, hash_identifier, normalize_label
 from fedrouter.client.logs import readers
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
@@ -131,7 +131,7 @@ class FileLog:
             joined_files = [file for join in joins if join and join.path for file in readers.find_files(join.path)]
             if part.config.preset == "langfuse":
                 joined_files += part.files  # A later generation can make the score of its trace ambiguous.
-            settings = (_READER_VERSION, part.config, list(models), embedding_space)
+            settings = (_READER_VERSION, self._omit_erased_exclusions(part.config), list(models), embedding_space)
             context = msgspec.json.encode(settings, enc_hook=str)
             context += b"".join(readers.compute_fingerprints(readers.list_segments(joined_files)))
             digest = xxhash.xxh3_128_digest(context)
@@ -217,7 +217,8 @@ class FileLog:
             score_join = ScoreJoin(scores.path, scores, config, part.files) if scores and scores.path else None
             if embedding_join:
                 embedding_space.check_match(replace(embedding_space, dimension=embedding_join.dimension), "the log")
-            converter = RowConverter(config, models, embedding_space, score_join, embedding_join)
+            row_config = self._omit_erased_exclusions(config)
+            converter = RowConverter(row_config, models, embedding_space, score_join, embedding_join)
             for batch in readers.map_batches(
                 part.segments, request, config.encoding, converter.convert_batch, is_selected
             ):
@@ -230,6 +231,21 @@ class FileLog:
                 found_fields |= set(request.required_fields) - set(config.exclude.get_labels())
             if found_fields or self.report.problems.keys() == {Problem.MISSING_MODEL}:
                 request.check_fields(found_fields, part.name)
+
+    def _omit_erased_exclusions(self, config: LogConfig) -> LogConfig:
+        """The ledger must read an erased label's rows: it may have released them before they had the label."""
+        erased_hashes = set(self._erased_hashes)
+
+        def select_labels(kind: IdentifierKind, labels: tuple[str | int, ...]) -> tuple[str | int, ...]:
+            # An exclusion also matches the whole text of a list-valued cell, which the ledger does not record.
+            return tuple(
+                label
+                for label in labels
+                if hash_identifier(kind, str(label)) not in erased_hashes or normalize_label(label)[:1] in "[{("
+            )
+
+        clients, matters = config.exclude.clients, config.exclude.matters
+        return replace(config, exclude=Exclusions(select_labels("client", clients), select_labels("matter", matters)))
 
     def _record_batch(self, batch: ConvertedBatch, models: Sequence[str]) -> None:
         report, path = self.report, batch.segment.path
