@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit, logit
 
+from fedrouter import build_table
 from fedrouter.policy import reference
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.settings import DEFAULT_SETTINGS
@@ -73,3 +74,17 @@ def test_model_tried_only_in_small_topics_wins_only_there():
     counts = np.array([[100, 50, 50]] * 3 + [[0, 2000, 2000]] * 17)
     table = RoutingTable(build_data(cooperative.create_summaries(counts=counts)))
     assert table.route_batch(cooperative.centers).models == ["cheap"] * 3 + ["dear"] * 17
+
+
+def test_similar_regions_with_lucky_samples_do_not_confirm_each_other():
+    cooperative, summaries, lucky_count = create_cooperative(topic_count=60), [], 20
+    cooperative.quality[:] = [0.35, 0.5, 0.7]
+    # The lucky topics share a direction, so the tree of regions groups them.
+    centers = cooperative.centers[:lucky_count] + cooperative.centers[:lucky_count].sum(axis=0) / 3
+    cooperative.centers[:lucky_count] = 0.8 * centers / np.linalg.norm(centers, axis=1, keepdims=True)
+    for index, sample_count in enumerate([7, 8, 0, 0, 0, 0]):
+        counts = np.full((60, 3), 100)
+        counts[:lucky_count, 0] = sample_count
+        summaries.append(cooperative.create_summary(index, counts))
+        summaries[-1].quality_sums[:lucky_count, 0] = 0.9 * sample_count
+    assert set(build_table(summaries, MODELS).route_batch(cooperative.centers).models) == {"dear"}
