@@ -46,3 +46,5 @@ No variant removed the transfer, so we moved it. The build worker already starts
 uploads once a second and keeps them by digest. The sealed manifest still decides which ones count. The read after the
 seal fell to 0.02 to 0.04 s when the seal came 5 s after the last upload, and to between 0.02 and 1.6 s when it followed a burst of
 all uploads at once. The price is that every coordinator reads each upload and holds it in memory while the round is open.
+On one idle machine it gains little (3.4 to 3.7 s against 3.6 to 3.7 s, with the curvature test added in between), and a burst
+of uploads ran at 358 to 405 per second against 412 to 457.
