@@ -66,12 +66,15 @@ def check_tables_form_one_chain(history):
 
 
 def check_only_pool_changes_alter_the_pool(history):
-    """Neither a round that was open meanwhile nor a republish undoes the addition or the retirement of a model."""
+    """Neither a round that was open meanwhile nor a republish undoes the addition or the retirement of a model.
+
+    A recovery may alter the pool: it publishes the changes that the operator made during the restore alarm.
+    """
     tables = decode_tables(history)
     causes = {read.version: read.cause for read in get_surviving_events(history, TableRead) if read.cause}
     for parent_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
         is_changed = tables[version][0].header.models != tables[parent_version][0].header.models
-        if is_changed and causes[version].startswith(("round", "republish", "recover")):
+        if is_changed and causes[version].startswith(("round", "republish")):
             yield f"table version={version} with cause={causes[version]} has another pool than its parent"
 
 

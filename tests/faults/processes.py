@@ -198,12 +198,16 @@ class ProcessControl:
 
         This changes the packet filter, so it is for a private network namespace only.
         """
-        ports = {port for name in names for port in self.get_info(name).ports}
+        port_list = ", ".join(str(port) for name in names for port in self.get_info(name).ports)
+        rules = [f"tcp {direction} {{ {port_list} }} drop" for direction in ("sport", "dport")]
         for process in (process for name in names for process in self.find_processes(name)):
             with contextlib.suppress(psutil.Error):
-                ports.update(connection.laddr.port for connection in process.net_connections("tcp"))
-        table, port_list = f"inet partition_{names[0].replace('-', '_')}", ", ".join(map(str, ports))
-        rules = "; ".join(f"tcp {direction} {{ {port_list} }} drop" for direction in ("sport", "dport"))
+                # Both ports must match, because a connection to another server may have the same local port.
+                pairs = [
+                    (entry.laddr.port, entry.raddr.port) for entry in process.net_connections("tcp") if entry.raddr
+                ]
+                rules += [f"tcp sport {a} tcp dport {b} drop" for pair in pairs for a, b in (pair, pair[::-1])]
+        table, rules = f"inet partition_{names[0].replace('-', '_')}", "; ".join(rules)
         chain = f"chain input {{ type filter hook input priority 0; {rules}; }}"
         subprocess.run(["nft", "-f", "-"], input=f"table {table} {{\n{chain}\n}}\n", text=True, check=True)
         try:

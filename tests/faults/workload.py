@@ -41,6 +41,8 @@ class Workload:
         # True from a restore of the store until `admin recover`.
         self.is_store_restored = False
         self.admin = AdminClient(admin_credentials)
+        # Stacked faults can keep the store down for longer than the default of `retry_seconds`.
+        self._progress_admin = AdminClient(admin_credentials, RECOVERY_TIMEOUT_SECONDS)
         self._rng = random.Random(seed)
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(8 * RAW_FIRM_COUNT)
@@ -102,11 +104,11 @@ class Workload:
 
     def wait_for_progress(self):
         """Wait until a round that starts from now on is published and every node serves its table."""
-        latest_round = self.admin.get_status().latest_round
+        latest_round = self._progress_admin.get_status().latest_round
         previous_round_id = latest_round.round_id if latest_round else 0
 
         def find_new_version():
-            rounds = self.admin.list_rounds(10)
+            rounds = self._progress_admin.list_rounds(10)
             return max((entry.table_version or 0 for entry in rounds if entry.round_id > previous_round_id), default=0)
 
         version = wait_until(find_new_version, RECOVERY_TIMEOUT_SECONDS, 0.2)
