@@ -82,6 +82,10 @@ stream, 100 x 1 KB) and this one 0.81, 1.32, 0.89 and 1.27, at 2.0 to 2.6 times 
 and on the busy machine, it added 0.90, 1.37 and 1.39 ms (no stream) at 30 requests/s and 0.67, 0.87 and 0.72 at 300, where
 caches stay warmer. A run at 300 two minutes later gave 1.35, 1.72 and 1.24, but nginx then added 0.7 to 0.8 ms too.
 
+A later run with the head reused, on another machine of that type, had one quiet repeat of three. It served 3,428 requests
+of 1 KB per second against 2,911 before, while nginx served 11,168 against 10,668. The added latency stayed at 0.81 ms, so
+the reuse gains throughput at most, and no measurable latency.
+
 `RouterClient` keeps its own connections: it pipelines and hedges, and never reads headers or streams. Both clients leave
 parsing to llhttp.
 
