@@ -100,6 +100,8 @@ class FeedbackLog:
             if error.code == "invalid_audit_log":
                 raise NotFoundError(str(error)) from error
             raise
+        except OSError as error:  # Numba also raises this if it cannot cache the reader's kernel on a full disk.
+            raise RetryLaterError(f"the audit log cannot be read: {error}", "feedback_failed") from error
 
     def _load_header(self, version: int) -> TableHeader:
         try:

@@ -320,6 +320,15 @@ def test_damaged_node_files_are_not_the_feedback_senders_error(publisher, open_r
         feedback_log.record_feedback(feedback)
 
 
+def test_feedback_can_be_retried_after_a_failed_read_of_the_audit_log(open_router, directory, monkeypatch):
+    router = open_router()
+    decision = router.route(create_embeddings(1)[0])
+    with monkeypatch.context() as patch, pytest.raises(RetryLaterError, match="No space left"):
+        patch.setattr("fedrouter.router.audit.reader.check_records", fail_writing)
+        router.record_feedback(decision.decision_id, 0.5, 0.01)
+    assert router.record_feedback(decision.decision_id, 0.5, 0.01).model == decision.model
+
+
 def test_feedback_of_an_excluded_client_is_left_out_of_the_log(publisher, open_router, directory, tmp_path):
     router, table = open_router(), publisher.tables[5]
     for embedding, quality, client in zip(create_embeddings(2), (0.25, 0.5), ("acme", "other"), strict=True):
