@@ -107,6 +107,9 @@ it (2.44 on a contended host), and 1.74, 1.54 and 1.92 without.
 The prototype also counted a hedged attempt's 20 ms as a sample of its node's latency. A unit test showed that a node
 then came back from a pause with 1/32 of its turns, so only replies count now. Suspension covers the rest.
 
+On the final code and fresh machines, three runs had p99 of 9.0, 8.0 and 8.7 ms beside a probe's 7.8, 7.5 and 7.8, and
+p99.9 of at most 24 ms through a pause, a partition and a power loss. nginx alone at a tenth of the load had p99 6.0 ms.
+
 ## Handshakes at a cold start
 
 A busy or stalled connection makes the client open another. During a cold start all are both, and the handshakes
