@@ -98,8 +98,88 @@ The first campaign had 602 faults and ran before the store's binding votes and t
 the final code had 668, and found no violation either. On 7 machines, the longest time without an acknowledged upload rose
 from 23 s to 48 s under the same schedule, and 403 uploads were acknowledged instead of 621.
 
+## A third review, with wider records
+
+Another reader listed the promises afresh from the design, the README and every page of the docs, and compared each with
+the checks. The first two campaigns had passed 1,270 faults, so the question was what they could not see.
+
+| Promise | Why no history could violate it | Now |
+|---|---|---|
+| Routing continues while the node is cut off from the coordinators, or has a full disk | `check_routing_continues` excused every failure during any fault on that node, including these two. | Only a fault that stops the node excuses a failure. |
+| The gateway and the in-process `Router` are nodes | Neither ran in the campaign. | Both do, under all node faults. |
+| One audit record per decision, visible gaps, unique IDs, durable feedback | Decision IDs were not recorded, and no disk was read. | Each reply is joined with its record. |
+| Decisions are identical everywhere | Estimates were compared within 1e-6, and only `cost_weight` varied. | Bit for bit, with the first fallback, `allowed_models`, `max_cost`, raw batches and invalid neighbors. |
+| `min_table_version` orders replies across nodes | It was never sent. | One client sends its highest version. |
+| The ledger and the bytes are on disk before the first byte is sent | A kill keeps the page cache. | Power losses, real and simulated, and a check of the state directory. |
+| Repeats are one query | The logs had none. | Half of the appended rows are repeats. |
+| A pool change survives an open round, and a table carries its round's manifest digest | No check. | One check each. |
+| On separate machines, a node fails only during its faults | `--failing` excused two of three nodes for the whole run. | Fault intervals come from heartbeats of each machine. |
+
+### What that found
+
+| Found by | Violation | Fix |
+|---|---|---|
+| Campaign, `old_disk_while_running` on the application | **P2:** 41 decisions below an earlier version. A worker that was forked after the data directory was replaced mapped a new shared word and started a second follower. The same suspicion had been tested before, but only on the server, whose supervisor maps the word before it forks. | A second word and follower lock beside the second floor. |
+| Simulated and real power loss | `audit replay` failed for ever on segments that came back empty. Lost decisions were listed as `rotated`, or not at all: 178,896 on one machine. Another lost records that were 190 s old, although the docs said about 30 s. | A flush every second, a synced stream start, and empty blocks read as gaps. |
+| Campaign, `full_disk_kill_child` | A worker that started on a full disk listed 2,195 dropped records as `rotated`, and would have left no gap had it ended first. | The stream keeps its empty first file. |
+| Campaign, `corrupt_disk` | Valid feedback got 400 while the node's own table file was damaged, so a caller would drop it. | 503. |
+| Reading, then `clock_step_crash` | A build lease from a clock that was ahead blocked the round until that time: 28 s for a step of 30 s, and so two days for a step of two days. | A lease far in the future counts as expired. |
+| Reading | After a clock excursion, versions are consecutive, so `admin recover` reused lost ones. | It skips a million identifiers. |
+
+Every one of them is in a path that the earlier campaigns did not run. More seeds would have found none.
+
+### Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| One timeline for 25 machines, with clock steps | Monotonic time on each machine. One machine records all uploads, and one all decisions of a node, so every order check uses one clock. Only fault intervals cross machines, with 0.3 to 0.5 s of margin. | Wall clocks with an error bound, which would hide an inversion of a few milliseconds. That is the size of a table swap. |
+| Where to check 150 million decisions | On each node's machine, against its own audit log: about 2 minutes in parallel. | Collecting 7.7 GB of replies and 46 GB of audit logs on one machine. |
+| Load generator | The Python recorder with pipelined bursts of 64: 43,000 decisions per second from 3 processes. | The C generator, which neither reconnects nor keeps absolute times. |
+| Power loss on one machine | `sitecustomize` notes each file's size at its `fsync`, and the fault cuts files there or later. It found the same audit bug as the real power losses. It cannot see a missing `fsync` of a directory. | A block device that drops writes, which needs root. |
+| An audit log on a lost disk | The fault renames the directory, and the check reads all of them. | Excusing the records, which would have excused most of a run. |
+| Replay through the gateway, which normalizes embeddings | Queries lie at least 0.01 from a rounding boundary of the quantizer. | A tolerance, which would hide a wrong decision. |
+
+### Mistakes
+
+- **18 tables "miscounted" their uploads** on separate machines. The remote firms were registered with a weight of 300 and
+  their logs grew to 2,300 queries, so the builder capped them at four times the registration, as documented. They now
+  register 1,000.
+- **The fsync recorder stopped PostgreSQL's supervisor**, which runs as another user and could not write its notes.
+- **"Failures without cause" of 0.1 ms** on the gateway and the application. Each quick retry advanced a connection's
+  schedule, so after an outage it slept for seconds, and woke on a connection that the next fault had closed.
+- **A cold kernel cache took a client 100 to 190 s** on busy cores, longer than a short campaign. So few client faults
+  were injected. The faults now start after each client's first upload.
+
+### Planted bugs
+
+| Planted bug | Reported |
+|---|---|
+| Feedback is not synced | 557 lost rows |
+| A client writes an upload's bytes without a sync | 7 uploads missing from the state directory |
+| A node ignores `min_table_version` | **Nothing**, in 63 faults: the client's own preference for the highest version hides it while any current node answers. The new fault `kill_beside_lag` gives 423 reports. |
+
+### The repeat on the final code
+
+The schedule of 35 faults ran three times on 25 machines. The first run found the audit violations above, and the others
+none. The longest time without an acknowledged upload fell from 43 s to 32 s, after elections that cannot succeed were
+ended in 2 s instead of 12.
+
+18 campaigns with 1,478 faults then made four reports:
+
+| Report | Cause | Change |
+|---|---|---|
+| Feedback got 500 on a full disk | The first feedback after an installation compiles the audit reader's kernel, and Numba could not write its cache. | The product replies 503. That first feedback still takes about 3 s. |
+| A recovery changed the pool | The operator had retired a model during the restore alarm, as the manual advises, and the recovery published that. The check was wrong. | It exempts recoveries. |
+| A fault "did not end" | Stacked faults kept the store down for over 60 s, the default of the harness's admin client. The run recovered. | The client waits for the 150 s that every other wait has. |
+| One request to the application hung for 20 s | It began 0.4 s into a partition of the store, whose filter dropped by local port alone. Most likely it shared that port; this was not reproduced. | The filter matches both ports. |
+
+Four further runs with 494 faults, the last report's seed among them, made none.
+
 ## Not covered
 
-- Clock steps, and power loss on a client's machine. Clients are only killed, which keeps the page cache.
-- Two disks lost at once, or a restored store together with a firm that lost its state. No promise covers them.
-- The gateway and the in-process `Router` under the campaign. They share the node's table sync, and have their own tests.
+- Two disks of the store lost at once, or a restored store together with a reboot on an old disk. No promise covers them.
+- Exploration, blends, blocked models, erasure, streamed completions and the LiteLLM plug-in under the campaign. Each has
+  its own tests.
+- Leaks in the campaign are checked on totals. The search over all linear combinations runs without process faults, in
+  `tests/unit/client/test_release_privacy.py`.
+- That each region draws on 3 firms. A table does not show it, so only the builder's tests do.
