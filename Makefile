@@ -2,7 +2,8 @@ PYTHON ?= python3
 BIN := .venv/bin
 UV_VERSION := 0.14.1
 INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints requirements.lock
-PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+# "auto" would count cores that this process may not use.
+PYTEST := $(BIN)/pytest --numprocesses $(shell env -u OMP_NUM_THREADS nproc) --maxprocesses 8 --dist worksteal
 
 .PHONY: demo install lint lock test test-replicated
 
