@@ -161,8 +161,8 @@ Every one of them is in a path that the earlier campaigns did not run. More seed
 ### The repeat on the final code
 
 The schedule of 35 faults ran three times on 25 machines. The first run found the audit violations above, and the others
-none. The longest time without an acknowledged upload fell from 43 s to 32 s, after elections that cannot succeed were
-ended in 2 s instead of 12.
+none, at means of 347,000 and 337,000 decisions per second. The longest time without an acknowledged upload was 43 s in
+the first run, and 32 s and 34 s in the others. In between, the store's wait before an election fell from 12 s to 2 s.
 
 18 campaigns with 1,478 faults then made four reports:
 
@@ -173,7 +173,7 @@ ended in 2 s instead of 12.
 | A fault "did not end" | Stacked faults kept the store down for over 60 s, the default of the harness's admin client. The run recovered. | The client waits for the 150 s that every other wait has. |
 | One request to the application hung for 20 s | It began 0.4 s into a partition of the store, whose filter dropped by local port alone. Most likely it shared that port; this was not reproduced. | The filter matches both ports. |
 
-Four further runs with 494 faults, the last report's seed among them, made none.
+Four further runs with 494 faults, seed 232 of the first and the last report among them, made none.
 
 ## Not covered
 
