@@ -144,6 +144,8 @@ def test_all_machines_crash_and_the_primary_returns_on_old_disks(store):
     primary, lagging, current = store.wait_until_healthy()
     store.save_disks(*get_machine_names(primary))
     send_signal(store.find_wal_sender(primary, lagging), signal.SIGSTOP)
+    # A running standby could reconnect and catch up, and would then rightly win the election.
+    send_signal(store.find_processes(f"postgres-{lagging}"), signal.SIGSTOP)
     store.write_records(20)
     store.kill_processes(*ALL_NAMES)
     store.restore_disks(*get_machine_names(primary))
