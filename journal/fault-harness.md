@@ -169,7 +169,7 @@ the first run, and 32 s and 34 s in the others. In between, the store's wait bef
 | Report | Cause | Change |
 |---|---|---|
 | Feedback got 500 on a full disk | The first feedback after an installation compiles the audit reader's kernel, and Numba could not write its cache. | The product replies 503. That first feedback still takes about 3 s. |
-| A recovery changed the pool | The operator had retired a model during the restore alarm, as the manual advises, and the recovery published that. The check was wrong. | It exempts recoveries. |
+| A recovery changed the pool | The operator had retired a model during the restore alarm, as the manual advises, and the recovery published that. The check was wrong. | It lets a recovery add or retire only the one model that the operator changes. The recorded runs used a wider exemption, of all recoveries. |
 | A fault "did not end" | Stacked faults kept the store down for over 60 s, the default of the harness's admin client. The run recovered. | The client waits for the 150 s that every other wait has. |
 | One request to the application hung for 20 s | It began 0.4 s into a partition of the store, whose filter dropped by local port alone. Most likely it shared that port; this was not reproduced. | The filter matches both ports. |
 

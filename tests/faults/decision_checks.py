@@ -7,6 +7,7 @@ import numpy as np
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.table import decode_table
 from fedrouter.policy import reference
+from tests.faults.firms import EXTRA_MODEL
 from tests.faults.history import (
     BATCH_REGION,
     FAILOVER_CLIENT_PREFIX,
@@ -68,13 +69,17 @@ def check_tables_form_one_chain(history):
 def check_only_pool_changes_alter_the_pool(history):
     """Neither a round that was open meanwhile nor a republish undoes the addition or the retirement of a model.
 
-    A recovery may alter the pool: it publishes the changes that the operator made during the restore alarm.
+    A recovery publishes the changes that the operator made during the restore alarm, which concern only EXTRA_MODEL.
     """
     tables = decode_tables(history)
     causes = {read.version: read.cause for read in get_surviving_events(history, TableRead) if read.cause}
     for parent_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
-        is_changed = tables[version][0].header.models != tables[parent_version][0].header.models
-        if is_changed and causes[version].startswith(("round", "republish")):
+        exempt_name = EXTRA_MODEL if causes[version].startswith("recover") else None
+        pool, parent_pool = (
+            [model for model in tables[key][0].header.models if model.name != exempt_name]
+            for key in (version, parent_version)
+        )
+        if pool != parent_pool and causes[version].startswith(("round", "republish", "recover")):
             yield f"table version={version} with cause={causes[version]} has another pool than its parent"
 
 

@@ -253,6 +253,7 @@ VIOLATIONS = {
     "check_tables_form_one_chain": [lambda h: h.add_table(30, 40, parent_version=10, cause="republish 10")],
     "check_only_pool_changes_alter_the_pool": [
         lambda h: h.add_table(30, 40, 20, cause="republish 10", models=parse_model_pool(("a", "b", "d"))),
+        lambda h: h.add_table(30, 40, 20, cause="recover", models=parse_model_pool(("a", "b", "d"))),
     ],
     "check_latest_version_never_falls": [
         lambda h: h.events.extend(LatestVersionRead(version=20 - 10 * i, **during(50 + i)) for i in range(2)),
