@@ -1,6 +1,7 @@
 """The seeded schedule of faults, and the kinds of fault that apply to every role."""
 
 import contextlib
+import functools
 import itertools
 import random
 import signal
@@ -86,11 +87,11 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def fill_disks(self, names):
+        """The processes are not paused, because a node must answer every request during this fault."""
+
         def set_limit(limit):
-            # A child inherits the limit, so no process may fork meanwhile.
             for name in names:
-                limit_file_size(self.control.pause(name), limit)
-                self.control.resume(name)
+                self.control.apply_to_processes(name, functools.partial(limit_file_size, limit=limit))
 
         set_limit(0)
         try:

@@ -107,12 +107,16 @@ class ProcessControl:
             processes.update(find_server_processes(Path(info.data_directory, "pgdata")))
         return sorted(filter(is_alive, processes), key=lambda process: process.pid)
 
+    def apply_to_processes(self, name, change_processes):
+        """Call `change_processes` on each process once, also on those that are forked meanwhile, and return them."""
+        changed_processes = set()
+        while new_processes := set(self.find_processes(name)) - changed_processes:
+            change_processes(new_processes)
+            changed_processes |= new_processes
+        return changed_processes
+
     def pause(self, name):
-        paused = set()
-        while new_processes := set(self.find_processes(name)) - paused:
-            send_signal(new_processes, signal.SIGSTOP)
-            paused |= new_processes
-        return paused
+        return self.apply_to_processes(name, lambda processes: send_signal(processes, signal.SIGSTOP))
 
     def resume(self, name):
         send_signal(self.find_processes(name), signal.SIGCONT)
