@@ -47,6 +47,12 @@ class InvalidTableError(InvalidInputError):
     code = "invalid_table"
 
 
+class InvalidAuditLogError(InvalidInputError):
+    """A segment or a record of the audit log is damaged, or has an unknown format version."""
+
+    code = "invalid_audit_log"
+
+
 class SignatureError(InvalidInputError):
     """A signature does not match the federation's public key."""
 

@@ -18,7 +18,7 @@ from fedrouter.formats.files import write_file_atomically
 from fedrouter.policy.blend import Blend, load_blend
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
 from fedrouter.router.audit.reader import get_queries, read_records
-from fedrouter.router.audit.records import update_checksums
+from fedrouter.router.audit.records import load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segments, read_header
 
 # Embeddings [n, dimension] -> whether each is an erased query.
@@ -79,7 +79,7 @@ def _erase_segment_queries(file: FileIO, is_erased: QueryFilter, dry_run: bool) 
         indices = np.flatnonzero(is_erased(get_queries(records, header.dimension)))
         erased_records = records[indices]
         erased_records["query"][:, : header.dimension] = QUERY_ZERO_POINT
-        update_checksums(erased_records.view(np.uint32).reshape(len(indices), records.itemsize // 4))
+        load_checksum_update()(erased_records.view(np.uint32).reshape(len(indices), records.itemsize // 4))
         # A damaged record must not become valid.
         erased_records["checksum"] += ~is_intact[indices]
         for index, record in zip([] if dry_run else indices.tolist(), erased_records, strict=False):
@@ -94,13 +94,14 @@ def _erase_segment_queries(file: FileIO, is_erased: QueryFilter, dry_run: bool) 
 
 def erase_blend_rows(path: Path, is_erased: QueryFilter, dry_run: bool) -> int:
     """Write the blend again without the matching rows, or delete it if none remains. Return their count."""
-    blend = load_blend(path)
+    # Replacing a symbolic link would leave the rows in its target.
+    path, blend = path.resolve(), load_blend(path)
     is_kept = ~is_erased(blend.queries.astype(np.float32))
     if not dry_run and not is_kept.any():
         path.unlink()
     elif not dry_run and not is_kept.all():
         columns = blend.queries[is_kept], blend.model_indices[is_kept], blend.quality[is_kept], blend.costs[is_kept]
-        Blend(blend.header, *columns).save(path)
+        write_file_atomically(path, Blend(blend.header, *columns).to_bytes(), template=path)
     return int(np.count_nonzero(~is_kept))
 
 
@@ -109,5 +110,5 @@ def erase_served_blends(data_directory: Path, is_erased: QueryFilter, dry_run: b
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
     paths = [path for path in paths if erase_blend_rows(path, is_erased, dry_run=True)]
     for path in () if dry_run else paths:
-        write_file_atomically(path, b"")
+        write_file_atomically(path, b"", template=path)
     return len(paths)

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.errors import ConflictError, InvalidAuditLogError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.formats.table import TableHeader
 from fedrouter.policy.kernels import NO_MODEL
@@ -96,11 +96,9 @@ class FeedbackLog:
         """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""
         try:
             return find_record(self._data_directory, decision_id)
-        except InvalidInputError as error:
-            if error.code == "invalid_audit_log":
-                raise NotFoundError(str(error)) from error
-            raise
-        except OSError as error:  # Numba also raises this if it cannot cache the reader's kernel on a full disk.
+        except InvalidAuditLogError as error:
+            raise NotFoundError(str(error)) from error
+        except OSError as error:
             raise RetryLaterError(f"the audit log cannot be read: {error}", "feedback_failed") from error
 
     def _load_header(self, version: int) -> TableHeader:

@@ -13,7 +13,7 @@ from fedrouter.policy.kernels import load_model_choice
 from fedrouter.policy.quantization import load_quantization
 from fedrouter.policy.region_products import has_fast_product, load_region_selection
 from fedrouter.policy.region_search import load_region_search
-from fedrouter.router.audit.records import load_record_packing
+from fedrouter.router.audit.records import load_record_check, load_record_packing
 from fedrouter.router.body_parsing import load_body_parsing
 from fedrouter.router.counters import load_decision_counting
 from fedrouter.router.decision_encoding import load_reply_writing
@@ -51,6 +51,7 @@ def warm_up_kernels(is_http_server: bool = False) -> None:
         load_region_selection,
         load_model_choice,
         load_record_packing,
+        load_record_check,
         load_decision_counting,
     ):
         load_kernel()

@@ -324,7 +324,7 @@ def test_feedback_can_be_retried_after_a_failed_read_of_the_audit_log(open_route
     router = open_router()
     decision = router.route(create_embeddings(1)[0])
     with monkeypatch.context() as patch, pytest.raises(RetryLaterError, match="No space left"):
-        patch.setattr("fedrouter.router.audit.reader.check_records", fail_writing)
+        patch.setattr("fedrouter.router.audit.reader.read_records", fail_writing)
         router.record_feedback(decision.decision_id, 0.5, 0.01)
     assert router.record_feedback(decision.decision_id, 0.5, 0.01).model == decision.model
 

@@ -9,9 +9,11 @@ SCRIPT = """
 import sys
 import numba
 import numpy as np
+from fedrouter.router.audit.records import load_record_check
 from fedrouter.router.warm_up import warm_up_kernels
 
 warm_up_kernels()
+load_record_check()  # Feedback needs this kernel.
 assert "numba.np.linalg" not in sys.modules
 assert numba.njit(lambda count: np.arange(count).sum())(5) == 10
 """

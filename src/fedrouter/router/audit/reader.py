@@ -9,10 +9,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import InvalidInputError, NotFoundError
+from fedrouter.errors import InvalidAuditLogError, InvalidInputError, NotFoundError
 from fedrouter.policy.compilation import Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
-from fedrouter.router.audit.records import check_records, get_record_dtype
+from fedrouter.router.audit.records import get_record_dtype, load_record_check
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, list_segments, read_header
 
 _DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})")
@@ -34,7 +34,9 @@ def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_coun
     content = os.pread(file.fileno(), max_count * dtype.itemsize, HEADER_SIZE + first_index * dtype.itemsize)
     records = np.frombuffer(content, dtype, len(content) // dtype.itemsize)
     words = records.view(np.uint32).reshape(len(records), dtype.itemsize // 4)
-    return records, check_records((header.first_sequence + first_index) & 0xFFFFFFFF, words)
+    is_intact = np.empty(len(records), np.bool_)
+    load_record_check()((header.first_sequence + first_index) & 0xFFFFFFFF, words, is_intact)
+    return records, is_intact
 
 
 def find_unwritten_records(records: Array, is_intact: Array, dimension: int) -> Array:
@@ -76,7 +78,7 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
     if not len(records) or find_unwritten_records(records, is_intact, header.dimension)[0]:
         raise missing_error
     if not is_intact[0]:
-        raise InvalidInputError(f"the audit record of decision_id={decision_id} is damaged", "invalid_audit_log")
+        raise InvalidAuditLogError(f"the audit record of decision_id={decision_id} is damaged")
     record = records[0]
     if record["decision"]["status"]:
         raise missing_error  # The request was refused, so this ID was never handed out.

@@ -4,7 +4,6 @@ from functools import cache
 from typing import Any
 
 import numpy as np
-from numba import njit
 
 from fedrouter.policy.compilation import Array, compile_inline, define_kernel
 from fedrouter.policy.kernels import DECISION_DTYPE, PARAMETER_DTYPE
@@ -67,17 +66,15 @@ def load_record_packing(
         records[index, 0] = _compute_checksum(records[index])
 
 
-@njit(cache=True, error_model="numpy")
-def check_records(first_sequence: int, words: Array) -> Array:
-    """Return whether each record has its checksum and the sequence number of its position."""
-    is_intact = np.empty(len(words), np.bool_)
+@define_kernel(int, (np.uint32, 2), (np.bool_, 1))
+def load_record_check(first_sequence: int, words: Array, is_intact: Array) -> None:
+    """Set `is_intact` to whether each record has its checksum and the sequence number of its position."""
     for row in range(len(words)):
         has_sequence = words[row, 1] == (first_sequence + row) & 0xFFFFFFFF
         is_intact[row] = has_sequence and words[row, 0] == _compute_checksum(words[row])
-    return is_intact
 
 
-@njit(cache=True, error_model="numpy")
-def update_checksums(words: Array) -> None:
+@define_kernel((np.uint32, 2))
+def load_checksum_update(words: Array) -> None:
     for row in range(len(words)):
         words[row, 0] = _compute_checksum(words[row])

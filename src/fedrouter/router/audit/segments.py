@@ -15,7 +15,7 @@ from io import FileIO
 from pathlib import Path
 from typing import NamedTuple
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.federation import MAX_DIMENSION
 from fedrouter.router.locks import try_lock_file
 
@@ -70,15 +70,14 @@ def has_header(file: FileIO) -> bool:
 def read_header(file: FileIO) -> SegmentHeader:
     content = os.pread(file.fileno(), HEADER_SIZE, 0)
     if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
-        raise InvalidInputError(f"audit segment {file.name} has a damaged header", "invalid_audit_log")
+        raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
     _, format_version, state, dimension, version, first_sequence, end_sequence, digest = _HEADER.unpack(content)
     if format_version != _FORMAT_VERSION:
-        raise InvalidInputError(
-            f"audit segment {file.name} has format_version={format_version}; this release reads {_FORMAT_VERSION}",
-            "invalid_audit_log",
+        raise InvalidAuditLogError(
+            f"audit segment {file.name} has format_version={format_version}; this release reads {_FORMAT_VERSION}"
         )
     if not 2 <= dimension <= MAX_DIMENSION or not re.fullmatch(b"[0-9a-f]{64}|\0{64}", digest):
-        raise InvalidInputError(f"audit segment {file.name} has a damaged header", "invalid_audit_log")
+        raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
     return SegmentHeader(state, dimension, version, first_sequence, end_sequence, digest.rstrip(b"\0").decode())
 
 
