@@ -3,8 +3,6 @@
 import time
 from collections.abc import Callable
 
-import msgspec
-
 from fedrouter.errors import RetryLaterError
 from fedrouter.policy.table import RoutingTable
 from fedrouter.router import metrics
@@ -14,7 +12,7 @@ from fedrouter.router.feedback import FeedbackLog
 from fedrouter.router.http.application import Endpoint, find_endpoint
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
-from fedrouter.router.http.messages import RequestHead, encode_reply
+from fedrouter.router.http.messages import RequestHead, encode_json_reply, encode_reply
 from fedrouter.router.load_shedding import BATCH_SHEDDING_RATIO
 from fedrouter.router.messages import Feedback
 from fedrouter.router.openapi import create_openapi_document
@@ -68,26 +66,24 @@ class RouterApi:
             embeddings, options = decode_raw_batch(body, dimension), decode_query_options(head.query, dimension)
         else:
             embeddings, options = decode_json_batch(body, dimension)
-        _send_json(connection, self._engine.route_batch(table, embeddings, options))
+        connection.send_reply(encode_json_reply(self._engine.route_batch(table, embeddings, options)))
         self._queue.count_served_requests(1, load, start_time, BATCH_SHEDDING_RATIO)
 
     def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         feedback = decode_json(body, Feedback)
-        connection.reply_from_thread(
-            lambda: encode_reply(200, msgspec.json.encode(self._feedback_log.record_feedback(feedback)))
-        )
+        connection.reply_from_thread(lambda: encode_json_reply(self._feedback_log.record_feedback(feedback)))
 
     def _describe_api(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        _send_json(connection, create_openapi_document())
+        connection.send_reply(encode_json_reply(create_openapi_document()))
 
     def _describe_table(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        _send_json(connection, self._engine.describe_table())
+        connection.send_reply(encode_json_reply(self._engine.describe_table()))
 
     def _report_health(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        _send_json(connection, {"status": "ok"})
+        connection.send_reply(encode_json_reply({"status": "ok"}))
 
     def _report_readiness(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        _send_json(connection, {"status": "ready", "table_version": self._engine.get_table().version})
+        connection.send_reply(encode_json_reply({"status": "ready", "table_version": self._engine.get_table().version}))
 
     def _report_metrics(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         try:
@@ -95,7 +91,3 @@ class RouterApi:
         except RetryLaterError:
             table = None
         connection.send_reply(encode_reply(200, self._render_metrics(table), metrics.CONTENT_TYPE))
-
-
-def _send_json(connection: HttpConnection, value: object) -> None:
-    connection.send_reply(encode_reply(200, msgspec.json.encode(value)))

@@ -15,7 +15,7 @@ from fedrouter.router.api import MAX_FEEDBACK_BODY_SIZE
 from fedrouter.router.http.application import Endpoint, find_endpoint
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import check_token
-from fedrouter.router.http.messages import RequestHead, encode_reply
+from fedrouter.router.http.messages import RequestHead, encode_json_reply, encode_reply
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback
 from fedrouter.router.metrics import CONTENT_TYPE
@@ -66,24 +66,22 @@ class GatewayApi:
 
     def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         fields = msgspec.to_builtins(decode_json(body, Feedback))
-        connection.reply_from_thread(lambda: _encode_json_reply(self._router.record_feedback(**fields)))
+        connection.reply_from_thread(lambda: encode_json_reply(self._router.record_feedback(**fields)))
 
     def _list_models(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.write(_encode_json_reply(ModelList(list(self._get_models().values()))))
+        connection.write(encode_json_reply(ModelList(list(self._get_models().values()))))
 
     def _describe_model(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         model = self._get_models().get(unquote(head.path.removeprefix(_MODEL_PATH_PREFIX)))
         if model is None:
             raise NotFoundError("model is unknown; GET /v1/models lists the models", "model_not_found")
-        connection.write(_encode_json_reply(model))
+        connection.write(encode_json_reply(model))
 
     def _report_health(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.write(_encode_json_reply({"status": "ok"}))
+        connection.write(encode_json_reply({"status": "ok"}))
 
     def _report_readiness(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.write(
-            _encode_json_reply({"status": "ready", "table_version": self._text_router.get_table().version})
-        )
+        connection.write(encode_json_reply({"status": "ready", "table_version": self._text_router.get_table().version}))
 
     def _report_metrics(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         try:
@@ -93,13 +91,9 @@ class GatewayApi:
         connection.write(encode_reply(200, self._metrics.render_text(table), CONTENT_TYPE))
 
     def _describe_api(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.write(_encode_json_reply(create_openapi_document()))
+        connection.write(encode_json_reply(create_openapi_document()))
 
     def _get_models(self) -> dict[str, Model]:
         table = self._text_router.get_table()
         names = (AUTO_MODEL, *(name for name in table.models if name in self._models))
         return {name: Model(name, table.version // 1000) for name in names}
-
-
-def _encode_json_reply(value: object) -> bytes:
-    return encode_reply(200, msgspec.json.encode(value))

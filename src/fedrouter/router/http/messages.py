@@ -62,7 +62,9 @@ class RequestParser:
             raise InvalidInputError("the request head is incomplete or repeats a header", "invalid_http")
         encoding, expectation = headers.get(b"transfer-encoding"), headers.get(b"expect")
         if encoding is not None and encoding.lower() != b"chunked":
-            raise InvalidInputError("the only supported Transfer-Encoding is chunked", "invalid_http")
+            # RFC 9112, section 6: without a final "chunked" the framing is unknown, and otherwise only a coding is.
+            status = 501 if encoding.lower().endswith(b"chunked") else 400
+            raise HttpError(status, "invalid_http", "the only supported Transfer-Encoding is chunked")
         if expectation is not None and expectation.lower() != b"100-continue":
             raise HttpError(417, "invalid_http", "the only supported Expect header is 100-continue")
         try:
@@ -118,6 +120,10 @@ def encode_reply(status: int, body: bytes, content_type: bytes = b"application/j
     """Return a whole reply. `headers` is zero or more complete header lines."""
     head = encode_head(status, content_type, int(time.time()))
     return b"%b%bContent-Length: %d\r\n\r\n%b" % (head, headers, len(body), body)
+
+
+def encode_json_reply(value: object) -> bytes:
+    return encode_reply(200, msgspec.json.encode(value))
 
 
 def get_json_head() -> bytes:
