@@ -3,6 +3,8 @@
 import importlib
 import io
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import typer
 
@@ -30,21 +32,36 @@ def _create_overview_application() -> typer.Typer:
     return application
 
 
-def main() -> None:
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(encoding="utf-8")
-    arguments = sys.argv[1:]
+def _run_command(arguments: list[str]) -> None:
     if arguments and arguments[0] in _COMMAND_GROUPS:
-        group = arguments.pop(0)
+        group, *arguments = arguments
         application, program_name = importlib.import_module(f"fedrouter.cli.{group}").app, f"fedrouter {group}"
     else:
         application, program_name = _create_overview_application(), "fedrouter"
     # Rich tracebacks can print local variables, which may hold queries or tokens.
     application.pretty_exceptions_enable = False
     application._add_completion = False
+    application(arguments, prog_name=program_name)
+
+
+@contextmanager
+def _convert_cache_error() -> Iterator[None]:
+    """Numba raises a plain RuntimeError on the import of a kernel if no cache directory is writable."""
     try:
-        with convert_os_errors():
-            application(arguments, prog_name=program_name)
+        yield
+    except RuntimeError as error:
+        if "no locator available" in str(error):
+            raise FedRouterError("kernels cannot be cached; set NUMBA_CACHE_DIR to a writable directory") from error
+        raise
+
+
+def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")
+    arguments = sys.argv[1:]
+    try:
+        with convert_os_errors(), _convert_cache_error():
+            _run_command(arguments)
     except SystemExit as exit_request:
         # Typer prints a usage error on standard error, and exits while it handles that exception.
         cause = exit_request.__context__
