@@ -108,4 +108,4 @@ So it is the release and the machine, not the configuration. The profile is flat
 a rate limiter, cost calculation and logging, and under a tenth in the call to the provider. In 1.116.0 the Rust front end
 serves only `/v1/messages` and forwards chat requests, as its header `x-litellm-gateway: python` shows. The published
 figures are for whole clusters: 1,170 requests/s on 16 CPUs is 73 per core, and 3,000 on 132 with long prompts is 23.
-X reach 156 and 47 requests/s.
+The benchmark now uses the production settings and the GC threshold, and includes 1.79.1 as the stronger peer.

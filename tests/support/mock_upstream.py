@@ -43,7 +43,7 @@ def reply_with_error(status, code="mock_error", headers=None):
     """The message quotes the request, as real providers' messages can."""
 
     async def handle_request(request, fields):
-        error = {"message": f"rejected {fields['messages']}", "type": "mock", "param": "messages", "code": code}
+        error = {"message": f"rejected {fields.get('messages')}", "type": "mock", "param": "messages", "code": code}
         return web.json_response({"error": error}, status=status, headers=headers)
 
     return handle_request

@@ -6,6 +6,7 @@ import time
 import urllib.request
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import parsedate_to_datetime
 
 import httpx
 import msgspec
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from yarl import URL
 
 from fedrouter.embedders.base import Embedder, EmbedderError, PendingVectors
+from fedrouter.embedders.length_errors import is_length_error
 from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.errors import RetryLaterError
@@ -29,8 +31,6 @@ RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0, 15.0)
 MAX_RETRY_AFTER_SECONDS = 60
 # A live query waits for the async form, so it retries only briefly.
 ASYNC_RETRY_DELAYS_SECONDS = (0.05,)
-# How OpenAI and vLLM, llama.cpp, and Text Embeddings Inference report an input above the model's limit.
-_LENGTH_ERROR_MARKERS = (b"context length", b"context size", b"too large to process", b"must have less than")
 _MIN_SHORTENED_LENGTH = 32
 
 
@@ -93,13 +93,12 @@ class EndpointEmbedder(Embedder):
         return vectors
 
     def _send_request(self, texts: list[str]) -> list[NDArray[np.float32]]:
-        retry_after_seconds = 0
+        retry_after_seconds = 0.0
         for delay_seconds in (0, *RETRY_DELAYS_SECONDS):
             time.sleep(max(delay_seconds, min(retry_after_seconds, MAX_RETRY_AFTER_SECONDS)))
             try:
                 response = self._client.post(self._url, content=self._encode_request(texts))
-                retry_after = response.headers.get("retry-after", "")
-                retry_after_seconds = int(retry_after) if retry_after.isdecimal() else 0
+                retry_after_seconds = _parse_retry_after(response.headers.get("retry-after", ""))
                 return self._decode_reply(response.status_code, response.content, texts)
             except _InputTooLongError:
                 return [vector for inputs in _shorten_request(texts) for vector in self._send_request(inputs)]
@@ -138,8 +137,7 @@ class EndpointEmbedder(Embedder):
 
     def _decode_reply(self, status: int, body: bytes, texts: list[str]) -> list[NDArray[np.float32]]:
         # The body of an error reply can quote the input, so only the status is reported.
-        is_length_error = status >= 400 and any(marker in body for marker in _LENGTH_ERROR_MARKERS)
-        if is_length_error and max(map(len, texts)) > _MIN_SHORTENED_LENGTH:
+        if is_length_error(status, body) and (len(texts) > 1 or len(texts[0]) > _MIN_SHORTENED_LENGTH):
             raise _InputTooLongError(f"http_status={status}")
         if status in (408, 409, 429) or status >= 500:
             raise RetryLaterError(f"http_status={status}")
@@ -163,6 +161,14 @@ def _get_environment_proxy(url: URL) -> URL | None:
     if not proxy or url.scheme == "http" or is_loopback_host(host) or urllib.request.proxy_bypass(host):
         return None
     return parse_http_url(proxy if "://" in proxy else f"http://{proxy}", "HTTPS_PROXY")
+
+
+def _parse_retry_after(value: str) -> float:
+    """Return the seconds to wait. RFC 9110 permits a number or a date; anything else gives 0."""
+    try:
+        return float(value) if value.isdecimal() else parsedate_to_datetime(value).timestamp() - time.time()
+    except (ValueError, OverflowError):
+        return 0
 
 
 def _decode_vector(embedding: bytes | list[float]) -> NDArray[np.float32]:

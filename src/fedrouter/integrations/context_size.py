@@ -9,7 +9,8 @@ BYTES_PER_TOKEN = 3
 # An attachment is encoded inline, but its token count is unrelated to its size in bytes.
 TOKENS_PER_ATTACHMENT = 1000
 _MAX_OVERESTIMATE_FACTOR = 2
-_ATTACHMENT_TYPES = ("image_url", "input_audio", "file")
+# The part types of OpenAI, of vLLM, and of Anthropic, whose messages LiteLLM passes on unconverted.
+_ATTACHMENT_TYPES = ("image_url", "input_audio", "file", "audio_url", "video_url", "image", "document")
 # These definitions become part of the prompt.
 _DEFINITION_FIELDS = ("tools", "functions", "response_format")
 

@@ -152,7 +152,7 @@ async def reply_with_redirect(request, fields):
     [
         *map(reply_with_error, (200, 401, 413, 429, 503)),
         reply_with_error(400, "context_length_exceeded"),
-        reply_with_error(400, "exceed_context_size_error"),
+        reply_with_error(400, "unsupported_parameter"),
         reply_with_events(b": comment\n\n", b"data: {", "abort"),
         reply_with_events(b'data: {"error": {"message": "overloaded"}}\n\n'),
         reply_with_html,
@@ -200,6 +200,15 @@ def test_attempts_are_limited(gateway, upstream, services, status, attempt_count
         create_completion(gateway)
     assert caught.value.status_code == status
     assert upstream.requested_models == list(services.models[:attempt_count])
+
+
+def test_error_page_of_a_proxy_keeps_its_content_type(gateway, upstream, services):
+    async def reply_with_error_page(request, fields):
+        return web.Response(status=502, body=b"<html>", content_type="text/html")
+
+    upstream.handlers[services.models[0]] = reply_with_error_page
+    response = gateway.http.post("/v1/chat/completions", json={"model": services.models[0], "messages": MESSAGES})
+    assert (response.status_code, response.headers["content-type"], response.text) == (502, "text/html", "<html>")
 
 
 def test_client_does_not_repeat_a_call_that_may_be_billed(gateway, upstream, services):

@@ -69,6 +69,19 @@ def test_max_tokens_counts_toward_the_context(proxy, upstream, services):
     assert upstream.requested_models == [services.models[2]]
 
 
+@pytest.mark.parametrize(("block_type", "media_type"), [("image", "image/png"), ("document", "application/pdf")])
+def test_attachment_in_the_anthropic_api_is_not_counted_as_text(proxy, upstream, services, block_type, media_type):
+    attachment = {"type": block_type, "source": {"type": "base64", "media_type": media_type, "data": "A" * 1_000_000}}
+    messages = [{"role": "user", "content": [attachment, {"type": "text", "text": "Summarize this"}]}]
+    routing = {"allowed_models": services.models[1:3]}
+    # LiteLLM converts the request for the Responses API, which the mock does not implement.
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
+    with pytest.raises(openai.BadRequestError, match="rejected"):
+        body = {"model": "auto", "messages": messages, "max_tokens": 10, "fedrouter": routing}
+        proxy.client.post("/messages", body=body, cast_to=object)
+    assert upstream.requested_models == [services.models[1]]
+
+
 @pytest.mark.parametrize("is_stream", [False, True])
 def test_only_an_unrestricted_request_falls_back_to_another_group(proxy, upstream, services, is_stream):
     # LiteLLM neither retries this status nor starts a cooldown, which would affect the other tests.

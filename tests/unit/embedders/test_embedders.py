@@ -102,16 +102,41 @@ def test_text_above_the_models_limit_is_halved_until_it_fits():
     assert json.loads(server.requests[0][1])["input"] == texts
 
 
+@pytest.mark.parametrize(("status", "message"), [(413, ""), (422, "batch size 3 > maximum allowed batch size 2")])
+def test_refused_batch_is_split_without_shortening_its_texts(status, message):
+    async def reply_to_small_batches(request, fields):
+        is_refused = len(fields["input"]) > 2
+        return web.Response(status=status, text=message) if is_refused else await reply_like_llama_cpp(request, fields)
+
+    texts = ["one", "two", "three"]
+    with run_mock_upstream() as server:
+        server.handlers["mock"] = reply_to_small_batches
+        vectors = create_endpoint_embedder(server).embed_texts(texts)
+    np.testing.assert_allclose(vectors, compute_expected_vectors(texts), atol=1e-6)
+
+
+def test_rate_limit_that_quotes_the_text_does_not_shorten_it():
+    async def reply_with_one_rate_limit(request, fields):
+        server.handlers["mock"] = reply_like_llama_cpp
+        return web.Response(status=429, text=f"Too many tokens, please wait: {fields['input']}")
+
+    texts = ["Explain what the context length of a language model is"]
+    with run_mock_upstream() as server:
+        server.handlers["mock"] = reply_with_one_rate_limit
+        vectors = embed_texts_async(create_endpoint_embedder(server), texts)
+    np.testing.assert_allclose(vectors, compute_expected_vectors(texts), atol=1e-6)
+
+
 def test_retry_waits_as_long_as_the_endpoint_asks(monkeypatch):
     async def reply_with_rate_limit(request, fields):
         return web.Response(status=429, headers={"retry-after": next(retry_after_values)})
 
-    retry_after_values, delays = iter(["7", "3600", "soon", "0", "0"]), []
-    monkeypatch.setattr(endpoint, "time", SimpleNamespace(sleep=delays.append))
+    retry_after_values, delays = iter(["7", "3600", "soon", "Thu, 01 Jan 1970 00:00:50 GMT", "0"]), []
+    monkeypatch.setattr(endpoint, "time", SimpleNamespace(sleep=delays.append, time=lambda: 20))
     with run_mock_upstream() as server, pytest.raises(RetryLaterError, match="http_status=429"):
         server.handlers["mock"] = reply_with_rate_limit
         create_endpoint_embedder(server).embed_texts(["x"])
-    assert delays == [0, 7, 60, 4, 15]
+    assert delays == [0, 7, 60, 4, 30]
 
 
 def test_plain_http_off_loopback_needs_permission():

@@ -70,7 +70,7 @@ class CompletionService:
                         decision = self._route_query(query, failed_models)
                         continue
                 header_lines = error.header_lines + encode_headers(decision.create_headers())
-                return encode_reply(error.status, error.body, headers=header_lines)
+                return encode_reply(error.status, error.body, error.content_type, header_lines)
 
     def _get_candidates(self, model: str) -> Mapping[str, int | None]:
         if model == AUTO_MODEL:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 from yarl import URL
 
+from fedrouter.embedders.length_errors import is_length_error
 from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.errors import InvalidInputError
 from fedrouter.http_client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
@@ -22,12 +23,18 @@ COOLDOWN_SECONDS = 5.0
 JsonObject = dict[str, msgspec.Raw]
 decode_json_object = msgspec.json.Decoder(JsonObject).decode
 
-# Statuses that concern one upstream, so another may succeed. The other 4xx statuses concern the request.
-_UPSTREAM_FAULT_STATUSES = frozenset({401, 402, 403, 404, 408, 409, 413, 429})
-# How OpenAI, vLLM, llama.cpp and Anthropic report a prompt that exceeds the model's context.
-_CONTEXT_ERROR_MARKERS = (
-    b"context_length_exceeded", b"maximum context length", b"exceed_context_size_error", b"prompt is too long",
-)  # fmt: skip
+# Statuses that concern one upstream, so another may succeed.
+_UPSTREAM_FAULT_STATUSES = frozenset({401, 402, 403, 404, 408, 409, 429})
+# Errors of that kind that come with status 400. journal/provider-errors.md has their sources.
+_UPSTREAM_FAULT_PHRASES = (
+    b"unsupported_parameter",  # OpenAI: this model does not take a parameter, such as `max_tokens`.
+    b"unsupported_value",
+    b"max_tokens is too large",
+    b"model_not_found",  # Groq
+    b"credit balance is too low",  # Anthropic
+    b"API_KEY_INVALID",  # Gemini
+)
+_JSON_TYPE = b"application/json"
 _FORWARDED_HEADERS = (b"x-request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
 
 
@@ -37,9 +44,13 @@ class UpstreamError(Exception):
     Only `cause` may be logged, because an upstream's error body can quote the request.
     """
 
-    def __init__(self, cause: str, status: int, body: bytes, header_lines: bytes, allows_fallback: bool = True) -> None:
+    def __init__(
+        self, cause: str, status: int, body: bytes, header_lines: bytes, allows_fallback: bool = True,
+        content_type: bytes = _JSON_TYPE,
+    ) -> None:  # fmt: skip
         super().__init__(cause)
-        self.status, self.body, self.header_lines, self.allows_fallback = status, body, header_lines, allows_fallback
+        self.status, self.body, self.content_type, self.header_lines = status, body, content_type, header_lines
+        self.allows_fallback = allows_fallback
 
 
 class UpstreamReply(NamedTuple):
@@ -85,9 +96,9 @@ class Upstream:
         lines = b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in _FORWARDED_HEADERS if name in headers])
         if status >= 400:
             body = await reply.read_body()
-            is_context_error = any(marker in body for marker in _CONTEXT_ERROR_MARKERS)
-            allows_fallback = status >= 500 or status in _UPSTREAM_FAULT_STATUSES or is_context_error
-            raise UpstreamError(f"status={status}", status, body, lines, allows_fallback)
+            # A proxy in front of the upstream replies with HTML or plain text.
+            content_type = headers.get(b"content-type", _JSON_TYPE)
+            raise UpstreamError(f"status={status}", status, body, lines, can_fall_back(status, body), content_type)
         if status != 200:
             # Following a redirect would send the text to an address that the firm did not configure.
             raise self._create_error(502, "upstream_invalid_reply", f"status={status}", False)
@@ -104,6 +115,12 @@ class Upstream:
     def _create_error(self, status: int, code: str, cause: str, may_be_billed: bool = True) -> UpstreamError:
         body = encode_error(status, code, f"upstream of model={self.name} failed: {cause}")
         return UpstreamError(cause, status, body, b"x-should-retry: false\r\n" if may_be_billed else b"")
+
+
+def can_fall_back(status: int, body: bytes) -> bool:
+    """Return whether another model may accept the request. A refusal by a content filter is final."""
+    is_upstream_fault = status >= 500 or status in _UPSTREAM_FAULT_STATUSES
+    return is_upstream_fault or is_length_error(status, body) or any(map(body.__contains__, _UPSTREAM_FAULT_PHRASES))
 
 
 @functools.cache
