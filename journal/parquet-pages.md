@@ -49,3 +49,17 @@ same level bytes, so each distinct encoding is verified once and cached. Batches
 The decoder stays. It is 1.6 times as fast on PyArrow's default layout and level on small row groups, at half the CPU time,
 and CPU time is what the rest of the client competes for. Four threads are still slower than two. Files whose pages are all
 compressed were not timed.
+
+## The footer
+
+One of 2,147 files with random damage aborted the process. PyArrow's `RowGroupMetaData.column` and
+`ColumnChunkMetaData.statistics` let a C++ exception escape, for example on a histogram of the wrong length.
+
+| Option | Result |
+|---|---|
+| Read one row of each row group first, which raises the same exception as a Python error | It covers `column`, but 4 changes of one byte in a 613-byte footer still aborted in `statistics`. It also decodes a page of every column. |
+| Open each file in a child process first | Not built: a process that imports PyArrow takes as long as a later round. |
+| **Decode the seven fields that the reader needs from the footer's Thrift** | Chosen. `parquet_footer.py` has the decoder, and msgspec checks the types. |
+
+Flipping each bit of a footer then gave no abort, but one silent misread: a damaged offset made PyArrow read the quality
+column as the costs. Chunks that start at the same offset are now refused.

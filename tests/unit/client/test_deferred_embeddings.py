@@ -15,6 +15,7 @@ from fedrouter.client.int8_product import Int8Product, multiply_rows
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.logs import parquet_pages
 from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.logs.parquet_reader import list_row_groups
 from fedrouter.client.ordered_tasks import map_ordered_tasks
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarizer import summarize_with_ledger
@@ -67,7 +68,8 @@ def test_plain_pages_are_located_and_give_the_same_rows(tmp_path):
     path = ROWS.write_parquet(
         tmp_path / "log.parquet", data_page_size=8192, compression="none", data_page_version="2.0", use_dictionary=False
     )
-    column, rows = parquet_pages.plan_column(path, pq.read_metadata(path), 0, 0), np.array([0, 1, 1, 700, 5000, 5899])
+    column = parquet_pages.plan_column(list_row_groups(path)[0], 0)
+    rows = np.array([0, 1, 1, 700, 5000, 5899])
     tiles = column.read_tiles(rows, may_locate=True, first_row=100)
     descriptor, offsets = next(tiles)
     values = np.empty((len(rows), 32), np.float32)

@@ -1,9 +1,12 @@
+import itertools
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from fedrouter.client.logs import open_log, parquet_pages, parquet_reader
+from fedrouter.client.logs.parquet_footer import read_column_chunks
 from fedrouter.errors import FedRouterError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.logs import MODELS, create_frame, read_log
@@ -40,7 +43,7 @@ def write_frame(frame, path, list_type=None, **options):
 def test_writer_options_give_the_same_rows(tmp_path, options, is_decoded_by_page):
     frame = create_frame(2000, dimension=7)
     path = write_frame(frame, tmp_path / "log.parquet", **options)
-    assert bool(parquet_pages.plan_column(path, pq.read_metadata(path), 0, 0)) == is_decoded_by_page
+    assert bool(parquet_pages.plan_column(parquet_reader.list_row_groups(path)[0], 0)) == is_decoded_by_page
     rows, problems = read_log(path, dimension=7)
     assert problems == {}
     np.testing.assert_array_equal(rows.embeddings, np.stack(frame.embedding))
@@ -81,6 +84,39 @@ def test_damaged_file_raises_only_product_errors(tmp_path):
         except FedRouterError:
             refused_count += 1
     assert refused_count > 20
+
+
+def test_damaged_footer_gives_the_same_rows_or_a_product_error(tmp_path):
+    """Several of these files abort the process in PyArrow's accessors of column chunk metadata."""
+    frame = create_frame(30)
+    path = write_frame(frame, tmp_path / "log.parquet", store_schema=False)
+    content, refused_count = path.read_bytes(), 0
+    footer_size = int.from_bytes(content[-8:-4], "little")
+    for offset, mask in itertools.product(range(len(content) - 8 - footer_size, len(content) - 8), (2, 16)):
+        path.write_bytes(content[:offset] + bytes([content[offset] ^ mask]) + content[offset + 1 :])
+        try:
+            list(open_log(path).list_segments(MODELS, EmbeddingSpace(dimension=8)))
+            rows = read_log(path)[0]
+        except FedRouterError:
+            refused_count += 1
+        else:
+            np.testing.assert_array_equal(rows.embeddings, np.stack(frame.embedding))
+    assert refused_count > 100
+
+
+def test_column_chunks_agree_with_pyarrow(tmp_path):
+    frame = create_frame(900).assign(flag=True, tags=[["a", None]] * 900, **{f"c{index}": 1.5 for index in range(20)})
+    path = write_frame(frame, tmp_path / "log.parquet", row_group_size=50, write_page_index=True)
+    row_groups, metadata = read_column_chunks(path), pq.read_metadata(path)
+    assert len(row_groups) == 18
+    for group_index, column_index in itertools.product(range(18), range(metadata.num_columns)):
+        chunk, expected = row_groups[group_index][column_index], metadata.row_group(group_index).column(column_index)
+        assert (chunk.value_count, chunk.statistics.null_count) == (expected.num_values, expected.statistics.null_count)
+        assert (chunk.byte_range.start, len(chunk.byte_range), chunk.uncompressed_size) == (
+            expected.dictionary_page_offset or expected.data_page_offset,
+            expected.total_compressed_size,
+            expected.total_uncompressed_size,
+        )
 
 
 def test_fingerprint_changes_only_for_a_changed_row_group(tmp_path):

@@ -14,6 +14,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import TileReader
+from fedrouter.client.logs.parquet_footer import ColumnChunk
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
@@ -25,6 +26,7 @@ class Segment(NamedTuple):
     row_group_index: int = 0
     first_row: int = 0
     metadata: Any = None
+    chunks: tuple[ColumnChunk, ...] = ()
 
 
 @dataclass(frozen=True, repr=False)

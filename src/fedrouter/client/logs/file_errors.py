@@ -15,18 +15,20 @@ def get_format_suffix(path: Path) -> str:
     return Path(re.sub(r"\.(gz|zst|bz2)$", "", path.name.lower())).suffix
 
 
+def is_parquet_file(path: Path) -> bool:
+    return get_format_suffix(path) in (".parquet", ".pq")
+
+
 @contextmanager
 def translate_errors(path: Path) -> Iterator[None]:
     """Replace a library's exception, whose message and attributes may hold a cell, with one that holds none."""
     try:
         yield
-    except UnicodeError:
-        cause = "it is not UTF-8 text; save it as UTF-8, or set encoding in the log config"
     except (pa.ArrowException, OSError, ValueError, LookupError, EOFError) as error:
         cause = f"it is truncated, damaged or not a {get_format_suffix(path)} file ({type(error).__name__})"
         if isinstance(error, OSError) and error.errno:
             cause = os.strerror(error.errno)
-        elif "invalid UTF8" in str(error):
+        elif "invalid UTF8" in str(error) or (isinstance(error, UnicodeError) and not is_parquet_file(path)):
             cause = "it is not UTF-8 text; save it as UTF-8, or set encoding in the log config"
         elif "straddl" in str(error):
             cause = "a row is longer than 4 MiB, or a quote is not closed"

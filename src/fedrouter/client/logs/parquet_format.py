@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.file_reads import read_bytes
+from fedrouter.client.logs.parquet_footer import BINARY, FALSE, I16, I64, STRUCT, TRUE
 
 _MAX_HEADER_SIZE = 512
 _MAX_HEADERS_PER_CALL = 256
@@ -16,8 +17,6 @@ _MAX_HEADERS_PER_CALL = 256
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
 _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
 _FIELD_COUNT = 9
-# Types of Thrift's compact protocol.
-_TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 1, 2, 4, 6, 8, 12
 _ABSENT = -1
 
 
@@ -82,20 +81,20 @@ def _decode_header(content: NDArray[np.uint8], fields: NDArray[np.int64]) -> int
             return _ABSENT
         delta, field_type = divmod(np.int64(content[position]), 16)
         field_ids[depth] += delta
-        position, value = position + 1, int(field_type == _TRUE)
+        position, value = position + 1, int(field_type == TRUE)
         if delta == field_type == 0:
             depth -= 1
-        elif delta and field_type == _STRUCT and depth + 1 < len(field_ids):
+        elif delta and field_type == STRUCT and depth + 1 < len(field_ids):
             depth += 1
             field_ids[depth] = 0
-        elif delta and (field_type in (_TRUE, _FALSE, _BINARY) or _I16 <= field_type <= _I64):
-            if field_type > _FALSE:
+        elif delta and (field_type in (TRUE, FALSE, BINARY) or I16 <= field_type <= I64):
+            if field_type > FALSE:
                 number, position = _read_varint(content, position)
                 if number < 0:
                     return _ABSENT
-                position += min(number, len(content)) if field_type == _BINARY else 0
+                position += min(number, len(content)) if field_type == BINARY else 0
                 value = (number >> 1) ^ -(number & 1)
-            if depth < len(fields) and field_ids[depth] < _FIELD_COUNT and field_type != _BINARY:
+            if depth < len(fields) and field_ids[depth] < _FIELD_COUNT and field_type != BINARY:
                 fields[depth, field_ids[depth]] = value
         else:
             return _ABSENT

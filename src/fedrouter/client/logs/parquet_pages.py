@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.file_reads import has_bytes_at
 from fedrouter.client.log_source import FileRows
+from fedrouter.client.logs.columns import Segment
 from fedrouter.client.logs.file_errors import translate_errors
 from fedrouter.client.logs.parquet_format import Page, decode_dictionary_values, decode_runs, read_page_headers
 from fedrouter.errors import InvalidLogError
@@ -32,7 +33,8 @@ RUN_VALUE_COUNT = 1 << 19
 _MAX_VALUE_COUNT = 1 << 25
 _MAX_IOVEC_COUNT = 1024
 _VALUE_TYPES: dict[str, np.dtype[Any]] = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
-_CODECS = ("UNCOMPRESSED", "SNAPPY", "ZSTD", "GZIP", "BROTLI")
+# By their value of CompressionCodec in parquet.thrift.
+_CODECS = {0: "UNCOMPRESSED", 1: "SNAPPY", 2: "GZIP", 4: "BROTLI", 6: "ZSTD"}
 
 _thread_state = threading.local()
 
@@ -227,22 +229,17 @@ def _has_uniform_levels(
     return bool((levels == max_level).all())
 
 
-def get_chunk_offset(chunk: Any) -> int:
-    return int(min(chunk.data_page_offset, chunk.dictionary_page_offset or chunk.data_page_offset))
-
-
-def plan_column(path: Path, metadata: Any, row_group_index: int, column_index: int) -> PagedColumn | None:
+def plan_column(segment: Segment, column_index: int) -> PagedColumn | None:
     """Return the pages of one row group's column, or None unless it holds float lists of one length and no null."""
-    row_group, schema = metadata.row_group(row_group_index), metadata.schema.column(column_index)
-    chunk = row_group.column(column_index)
-    dimension, remainder = divmod(chunk.num_values, max(row_group.num_rows, 1))
-    is_supported = chunk.physical_type in _VALUE_TYPES and chunk.compression in _CODECS
-    null_count = chunk.statistics.null_count if chunk.is_stats_set else None
+    path, chunk, schema = segment.path, segment.chunks[column_index], segment.metadata.schema.column(column_index)
+    row_count = segment.metadata.row_group(segment.row_group_index).num_rows
+    dimension, remainder = divmod(chunk.value_count, max(row_count, 1))
+    is_supported = schema.physical_type in _VALUE_TYPES and chunk.codec in _CODECS
+    null_count = chunk.statistics.null_count
     if not (is_supported and schema.max_repetition_level == 1) or null_count or remainder or dimension < 2:
         return None
-    offset = get_chunk_offset(chunk)
-    end = offset + chunk.total_compressed_size
-    runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.num_values
+    offset, end = chunk.byte_range.start, chunk.byte_range.stop
+    runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.value_count
     run_starts = [0]
     for is_dictionary, page in read_page_headers(path, offset, end):
         if (
@@ -263,7 +260,9 @@ def plan_column(path: Path, metadata: Any, row_group_index: int, column_index: i
             pages, run_value_count = [], 0
     if remaining_count or pages:
         return None
-    value_type, max_level = _VALUE_TYPES[chunk.physical_type], schema.max_definition_level
-    column = PagedColumn(path, runs, run_starts, dictionary_page, chunk.compression, value_type, max_level, dimension)
+    value_type, max_level = _VALUE_TYPES[schema.physical_type], schema.max_definition_level
+    column = PagedColumn(
+        path, runs, run_starts, dictionary_page, _CODECS[chunk.codec], value_type, max_level, dimension
+    )
     # Without statistics, null rows could make `dimension` a mere mean. Then the first row has another length.
     return column if null_count == 0 or column.has_uniform_first_page() else None

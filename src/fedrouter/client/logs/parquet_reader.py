@@ -5,14 +5,14 @@ import itertools
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
-from fedrouter.client.logs.parquet_pages import PagedColumn, get_chunk_offset, plan_column
+from fedrouter.client.logs.parquet_footer import ColumnChunk, read_column_chunks
+from fedrouter.client.logs.parquet_pages import PagedColumn, plan_column
 
 BATCH_VALUE_COUNT = 1 << 22
 _MAX_BATCH_ROW_COUNT = 65536
@@ -20,7 +20,7 @@ _MAX_BATCH_ROW_COUNT = 65536
 
 def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each decode one batch and can run on any thread."""
-    path, group_index, first_row, metadata = segment
+    path, group_index, first_row, metadata, chunks = segment
     all_names = metadata.schema.to_arrow_schema().names
     locations = request.find_locations(all_names)
     request.check_fields(locations, path)
@@ -33,7 +33,7 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
     ]
 
     group, vector_leaves = metadata.row_group(group_index), leaves.get(vector_name, [])
-    vectors = plan_column(path, metadata, group_index, vector_leaves[0]) if len(vector_leaves) == 1 else None
+    vectors = plan_column(segment, vector_leaves[0]) if len(vector_leaves) == 1 else None
     is_deferred = bool(
         vectors and vectors.dimension == request.deferred_dimension and locations["embedding"][0] == (vector_name, [])
     )
@@ -51,7 +51,7 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
     # Without these options PyArrow holds a whole row group in memory: 1 GB for a file written by pandas.
     options = {"pre_buffer": False, "buffer_size": 1 << 20, "read_dictionary": label_names}
     arrow_names = [name for name in names if not (vectors and name == vector_name)]
-    size = sum(_estimate_decoded_size(group.column(index)) for name in arrow_names for index in leaves[name])
+    size = sum(_estimate_decoded_size(chunks[index]) for name in arrow_names for index in leaves[name])
     batch_size = min(max(4 * BATCH_VALUE_COUNT * group.num_rows // max(size, 1), 1), _MAX_BATCH_ROW_COUNT)
     with pq.ParquetFile(path, metadata=metadata, **options) as file:
         batches, start = file.iter_batches(batch_size, [group_index], arrow_names, use_threads=False), 0
@@ -70,26 +70,27 @@ def _combine_chunks(column: pa.ChunkedArray) -> pa.Array:
 def list_row_groups(path: Path) -> list[Segment]:
     metadata = pq.read_metadata(path)
     row_counts = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+    if sum(row_counts) != metadata.num_rows:
+        raise ValueError(f"the row groups have row_count={sum(row_counts)}, expected {metadata.num_rows}")
     first_rows = itertools.accumulate(row_counts, initial=0)
     return [
-        Segment(path, index, first_row, metadata)
-        for index, first_row in zip(range(len(row_counts)), first_rows, strict=False)
+        Segment(path, index, next(first_rows), metadata, chunks)
+        for index, chunks in zip(range(len(row_counts)), read_column_chunks(path), strict=True)
     ]
 
 
 def describe_row_group(segment: Segment) -> tuple[bytes, list[range]]:
     """Return the schema and the byte ranges that determine a row group's rows, wherever it lies in the file."""
-    group = segment.metadata.row_group(segment.row_group_index)
     byte_ranges: list[range] = []
-    for chunk in map(group.column, range(group.num_columns)):
-        offset = get_chunk_offset(chunk)
+    for chunk in segment.chunks:
+        offset = chunk.byte_range.start
         start = byte_ranges.pop().start if byte_ranges and byte_ranges[-1].stop == offset else offset
-        byte_ranges.append(range(start, offset + chunk.total_compressed_size))
+        byte_ranges.append(range(start, chunk.byte_range.stop))
     return segment.metadata.schema.to_arrow_schema().remove_metadata().serialize().to_pybytes(), byte_ranges
 
 
-def _estimate_decoded_size(chunk: Any) -> int:
-    return int(max(chunk.total_uncompressed_size, 4 * chunk.num_values))
+def _estimate_decoded_size(chunk: ColumnChunk) -> int:
+    return max(chunk.uncompressed_size, 4 * chunk.value_count)
 
 
 def _align_batches(batches: Iterator[pa.RecordBatch], vectors: PagedColumn | None) -> Iterator[tuple[pa.Table, range]]:

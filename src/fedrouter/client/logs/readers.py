@@ -15,7 +15,7 @@ import xxhash
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.csv_reader import read_csv
-from fedrouter.client.logs.file_errors import get_format_suffix, translate_errors
+from fedrouter.client.logs.file_errors import get_format_suffix, is_parquet_file, translate_errors
 from fedrouter.client.logs.json_reader import read_json
 from fedrouter.client.logs.parquet_reader import describe_row_group, list_row_groups, read_parquet
 from fedrouter.cores import count_usable_cores
@@ -61,7 +61,7 @@ def list_segments(files: Iterable[Path]) -> list[Segment]:
     segments = []
     for path in files:
         with translate_errors(path):
-            segments += list_row_groups(path) if _READERS[get_format_suffix(path)] is read_parquet else [Segment(path)]
+            segments += list_row_groups(path) if is_parquet_file(path) else [Segment(path)]
     return segments
 
 
