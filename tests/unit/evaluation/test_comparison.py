@@ -98,6 +98,15 @@ def test_budget_and_quality_floor_give_the_limiting_cost_weight(data):
             recommend_cost_weight(TABLE, data.rows, budget, min_quality)
 
 
+def test_quality_floor_that_the_cheapest_models_meet_gives_a_moderate_cost_weight(data):
+    def compute_cost(cost_weight):
+        choices = choose_models(TABLE, data.table_estimates, cost_weight)
+        return data.table_estimates.cost[np.arange(20_000), choices[:20_000]].mean()
+
+    cost_weight = recommend_cost_weight(TABLE, data.rows, None, 0.01).cost_weight
+    assert compute_cost(cost_weight) <= 1.01 * compute_cost(1e8) < compute_cost(0.9 * cost_weight)
+
+
 def test_small_logs(tmp_path):
     assert not hold_out_rows(create_log(tmp_path / "log.parquet", 500), TABLE).is_later_than_table
     with pytest.raises(InvalidLogError, match="row_count=100"):

@@ -1,6 +1,7 @@
 """Turns a budget or a quality floor into a `cost_weight`."""
 
-from collections.abc import Collection
+import bisect
+from collections.abc import Callable, Collection
 
 import msgspec
 import numpy as np
@@ -13,6 +14,8 @@ from fedrouter.policy.reference import choose_models, compute_estimates
 _MAX_ROW_COUNT = 20_000
 # Every value with two significant digits, so that the printed value is the one that was checked.
 _COST_WEIGHTS = [0.0, *(float(f"{digits}e{exponent}") for exponent in range(-3, 7) for digits in range(10, 100))]
+# Once the cost is this near its minimum, a larger weight only gives up quality, and ignores it in later tables.
+_MAX_COST_RATIO = 1.01
 
 
 class Recommendation(msgspec.Struct, frozen=True):
@@ -45,16 +48,19 @@ def recommend_cost_weight(
         quality = min(float(estimates.quality[choices].mean()) + quality_offset, 1.0)
         return Recommendation(_COST_WEIGHTS[index], quality, float(estimates.cost[choices].mean()) * cost_factor)
 
-    def is_acceptable(outcome: Recommendation) -> bool:
-        return outcome.expected_cost <= budget if budget is not None else outcome.expected_quality >= (min_quality or 0)
+    def find_first_index(predicate: Callable[[Recommendation], bool], end: int) -> int:
+        """Return `end` if no earlier weight qualifies. Cost and quality both fall as the weight rises."""
+        return bisect.bisect_left(range(end), True, key=lambda index: predicate(predict_outcome(index)))
 
-    # Cost and quality both fall as the weight rises. The search keeps `accepted` on an acceptable weight.
-    accepted, rejected = (len(_COST_WEIGHTS) - 1, -1) if budget is not None else (0, len(_COST_WEIGHTS))
-    while abs(accepted - rejected) > 1:
-        middle = (accepted + rejected) // 2
-        accepted, rejected = (middle, rejected) if is_acceptable(predict_outcome(middle)) else (accepted, middle)
-    outcome = predict_outcome(accepted)
-    if not is_acceptable(outcome) or outcome.expected_quality < (min_quality or 0):
+    last_index, quality_floor = len(_COST_WEIGHTS) - 1, min_quality or 0
+    lowest_cost = predict_outcome(last_index).expected_cost
+    is_budget_reachable = budget is not None and budget >= lowest_cost
+    max_cost = budget if budget is not None and is_budget_reachable else _MAX_COST_RATIO * lowest_cost
+    index = find_first_index(lambda outcome: outcome.expected_cost <= max_cost, last_index)
+    if budget is None:
+        index = max(find_first_index(lambda outcome: outcome.expected_quality < quality_floor, index + 1) - 1, 0)
+    outcome = predict_outcome(index)
+    if (budget is not None and not is_budget_reachable) or outcome.expected_quality < quality_floor:
         raise InvalidInputError(
             f"no cost_weight meets budget={budget} and min_quality={min_quality}; the closest, "
             f"{outcome.cost_weight:g}, has quality={outcome.expected_quality:.3f} at cost={outcome.expected_cost:.3g}",
