@@ -11,8 +11,8 @@ used. Each now has a test in `tests/unit/logs/test_erasure.py` or `tests/unit/cl
 | One run without `--log-config` released the excluded rows, which cannot be undone | The ledger records that the latest release had exclusions, and such a run is refused | Making exclusions permanent: consent can be given later |
 | A row that got its label after its release was omitted before the ledger saw the label, so its sums stayed | The reader reports the query IDs of excluded rows, and their sums retire | Passing excluded rows to the ledger: it would store their signatures and bar them forever |
 
-The last fix needs a `query_id`. Without one, `erase` works and `[exclude]` does not, because erased rows with a vector
-still reach the ledger and are recognized by their signature.
+The last fix needs a `query_id`. Without one, `erase` worked and `[exclude]` did not, because only erased rows reach the
+ledger and are recognized by their signature. [The last section](#an-exclusion-without-a-query-id) closes that gap.
 
 Repeated rows count in `row_count`. If one query was evaluated several times on one model with different numbers of
 labels, they also weight that query's mean. Neither changes a floor.
@@ -32,3 +32,34 @@ deleted last, so that an interrupted run can be repeated. Tests: `tests/unit/rou
 
 Feedback files get `--feedback-retention-days`, which is off by default. A row takes about 1.5 KB, so 10 a second fill
 1.3 GB a day. But they are acknowledged and cannot be recomputed, and a default would delete a firm's only evaluation log.
+
+## An exclusion without a query ID
+
+A row that is released, then labeled and excluded, looks to the ledger like a deleted row, and a few deleted rows change
+nothing. So its sums stayed in every upload. Code: `client/exclusion.py`.
+
+| Option | Result |
+|---|---|
+| Retire every known query that matches an excluded row | Rejected. A query that another client also asked would take 19 others with it, although no excluded row was ever in the sum. If a tenth of the queries are shared, 88% of the groups go. |
+| Match excluded rows while the pass reads the changed files | Rejected. A labeled export can arrive in one round and the unlabeled one leave in a later round, when the labeled file is no longer read. |
+| Search only queries that have no row left | Rejected. A repeat of the query by another client hides the labeled row. |
+| **Search the queries that lost a row, with the excluded rows of the whole log** | Chosen. |
+
+A row is lost if the previous pass had more rows with its evaluation, quality and cost, or if its evaluation now has none.
+So a ledger of 0.2.0 that missed such a row retires it at its next upload. The search is the one for a log that was embedded
+again, and errs toward retiring: a deleted query that is very near an excluded row goes too. Excluded text is only looked up
+in the cache.
+
+The cost is a second read of the log in each round, for a firm that has exclusions and has ever deleted or rotated a row.
+
+## Three gaps in `erase`
+
+- A row that got an erased label after it was embedded kept its cached vector: `erase` did not know the label, and the next
+  pass needs the vector to find the sums. That pass now deletes it, after the ledger is saved.
+- If `preview` or `evaluate` had read that label first, the cache knew it and the ledger did not. `erase` then deleted the
+  vector, the next pass skipped the text, and the sums stayed for good. `erase` now matches the cached vectors with the
+  ledger before it deletes them.
+- Run as root, `erase` replaced the blend, the ledger and its changed blocks with files that only root could read. They now
+  take the owner and mode of the file that they replace. Doing so in every atomic write was rejected: a new credentials file
+  would inherit the permissions of whatever was at its path. Refusing to run as root would stop containers with a mounted
+  state directory. A blend behind a symbolic link also kept its rows, because the link was replaced.

@@ -217,7 +217,8 @@ def erase_queries(
     report = erase_rows(state_directory, identifiers, member, dry_run=dry_run, cache_directory=cache_directory)
     copies = None
     if data_directory or blend:
-        copies = erase_copies(state_directory, identifiers, data_directory or (), blend or (), dry_run)
+        copies, unmatched_count = erase_copies(state_directory, identifiers, data_directory or (), blend or (), dry_run)
+        report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
     if report.query_count == 0 and copies in (None, CopyReport()):
         raise NotFoundError(
             "no row that the ledger has read has one of these identifiers; check their spelling and the log's "

@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 from fedrouter.client.erased_queries import ErasedQueries
 from fedrouter.client.erasure import Identifiers, hash_identifiers
 from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.log_source import IdentifierKind, hash_identifier
+from fedrouter.client.retirement import find_unknown_hashes
 from fedrouter.errors import NotFoundError
 from fedrouter.router import erasure
 
@@ -35,25 +37,36 @@ def erase_copies(
     data_directories: Sequence[Path],
     blend_paths: Sequence[Path],
     dry_run: bool,
-) -> CopyReport:
-    """Remove the queries with `identifiers`, and those of all earlier erasures, from the given nodes and blends."""
+) -> tuple[CopyReport, int]:
+    """Remove the queries with `identifiers`, and those of all earlier erasures, from the given nodes and blends.
+
+    Also return the number of `identifiers` that neither the ledger nor a feedback row has.
+    """
     store, report = LedgerStore(state_directory), CopyReport()
     with store.hold_lock():
         ledger = store.load_ledger()
-    queries = ErasedQueries(ledger, {*ledger.header.erased_hashes, *hash_identifiers(identifiers)})
+    erased_hashes = {*ledger.header.erased_hashes, *hash_identifiers(identifiers)}
+    unmatched_hashes = find_unknown_hashes(ledger, hash_identifiers(identifiers))
+    queries = ErasedQueries(ledger, erased_hashes)
 
-    def has_identifier(row: erasure.FeedbackRow) -> bool:
-        return queries.has_identifier({"query_id": row.query_id, "client": row.client, "matter": row.matter})
+    def find_erased_hashes(row: erasure.FeedbackRow) -> set[int]:
+        values: dict[IdentifierKind, str | None] = {
+            "query_id": row.query_id,
+            "client": row.client,
+            "matter": row.matter,
+        }
+        return {hash_identifier(kind, value) for kind, value in values.items() if value} & erased_hashes
 
     def decode_embedding(row: erasure.FeedbackRow) -> NDArray[np.float32]:
         return np.frombuffer(row.embedding, np.float32)[None].copy()
 
     def is_erased(row: erasure.FeedbackRow) -> bool:
-        return has_identifier(row) or bool(queries.match_embeddings(decode_embedding(row))[0])
+        return bool(find_erased_hashes(row) or queries.match_embeddings(decode_embedding(row))[0])
 
     for directory in data_directories:
         for *_, row in erasure.read_feedback_rows(directory):
-            if has_identifier(row):
+            if row_hashes := find_erased_hashes(row):
+                unmatched_hashes -= row_hashes
                 queries.add_embeddings(decode_embedding(row))
     for path in blend_paths:
         report.blend_row_count += erasure.erase_blend_rows(path, queries.match_embeddings, dry_run)
@@ -63,4 +76,4 @@ def erase_copies(
     # Last, because only these rows link a query that the ledger has not read to its identifiers.
     for directory in data_directories:
         report.feedback_row_count += erasure.erase_feedback_rows(directory, is_erased, dry_run)
-    return report
+    return report, len(unmatched_hashes)

@@ -1,6 +1,6 @@
 """Recognizes erased queries in files that hold embeddings but no identifiers, such as an audit log."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 import numpy as np
 from numba import njit
@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from fedrouter.client.encoding import compute_signatures
 from fedrouter.client.ledger import SIGNATURE_WORD_COUNT, Array, GrowableArray, Ledger
-from fedrouter.client.log_source import IdentifierKind, hash_identifier
 from fedrouter.client.retirement import find_tagged_queries
 from fedrouter.client.signature_search import compute_distance
 
@@ -20,13 +19,9 @@ class ErasedQueries:
     """The queries that `ledger` knows under one of the identifier `hashes`."""
 
     def __init__(self, ledger: Ledger, hashes: Iterable[int]) -> None:
-        self._hashes = set(hashes)
         self._origin = ledger.origin.values
         self._signatures = GrowableArray(np.uint64, (SIGNATURE_WORD_COUNT,))
-        self._signatures.replace(ledger.signatures.values[find_tagged_queries(ledger, sorted(self._hashes))])
-
-    def has_identifier(self, identifiers: Mapping[IdentifierKind, str | None]) -> bool:
-        return any(value and hash_identifier(kind, value) in self._hashes for kind, value in identifiers.items())
+        self._signatures.replace(ledger.signatures.values[find_tagged_queries(ledger, sorted(hashes))])
 
     def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
         """Add queries that the ledger has not read."""

@@ -7,16 +7,19 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from fedrouter.client.encoding import compute_signatures
 from fedrouter.client.ingestion import ingest_log
-from fedrouter.client.ledger import Ledger, LedgerHeader, Release, ReleaseKind
+from fedrouter.client.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.ledger import NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger_store import LedgerStore
 from fedrouter.client.log_source import IdentifierKind, LogSource, hash_identifier
 from fedrouter.client.logs import FileLog
-from fedrouter.client.retirement import erase_frozen_sums, find_tagged_queries
+from fedrouter.client.missing_queries import MissingQueries
+from fedrouter.client.retirement import erase_frozen_sums, find_tagged_queries, find_unknown_hashes
 from fedrouter.client.session import LedgerSession, open_session
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarizer import DEFAULT_SETTINGS, open_source
-from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache_directory
+from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache_directory, read_cached_embeddings
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
@@ -92,13 +95,15 @@ def erase_rows(
         )
     with store.hold_lock():
         ledger = store.load_ledger()
+        cache_directories = list(filter(None, (store.directory, get_default_cache_directory(), cache_directory)))
+        _tag_cached_queries(ledger, cache_directories, hashes)
         report = _erase_hashes(ledger, store, sorted(hashes))
         if dry_run:
             return report
         ledger.header.append_release("erasure")
         # Saved before any request, so that the erasure holds even if the coordinator is down.
         store.save_ledger(ledger)
-        for directory in filter(None, (store.directory, get_default_cache_directory(), cache_directory)):
+        for directory in cache_directories:
             erase_cached_embeddings(directory, hashes)
         if credentials:
             with CoordinatorConnection(credentials) as connection:
@@ -107,6 +112,26 @@ def erase_rows(
                 session.check_ledger(ledger.header)
                 session.advance_ledger(ledger.header)
     return report
+
+
+def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], hashes: set[int]) -> None:
+    """Record the identifiers that a preview or an evaluation has read for known queries, but the ledger has not.
+
+    Once their cached vectors are deleted, no later pass can link those rows to their sums.
+    """
+    if not ledger.queries.count:
+        return
+    origin, search = ledger.origin.values, None
+    is_tagged = np.zeros(ledger.queries.count, np.bool_)
+    is_tagged[find_tagged_queries(ledger, sorted(hashes))] = True
+    for directory in cache_directories:
+        for value, embeddings in read_cached_embeddings(directory, hashes, len(origin)):
+            search = search or MissingQueries(ledger.signatures.values, np.ones_like(is_tagged), None)
+            queries = search.find_nearest_queries(compute_signatures(embeddings, origin), MAX_DUPLICATE_DISTANCE)
+            queries = np.unique(queries[(queries != NO_INDEX) & ~is_tagged[queries]])
+            # Unlike `query_ids`, this table does not take part in identifying rows.
+            records = ledger.clients_and_matters.extend(len(queries))
+            records["hash"], records["query"] = value, queries
 
 
 def _erase_hashes(ledger: Ledger, store: LedgerStore, hashes: list[int]) -> ErasureReport:
@@ -123,11 +148,9 @@ def _erase_hashes(ledger: Ledger, store: LedgerStore, hashes: list[int]) -> Eras
         if release.upload_digest
         and any(0 < first <= release.sequence and (end == 0 or release.sequence < end) for first, end in intervals)
     ]
-    selected_hashes = np.array(hashes, np.uint64)
-    known_hashes = np.concatenate([ledger.query_ids.values["hash"], ledger.clients_and_matters.values["hash"]])
     return ErasureReport(
         query_count=len(query_indices),
-        unmatched_identifier_count=len(hashes) - len(np.unique(known_hashes[np.isin(known_hashes, selected_hashes)])),
+        unmatched_identifier_count=len(find_unknown_hashes(ledger, hashes)),
         retired_group_count=len(groups),
         retired_cell_count=len(cells),
         uploads=uploads,

@@ -143,7 +143,7 @@ class LedgerStore:
             # A killed run may have renamed a reused block without syncing the directory.
             sync_directory(self._block_directory)
         manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests), tails)
-        write_file_atomically(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
+        self._write_file(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
         self._delete_block_files(stored_digests.difference(*block_digests.values()))
         for path in self.directory.glob(".ledger.*.tmp"):
             path.unlink()
@@ -156,11 +156,11 @@ class LedgerStore:
 
     def save_upload(self, sequence: int, content: bytes) -> None:
         create_private_directory(self._upload_directory)
-        write_file_atomically(self.get_upload_path(sequence), content)
+        self._write_file(self.get_upload_path(sequence), content)
 
     def save_receipt(self, sequence: int, receipt: Receipt) -> None:
         create_private_directory(self._upload_directory)
-        write_file_atomically(self._get_receipt_path(sequence), msgspec.json.encode(receipt))
+        self._write_file(self._get_receipt_path(sequence), msgspec.json.encode(receipt))
 
     def load_receipt(self, sequence: int) -> Receipt | None:
         """Return None also for a damaged file: the coordinator repeats the latest receipt."""
@@ -193,10 +193,14 @@ class LedgerStore:
         for name in names:
             os.unlink(self._block_directory / name)
 
+    def _write_file(self, path: Path, content: bytes | memoryview) -> None:
+        """Keep the ledger's owner: after an erasure by root, the service must still be able to read its files."""
+        write_file_atomically(path, content, template=self.ledger_path if self.ledger_path.exists() else None)
+
     def _write_block(self, block: Array, reusable_digests: set[str]) -> str:
         digest = xxhash.xxh3_128_hexdigest(block.data)
         if digest not in reusable_digests:
-            write_file_atomically(self._block_directory / digest, block.data)
+            self._write_file(self._block_directory / digest, block.data)
         return digest
 
     def _read_block(self, digest: str, block: Array) -> None:

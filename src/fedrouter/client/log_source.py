@@ -126,3 +126,11 @@ class DescribedLogSource(LogSource, Protocol):
     def get_excluded_hashes(self) -> Sequence[int]:
         """Return the hashes of the excluded clients and matters. `read_batches` omits their rows."""
         ...
+
+    def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
+        """Yield the valid embeddings [n, dimension] of those rows, so that the ledger can retire their sums."""
+        ...
+
+    def delete_erased_embeddings(self) -> None:
+        """Delete the cached vectors of erased rows, once the ledger has saved the pass that read them."""
+        ...

@@ -38,8 +38,15 @@ class MissingQueries:
 
     def match_rows(self, signatures: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the missing query of which each signature is a copy, or NO_INDEX."""
+        matches = self.find_nearest_queries(signatures, MAX_MISSING_DISTANCE)
+        if len(unmatched := np.flatnonzero(matches == NO_INDEX)):
+            matches[unmatched] = self._match_reembedded_rows(signatures[unmatched])
+        return matches
+
+    def find_nearest_queries(self, signatures: NDArray[np.uint64], max_distance: int) -> NDArray[np.int32]:
+        """Return the nearest query within `max_distance` that shares a half word with each signature, or NO_INDEX."""
         matches = np.full(len(signatures), NO_INDEX, np.int32)
-        distances = np.full(len(signatures), MAX_MISSING_DISTANCE + 1)
+        distances = np.full(len(signatures), max_distance + 1)
         for entries, half_words in zip(self._entries, signatures.view(np.uint32).T, strict=True):
             keys = half_words.astype(np.uint64) << _HALF_WORD_SIZE
             # Sorted keys take a third of the time, because consecutive searches share cache lines.
@@ -47,8 +54,6 @@ class MissingQueries:
             starts = np.empty_like(order)
             starts[order] = np.searchsorted(entries, keys[order])
             _update_matches(entries, keys, starts, self._known, signatures, matches, distances)
-        if len(unmatched := np.flatnonzero(matches == NO_INDEX)):
-            matches[unmatched] = self._match_reembedded_rows(signatures[unmatched])
         return matches
 
     def _match_reembedded_rows(self, signatures: NDArray[np.uint64]) -> Array:

@@ -4,7 +4,7 @@ Erasure is permanent. Every other retirement is decided anew in each pass: relea
 nothing, so a pass over an incomplete or wrong log loses no evidence.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +31,13 @@ def find_tagged_queries(ledger: Ledger, hashes: Sequence[int]) -> NDArray[np.int
     tables = (ledger.query_ids.values, ledger.clients_and_matters.values)
     matches = [table["query"][np.isin(table["hash"], selected_hashes)] for table in tables]
     return np.unique(np.concatenate(matches)).astype(np.intp)
+
+
+def find_unknown_hashes(ledger: Ledger, hashes: Collection[int]) -> set[int]:
+    """Return those of the identifier `hashes` that no row of the ledger had."""
+    selected_hashes = np.fromiter(hashes, np.uint64)
+    columns = (ledger.query_ids.values["hash"], ledger.clients_and_matters.values["hash"])
+    return set(hashes).difference(*(column[np.isin(column, selected_hashes)].tolist() for column in columns))
 
 
 def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Array]:

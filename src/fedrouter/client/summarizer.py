@@ -1,8 +1,8 @@
 """Turns a log into a summary that obeys every privacy rule."""
 
 import os
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 import msgspec
@@ -10,6 +10,7 @@ import numpy as np
 
 from fedrouter.client.cells import apply_corrections, compute_current_values, freeze_cells
 from fedrouter.client.clusters import ClusterSet
+from fedrouter.client.exclusion import compute_row_keys, retire_excluded_queries
 from fedrouter.client.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.groups import GroupCutter, sum_groups
 from fedrouter.client.ingestion import ingest_log
@@ -65,7 +66,7 @@ def summarize_log(
     store = LedgerStore(parse_path("state_directory", state_directory))
     with store.hold_lock():
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
-        with store.update_ledger() as ledger:
+        with update_ledger(store, source) as ledger:
             summary = summarize_with_ledger(
                 ledger, source, firm_id=firm_id, models=models, embedding_space=embedding_space, settings=settings
             )
@@ -86,6 +87,15 @@ def summarize_with_ledger(
     summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)[0]
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
+
+
+@contextmanager
+def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
+    """Yield the stored ledger for a pass over `source`, and commit it unless the body raises."""
+    with store.update_ledger() as ledger:
+        yield ledger
+    if isinstance(source, DescribedLogSource):
+        source.delete_erased_embeddings()
 
 
 def open_source(
@@ -142,13 +152,7 @@ def create_summary(
     ledger.bind_identity(firm_id, embedding_space)
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
-    if excluded_hashes := get_excluded_hashes(source):
-        erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
-    ledger.header.has_exclusions = bool(excluded_hashes)
-    read_row_count = ingest_log(ledger, source, pool, settings, now_ms)
-    if excluded_hashes and hasattr(source, "report"):
-        # The ledger knows a row that was released before it had its client or matter only by its query ID.
-        erase_frozen_sums(ledger, find_tagged_queries(ledger, source.report.excluded_query_id_hashes))
+    read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms)
     evidence = _freeze_evidence(ledger, settings, settings.get_min_time_ms(now_ms))
     summary = _sum_live_evidence(ledger, evidence, [model.name for model in pool], settings)
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
@@ -175,6 +179,26 @@ def create_summary(
         skipped_rows=skipped_rows,
     )
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
+
+
+def _ingest_with_exclusions(
+    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings, now_ms: int
+) -> int:
+    """Call `ingest_log`, and retire the sums that hold a row which is excluded by now."""
+    excluded_hashes = get_excluded_hashes(source)
+    ledger.header.has_exclusions = bool(excluded_hashes)
+    if not excluded_hashes:
+        return ingest_log(ledger, source, pool, settings, now_ms)
+    assert isinstance(source, DescribedLogSource) and ledger.header.embedding_space is not None
+    erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
+    old_row_keys = compute_row_keys(ledger)
+    read_row_count = ingest_log(ledger, source, pool, settings, now_ms)
+    # The ledger knows a row that was released before it had its label only by its query ID and its signature.
+    if hasattr(source, "report"):
+        erase_frozen_sums(ledger, find_tagged_queries(ledger, source.report.excluded_query_id_hashes))
+    if ledger.header.releases:
+        retire_excluded_queries(ledger, old_row_keys, source.read_excluded_embeddings(ledger.header.embedding_space))
+    return read_row_count
 
 
 def _freeze_evidence(ledger: Ledger, settings: ReleaseSettings, min_time_ms: int) -> LiveEvidence:

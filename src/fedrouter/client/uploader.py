@@ -19,6 +19,7 @@ from fedrouter.client.summarizer import (
     create_summary,
     get_excluded_hashes,
     open_source,
+    update_ledger,
 )
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
@@ -185,7 +186,7 @@ def _prepare_upload(
     if prepared := load_pending_upload(session, header, source, settings):
         _check_approval(Summary.from_bytes(prepared.content), approved_digest)
     else:
-        with session.store.update_ledger() as ledger:
+        with update_ledger(session.store, source) as ledger:
             summary, statistics = create_round_summary(session, ledger, source, settings)
             _check_approval(summary, approved_digest)
             prepared = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)

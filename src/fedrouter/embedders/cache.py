@@ -32,16 +32,34 @@ def get_default_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedrouter"
 
 
+def read_cached_embeddings(
+    directory: Path, hashes: Iterable[int], dimension: int
+) -> Iterator[tuple[int, NDArray[np.float32]]]:
+    """Yield each identifier in `hashes` with the vectors [n, dimension] that the cache has recorded for it."""
+    if (directory / FILE_NAME).exists():
+        with _open_database(directory / FILE_NAME) as connection:
+            query = "SELECT vector FROM identifiers JOIN embeddings USING (key) WHERE hash = ? AND length(vector) = ?"
+            for value in hashes:
+                cursor = connection.execute(query, (value.to_bytes(8), 4 * dimension))
+                while rows := cursor.fetchmany(_COMMIT_TEXT_COUNT):
+                    yield value, np.frombuffer(b"".join(vector for (vector,) in rows), "<f4").reshape(-1, dimension)
+
+
 def erase_cached_embeddings(directory: Path, hashes: Iterable[int]) -> None:
     """Delete from the cache in `directory`, if there is one, the vectors recorded with an identifier in `hashes`."""
     if (directory / FILE_NAME).exists():
-        with _open_database(directory / FILE_NAME) as connection, connection:
+        with _open_database(directory / FILE_NAME) as connection:
             query = "SELECT key FROM identifiers WHERE hash = ?"
             keys = {key for value in hashes for (key,) in connection.execute(query, (value.to_bytes(8),))}
-            connection.executemany("DELETE FROM embeddings WHERE key = ?", ((key,) for key in keys))
-            # A key is a hash of the text, so a remaining one would confirm a guess of the erased text.
-            connection.create_function("is_erased", 1, keys.__contains__)
-            connection.execute("DELETE FROM identifiers WHERE is_erased(key)")
+            _delete_keys(connection, keys)
+
+
+def _delete_keys(connection: sqlite3.Connection, keys: set[bytes]) -> None:
+    with connection:
+        connection.executemany("DELETE FROM embeddings WHERE key = ?", ((key,) for key in keys))
+        # A key is a hash of the text, so a remaining one would confirm a guess of the erased text.
+        connection.create_function("is_erased", 1, keys.__contains__)
+        connection.execute("DELETE FROM identifiers WHERE is_erased(key)")
 
 
 @contextmanager
@@ -87,6 +105,9 @@ class EmbeddingCache:
 
     def has_text(self, text: str) -> bool:
         return bool(self._read_vectors([self._compute_key(text)]))
+
+    def delete_texts(self, texts: Iterable[str]) -> None:
+        _delete_keys(self._connection, set(map(self._compute_key, texts)))
 
     def record_identifiers(self, entries: Iterable[tuple[int, str]]) -> None:
         """Record (identifier hash, text) pairs, by which `erase_cached_embeddings` finds vectors."""

@@ -59,18 +59,34 @@ def create_volatile_directory() -> Path:
     return directory
 
 
-def write_file_atomically(path: PathLike, content: bytes | memoryview, mode: int = 0o600) -> None:
-    """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable."""
+def write_file_atomically(
+    path: PathLike, content: bytes | memoryview, mode: int = 0o600, *, template: Path | None = None
+) -> None:
+    """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable.
+
+    With `template`, the file gets the mode of that file, and its owner and group as far as this user may set them.
+    """
     target = parse_path("path", path)
     descriptor, temporary_path = tempfile.mkstemp(dir=target.parent, prefix=f".{target.name}.", suffix=".tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:
             file.write(content)
             file.flush()
-            os.fchmod(descriptor, mode)
+            if template:
+                _copy_permissions(template, descriptor)
+            else:
+                os.fchmod(descriptor, mode)
             os.fsync(descriptor)
         os.replace(temporary_path, target)
     except BaseException:
         Path(temporary_path).unlink(missing_ok=True)
         raise
     sync_directory(target.parent)
+
+
+def _copy_permissions(template: Path, descriptor: int) -> None:
+    status, is_root = template.stat(), os.geteuid() == 0
+    is_member = status.st_gid in (os.getegid(), *os.getgroups())
+    os.fchown(descriptor, status.st_uid if is_root else -1, status.st_gid if is_root or is_member else -1)
+    # The permissions of the template's group must not go to another group.
+    os.fchmod(descriptor, status.st_mode & (0o777 if is_root or is_member else 0o707))

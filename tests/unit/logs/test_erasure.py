@@ -3,11 +3,13 @@
 import json
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import fedrouter
 from fedrouter.client.erasure import erase_rows
 from fedrouter.client.logs import open_log
+from fedrouter.client.preview import preview_offline
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.errors import InvalidLogError
 from tests.support.cluster import run_command
@@ -69,6 +71,83 @@ def test_exclusion_does_not_hide_a_row_from_an_erasure(tmp_path, is_excluded_fir
         summarize_log(path, config_text)
 
 
+EXCLUSION = 'exclude = {clients = ["Acme"]}'
+
+
+def write_frame(frame, path):
+    if path.suffix == ".parquet":
+        frame.to_parquet(path)
+    else:
+        write_json_lines(path, frame.assign(embedding=[row.tolist() for row in frame.embedding]).to_dict("records"))
+
+
+def is_retired(summary, first_summary):
+    return (
+        summary.sizes.sum() <= first_summary.sizes.sum() - 20 and summary.counts.sum() <= first_summary.counts.sum() - 5
+    )
+
+
+@pytest.mark.parametrize("name", ["log.parquet", "log.jsonl"])
+@pytest.mark.parametrize("noise", [0, 0.1])
+def test_exclusion_retires_a_row_without_id_that_was_labeled_after_its_release(tmp_path, name, noise):
+    frame, path = create_frame(ROW_COUNT, 64), tmp_path / name
+    write_frame(frame, path)
+    first_summary = summarize_log(path)
+    labeled_frame = frame.assign(client=["Acme", "Acme", *["Beta"] * (ROW_COUNT - 2)])
+    labeled_frame.at[0, "embedding"] = frame.embedding[0] + noise * frame.embedding[2]
+    # An excluded row may be invalid.
+    labeled_frame.at[1, "embedding"] = np.zeros(64, "f4")
+    write_frame(labeled_frame, path)
+    summary = summarize_log(path, EXCLUSION)
+    assert is_retired(summary, first_summary) and summary.sizes.sum() >= ROW_COUNT - 40
+    write_frame(frame, path)
+    assert is_retired(summarize_log(path, "exclude = {}"), first_summary)
+
+
+def test_exclusion_finds_a_labeled_row_whose_unlabeled_export_leaves_later(tmp_path):
+    frame, directory = create_frame(ROW_COUNT, 64).assign(client="Beta"), tmp_path / "log"
+    directory.mkdir()
+    frame.to_parquet(directory / "old.parquet")
+    first_summary = summarize_log(directory)
+    frame.assign(client=["Acme", *["Beta"] * (ROW_COUNT - 1)]).to_parquet(directory / "new.parquet")
+    summarize_log(directory, EXCLUSION)
+    (directory / "old.parquet").unlink()
+    assert is_retired(summarize_log(directory, EXCLUSION), first_summary)
+
+
+def test_exclusion_finds_a_labeled_row_among_later_repeats_of_its_query(tmp_path):
+    frame, path = create_frame(ROW_COUNT, 64).assign(client="Beta"), tmp_path / "log.parquet"
+    frame.to_parquet(path)
+    first_summary = summarize_log(path)
+    frame = pd.concat([frame, frame[:1].assign(quality=0.123)])
+    frame.assign(client=["Acme", *["Beta"] * ROW_COUNT]).to_parquet(path)
+    assert is_retired(summarize_log(path, EXCLUSION), first_summary)
+
+
+def test_exclusion_keeps_queries_that_another_client_also_asked_and_deleted_rows(tmp_path):
+    frame, path = create_frame(ROW_COUNT, 64).assign(client="Beta"), tmp_path / "log.parquet"
+    excluded_frame = frame[:100].assign(client="Acme")
+    pd.concat([frame, excluded_frame]).to_parquet(path)
+    first_summary = summarize_log(path, EXCLUSION)
+    pd.concat([excluded_frame, frame[:-1]]).to_parquet(path)
+    summary = summarize_log(path, EXCLUSION)
+    assert summary.sizes.sum() == ROW_COUNT
+    np.testing.assert_array_equal(summary.quality_sums, first_summary.quality_sums)
+
+
+def test_exclusion_finds_labeled_text_in_the_cache_and_never_embeds_it(tmp_path):
+    rows = [{"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
+    path = write_json_lines(tmp_path / "log.jsonl", rows)
+    with serve_embeddings() as server:
+        config_text = f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}'
+        first_summary = summarize_log(path, config_text)
+        server.inputs.clear()
+        labeled_row = {**rows[0], "client": "Acme"}
+        write_json_lines(path, [labeled_row, *rows[1:], {**labeled_row, "query": "new question"}])
+        assert is_retired(summarize_log(path, f"{config_text}\n{EXCLUSION}"), first_summary)
+        assert server.inputs == []
+
+
 def test_exclusion_applies_to_feedback_rows(tmp_path):
     row = {"embedding": [1] * 8, "model": "a", "quality": 1, "cost": 0.01}
     path = write_json_lines(tmp_path / "log.jsonl", [{**row, "client": "Beta"}])
@@ -98,6 +177,24 @@ def test_erased_text_leaves_the_cache_and_is_not_embedded_again(tmp_path, monkey
         write_json_lines(path, [*rows, {**rows[0], "query": "erased client"}, {**rows[1], "query": "other client"}])
         summarize_log(path, config_text)
         assert server.inputs == ["other client"]
+
+
+@pytest.mark.parametrize("is_previewed", [False, True])
+def test_text_labeled_after_its_release_is_erased_from_sums_and_cache(tmp_path, monkeypatch, is_previewed):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "default-cache"))
+    rows = [{"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
+    path, cache_path = write_json_lines(tmp_path / "log.jsonl", rows), tmp_path / "state" / FILE_NAME
+    with serve_embeddings() as server:
+        config_text = f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}'
+        first_summary = summarize_log(path, config_text)
+        space = open_log(path, tmp_path / "log.toml").detect_embedding_space()
+        erased_vector, kept_vector = map(bytes, read_log(path, config_text, space=space)[0].embeddings[:2])
+        write_json_lines(path, [{**rows[0], "client": "Acme"}, *rows[1:]])
+        if is_previewed:
+            preview_offline(path, MODELS, tmp_path / "state", log_config=tmp_path / "log.toml")
+        assert erase_rows(tmp_path / "state", {"client": ["Acme"]}).query_count == is_previewed
+        assert is_retired(summarize_log(path, config_text), first_summary)
+    assert erased_vector not in cache_path.read_bytes() and kept_vector in cache_path.read_bytes()
 
 
 def test_new_blend_omits_erased_rows(tmp_path):

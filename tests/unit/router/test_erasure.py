@@ -1,6 +1,7 @@
 """`client erase` reaches the feedback, the audit log and the blends of a running node."""
 
 import json
+import os
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -28,6 +29,13 @@ def erase_client(publisher, tmp_path):
     fedrouter.summarize_log(ROWS, firm_id="firm", models=MODELS, state_directory=tmp_path / "state")
     options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data", "--client", "acme"
     return lambda *arguments: json.loads(run_command("client", "erase", *options, *arguments, "--json").stdout)
+
+
+def save_blend(publisher, path):
+    header = BlendHeader(MODELS, publisher.tables[5].embedding_space)
+    queries = quantize_embeddings(ROWS.embedding.astype("f4"))
+    Blend(header, queries, np.zeros(200, "u1"), ROWS.quality.astype("f4"), ROWS.cost.astype("f4")).save(path)
+    return queries
 
 
 def replay_directory(publisher, directory):
@@ -62,9 +70,8 @@ def test_erasure_removes_feedback_rows_and_audited_queries(erase_client, open_ro
 
 
 def test_erasure_rewrites_a_blend_and_empties_its_stored_copy(erase_client, open_router, publisher, tmp_path):
-    header, path = BlendHeader(MODELS, publisher.tables[5].embedding_space), tmp_path / "firm.blend"
-    queries = quantize_embeddings(ROWS.embedding.astype("f4"))
-    Blend(header, queries, np.zeros(200, "u1"), ROWS.quality.astype("f4"), ROWS.cost.astype("f4")).save(path)
+    path = tmp_path / "firm.blend"
+    queries = save_blend(publisher, path)
     with open_router(blend_path=path) as router:
         router.route_batch(NEW_EMBEDDINGS)
     report = erase_client("--blend", path)
@@ -74,6 +81,35 @@ def test_erasure_rewrites_a_blend_and_empties_its_stored_copy(erase_client, open
         router.route(NEW_EMBEDDINGS[0])
     assert not any(queries[0].tobytes() in entry.read_bytes() for entry in (tmp_path / "data/blends").iterdir())
     assert replay_directory(publisher, tmp_path / "data") == (True, 1, [(0, 2, "erased")])
+
+
+def test_label_of_only_a_feedback_row_is_not_reported_as_unmatched(erase_client, open_router):
+    router = open_router()
+    router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01, matter="2041")
+    report = erase_client("--matter", "2041", "--matter", "unknown")
+    assert (report["feedback_row_count"], report["unmatched_identifier_count"]) == (1, 1)
+
+
+def test_erasure_keeps_the_owner_and_mode_of_every_file(erase_client, open_router, publisher, tmp_path):
+    queries, path = save_blend(publisher, tmp_path / "firm.blend"), tmp_path / "current.blend"
+    path.symlink_to(tmp_path / "firm.blend")
+    with open_router(blend_path=path) as router:
+        router.record_feedback(router.route(ROWS.embedding[0]).decision_id, quality=1, cost=0.01)
+    # Only root can give files to another user.
+    owner = (12345, 23456) if os.geteuid() == 0 else (os.geteuid(), os.getegid())
+
+    def list_files():
+        entries = [path, *(tmp_path / "state").rglob("*"), *(tmp_path / "data").rglob("*")]
+        return [entry for entry in entries if entry.is_file()]
+
+    for entry in list_files():
+        os.chown(entry, *owner)
+        entry.chmod(0o640)
+    report = erase_client("--blend", path)
+    assert (report["served_blend_count"], report["feedback_row_count"], report["audit_record_count"]) == (1, 1, 1)
+    statuses = [entry.stat() for entry in list_files()]
+    assert {(status.st_uid, status.st_gid, status.st_mode & 0o777) for status in statuses} == {(*owner, 0o640)}
+    np.testing.assert_array_equal(load_blend(tmp_path / "firm.blend").queries, queries[3:])
 
 
 @pytest.mark.parametrize(("retention_days", "expected_ages"), [(None, [40, 20, 0]), (30, [20, 0])])

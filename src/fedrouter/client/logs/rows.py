@@ -146,16 +146,7 @@ class RowConverter:
         if batch.read_embeddings:
             create_error = partial(_create_embedding_error, batch.path, batch.row_numbers)
             deferred = DeferredEmbeddings(np.arange(len(problems)), batch.read_embeddings, create_error)
-            embeddings, vector_problems = np.empty((len(problems), 0), np.float32), problems
-        elif self.embedding_join:
-            embeddings, vector_problems = self.embedding_join.get_embeddings(batch)
-        else:
-            embeddings, vector_problems = parse_embeddings(batch.get_cells("embedding"), self.embedding_space.dimension)
-        texts = {}
-        if self.config.embedder:
-            needs_embedding = (vector_problems == Problem.MISSING_EMBEDDING) & (problems == Problem.NONE)
-            texts = _extract_texts(batch.get_cells("query"), np.flatnonzero(needs_embedding), vector_problems)
-        problems = np.where(problems == Problem.NONE, vector_problems, problems)
+        embeddings, problems, texts = self._convert_embeddings(batch, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
         query_ids = scalars.hash_identifiers(batch.cells["query_id"]) if "query_id" in batch.cells else None
         kinds = self.config.exclude.get_labels()
@@ -173,6 +164,32 @@ class RowConverter:
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels,
         )
+
+    def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
+        """Return the valid embeddings of the excluded rows, and the texts of those that have none."""
+        rows = np.flatnonzero(self._filter_rows(batch) == Problem.EXCLUDED)
+        cells = {name: column.take(rows) for name, column in batch.cells.items()}
+        excluded_batch = RawBatch(batch.segment, batch.row_numbers[rows], cells)
+        embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
+        has_embedding = problems == Problem.NONE
+        has_embedding[list(texts)] = False
+        return embeddings[has_embedding], list(texts.values())
+
+    def _convert_embeddings(
+        self, batch: RawBatch, problems: NDArray[np.uint8]
+    ) -> tuple[NDArray[np.float32], NDArray[np.uint8], dict[int, str]]:
+        """Return the embeddings, `problems` with theirs added, and the text to embed for each row that needs it."""
+        if batch.read_embeddings:
+            return np.empty((len(problems), 0), np.float32), problems, {}
+        if self.embedding_join:
+            embeddings, vector_problems = self.embedding_join.get_embeddings(batch)
+        else:
+            embeddings, vector_problems = parse_embeddings(batch.get_cells("embedding"), self.embedding_space.dimension)
+        texts = {}
+        if self.config.embedder:
+            needs_embedding = (vector_problems == Problem.MISSING_EMBEDDING) & (problems == Problem.NONE)
+            texts = _extract_texts(batch.get_cells("query"), np.flatnonzero(needs_embedding), vector_problems)
+        return embeddings, np.where(problems == Problem.NONE, vector_problems, problems), texts
 
     def _filter_rows(self, batch: RawBatch) -> NDArray[np.uint8]:
         problems = np.zeros(len(batch.row_numbers), np.uint8)

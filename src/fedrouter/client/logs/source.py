@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import xxhash
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedrouter.client.log_source import IdentifierKind, LogBatch, hash_identifier, normalize_label
 from fedrouter.client.logs import readers
@@ -65,6 +66,7 @@ class FileLog:
         self.report = LogReport()
         self._paths, self._erased_hashes = paths, erased_hashes
         self._cache_directory = config.cache_directory or cache_directory
+        self._erased_texts: set[str] = set()
         self._config_overrides: dict[str, object] = {}
         self._listed_parts = self._list_parts()
 
@@ -158,6 +160,29 @@ class FileLog:
                 if len(rows.quality):
                     yield index, rows
 
+    def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
+        """Yield the embeddings of the excluded rows. Their text is only looked up in the cache."""
+        for part in self._listed_parts:
+            config, request = part.config, create_field_request(part.config)
+            converter = RowConverter(config, (), embedding_space, None, self._create_embedding_join(config))
+            for embeddings, texts in readers.map_batches(
+                part.segments, request, config.encoding, converter.convert_excluded_rows
+            ):
+                yield embeddings
+                if self._embedder and texts:
+                    with EmbeddingCache(self._embedder, self._cache_directory) as cache:
+                        yield cache.embed_texts(list(filter(cache.has_text, texts)))
+
+    def delete_erased_embeddings(self) -> None:
+        """Delete the cached vectors of rows that got an erased identifier after they were embedded.
+
+        Call after the ledger is saved: until then, only these vectors link such a row to its sums.
+        """
+        if self._embedder and self._erased_texts:
+            with EmbeddingCache(self._embedder, self._cache_directory) as cache:
+                cache.delete_texts(self._erased_texts)
+            self._erased_texts.clear()
+
     def check_rows(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> LogReport:
         """Read the whole log, past invalid rows, without embedding any text."""
         for _ in self._convert_batches(models, embedding_space, None, may_defer=False):
@@ -183,7 +208,9 @@ class FileLog:
         """Fill in the embeddings of `batch.texts`. The text of an erased row never reaches the embedder."""
         texts = batch.texts
         for row in batch.find_rows(self._erased_hashes).tolist():
-            if row in texts and not cache.has_text(texts[row]):
+            if row in texts and cache.has_text(texts[row]):
+                self._erased_texts.add(texts[row])
+            elif row in texts:
                 batch.problems[row] = Problem.EXCLUDED
                 del texts[row]
         rows, hashes = batch.list_identifiers()
