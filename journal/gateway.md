@@ -109,3 +109,20 @@ a rate limiter, cost calculation and logging, and under a tenth in the call to t
 serves only `/v1/messages` and forwards chat requests, as its header `x-litellm-gateway: python` shows. The published
 figures are for whole clusters: 1,170 requests/s on 16 CPUs is 73 per core, and 3,000 on 132 with long prompts is 23.
 The benchmark now uses the production settings and the GC threshold, and includes 1.79.1 as the stronger peer.
+
+## The table can change during the embedding call
+
+To save latency, we had moved all work that needs no embedding into the wait for the embedder, and with it the choice of
+the eligible models. A fault campaign on 2 cores then found one gateway decision that differed from its replay. It
+carried a new table's version, but could choose only among the old table's models, and the model that the new table added
+was the best. The same path would have ignored a lowered context size. The window is the embedding call, which takes a
+millisecond in the campaign on idle cores, so thousands of earlier faults had missed it. With a hosted embedder it is a
+hundred times longer, and a fallback reused the list even later.
+
+| Option | Verdict |
+|---|---|
+| Decide on the table of the request's start | Permitted by P2, but a retired model would stay in use for the length of a fallback. |
+| Decide, compare the versions, and decide again | Leaves an audit record of a decision that nobody got. |
+| **Compute the eligible models inside the router's lock, from the table that decides** | One pass over the pool per decision. |
+
+The early check stays, so that a request without an eligible model does not wait for the embedder.

@@ -1,10 +1,10 @@
 """Routes chat messages: the part that the gateway and the LiteLLM plug-in share."""
 
 from collections.abc import Collection, Mapping
-from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedrouter.embedders import Embedder, extract_query_text
@@ -46,15 +46,37 @@ class DecisionReport(msgspec.Struct, frozen=True, gc=False):
         }
 
 
+class ModelRequirements(msgspec.Struct, frozen=True, gc=False):
+    """`context_tokens_by_model` lists the reachable models; a limit in it overrides the pool's."""
+
+    context_tokens_by_model: Mapping[str, int | None]
+    token_count: int
+    options: RouteOptions
+
+    def create_options(self, table: RoutingTable, excluded_models: Collection[str] = ()) -> RouteOptions:
+        """Allow only the reachable models of `table` whose context is large enough."""
+        limits_by_model = {
+            model.name: self.context_tokens_by_model[model.name] or model.context_tokens
+            for model in table.header.models
+            if model.name in self.context_tokens_by_model
+            and (self.options.allowed_models is None or model.name in self.options.allowed_models)
+        }
+        if not limits_by_model:
+            raise NoEligibleModelError(
+                f"none of models={list(self.context_tokens_by_model)} is both in the table's pool and in allowed_models"
+            )
+        models = select_fitting_models(limits_by_model, self.token_count)
+        return replace(self.options, allowed_models=tuple(name for name in models if name not in excluded_models))
+
+
 class PreparedQuery(msgspec.Struct, frozen=True):
-    """An embedded request. `models` are the allowed ones whose context is large enough."""
+    """An embedded request. It does not depend on a table, because the table may change before a decision."""
 
     embedding: NDArray[np.float32]
-    models: list[str]
-    keywords: dict[str, Any]  # For `Router.route`.
+    requirements: ModelRequirements
 
     def __repr__(self) -> str:
-        return f"PreparedQuery(models={self.models})"
+        return f"PreparedQuery(requirements={self.requirements})"
 
 
 class TextRouter:
@@ -84,26 +106,13 @@ class TextRouter:
         options: RouteOptions,
         extra_token_count: int = 0,
     ) -> PreparedQuery:
-        """`context_tokens_by_model` lists the reachable models; a limit in it overrides the pool's.
-
-        All work that needs no embedding is done here, while the embedder runs.
-        """
-        limits_by_model = {
-            model.name: context_tokens_by_model[model.name] or model.context_tokens
-            for model in self.get_table().header.models
-            if model.name in context_tokens_by_model
-            and (options.allowed_models is None or model.name in options.allowed_models)
-        }
-        if not limits_by_model:
-            raise NoEligibleModelError(
-                f"none of models={list(context_tokens_by_model)} is both in the table's pool and in allowed_models"
-            )
-        models = select_fitting_models(limits_by_model, estimate_token_count(messages) + extra_token_count)
-        keywords = {"cost_weight": self._cost_weight, **msgspec.to_builtins(options), "allowed_models": models}
-        node_models = self._router.allowed_models
-        if node_models is not None and set(node_models) <= set(models):
-            del keywords["allowed_models"]  # It would exclude nothing.
-        return PreparedQuery(await self._embedder.finish_query(pending_embedding), models, keywords)
+        """All work that needs no embedding is done here, while the embedder runs."""
+        if options.cost_weight is None:
+            options = replace(options, cost_weight=self._cost_weight)
+        token_count = estimate_token_count(messages) + extra_token_count
+        requirements = ModelRequirements(context_tokens_by_model, token_count, options)
+        requirements.create_options(self.get_table())  # Refuses the request without waiting for the embedder.
+        return PreparedQuery(await self._embedder.finish_query(pending_embedding), requirements)
 
     def route_query(
         self, query: PreparedQuery, failed_models: Collection[str], avoided_models: Collection[str] = ()
@@ -124,11 +133,10 @@ class TextRouter:
         )  # fmt: skip
 
     def _route_without(self, query: PreparedQuery, excluded_models: Collection[str]) -> Decision:
-        keywords = query.keywords
-        if excluded_models:
-            keywords = keywords | {"allowed_models": [name for name in query.models if name not in excluded_models]}
         try:
-            return self._router.route(query.embedding, **keywords)
+            return self._router.route_with_table_options(
+                query.embedding, lambda table: query.requirements.create_options(table, excluded_models)
+            )
         except InvalidInputError as error:
             if error.code == "invalid_embedding":  # The caller sent text, so the fault is the embedder's.
                 raise EmbedderError(INVALID_VECTOR_MESSAGE) from None

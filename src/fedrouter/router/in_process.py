@@ -5,7 +5,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from numbers import Real
 from typing import Self, Unpack
 
@@ -28,7 +28,7 @@ from fedrouter.router.counters import Array, create_counters
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback import FeedbackLog
 from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, create_feedback
-from fedrouter.router.options import RouteKeywords, create_options
+from fedrouter.router.options import RouteKeywords, RouteOptions, create_options
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -140,10 +140,16 @@ class Router:
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         options = create_options(cost_weight, keywords)
+        return self.route_with_table_options(embedding, lambda table: options)
+
+    def route_with_table_options(
+        self, embedding: ArrayLike, get_options: Callable[[RoutingTable], RouteOptions]
+    ) -> Decision:
+        """Call `get_options` with the table that makes the decision. It must not call this Router."""
         with self._mutex:
             engine = (self._member or self._join_node()).engine
             table = engine.get_table()
-            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
+            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), get_options(table))
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]

@@ -83,7 +83,7 @@ class CompletionService:
 
     def _route_query(self, query: PreparedQuery, failed_models: list[str]) -> DecisionReport:
         now = time.monotonic()
-        unreachable_models = [name for name in query.models if self._upstreams[name].cooldown_end_time > now]
+        unreachable_models = [name for name, upstream in self._upstreams.items() if upstream.cooldown_end_time > now]
         return self._router.route_query(query, failed_models, unreachable_models)
 
     async def _forward_request(

@@ -1,0 +1,41 @@
+"""A decision uses the pool of its own table, also if the table changes while the request is embedded."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.integrations.text_router import TextRouter
+from fedrouter.router.in_process import Router
+from fedrouter.router.options import RouteOptions
+from tests.support.cluster import wait_until
+from tests.support.routing import TablePublisher, create_embeddings
+
+MESSAGES = [{"role": "user", "content": "word " * 600}]
+
+
+@pytest.mark.parametrize(
+    ("old_models", "new_models", "failed_models", "expected_model"),
+    [
+        pytest.param(["a"], ["b"], [], "b", id="replaced"),
+        pytest.param(["a"], ["a", "b"], ["a"], "b", id="added"),
+        pytest.param(["a", "b"], [ModelSpec("a", context_tokens=10), "b"], [], "b", id="first-context-lowered"),
+        pytest.param(["a", "b"], ["a", ModelSpec("b", context_tokens=10)], [], "a", id="second-context-lowered"),
+    ],
+)
+def test_decision_uses_the_pool_of_its_table(tmp_path, old_models, new_models, failed_models, expected_model):
+    async def publish_new_table(pending_embedding):
+        publisher.publish_table(2, models=new_models)
+        wait_until(lambda: router.table.version == 2)
+        return create_embeddings(1)[0]
+
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        table = publisher.publish_table(1, models=old_models)
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            embedder = SimpleNamespace(embedding_space=table.embedding_space, finish_query=publish_new_table)
+            text_router = TextRouter(router, embedder, cost_weight=10)
+            query = asyncio.run(text_router.prepare_query(None, MESSAGES, {"a": None, "b": None}, RouteOptions()))
+            decision = text_router.route_query(query, failed_models)
+    assert (decision.table_version, decision.model) == (2, expected_model)
