@@ -31,7 +31,7 @@ from fedrouter.router.warm_up import warm_up_kernels
 # After SIGTERM, answers in progress have this long to finish.
 STOP_TIMEOUT_SECONDS = 60.0
 _HTTP_LIMITS = HttpLimits(request_timeout_seconds=120)
-# A worker may compile a kernel on its first request, which blocks its event loop.
+# Longer than for a routing node, because killing a worker aborts answers that a provider has billed.
 _HEARTBEAT_TIMEOUT_SECONDS = 60
 
 
