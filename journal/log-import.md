@@ -53,3 +53,11 @@ kernel.
 - An emptied log config lifted every exclusion. It is now refused.
 - Spreadsheet serial dates and `02.03.2026` were refused. They are now read. `02/03/2026` is still refused, with the
   setting that resolves it.
+
+## A CSV file of only irregular rows
+
+Some exporters end every row with a delimiter, or omit the empty last cell. PyArrow hands such rows to a callback, and
+keeps reading until it has found one regular row. So a file of 200,000 such rows (630 MB) was held whole: 30 s and 2,770
+MiB, against 2.8 s and 480 MiB for the regular file. The header is now parsed as the first row and then dropped, which
+gives 9.7 s and 550 MiB. Giving PyArrow the field count of the first rows would also remove the rest of the time, but it was
+not built: one sample line can be a part of a quoted cell.

@@ -1,4 +1,5 @@
 import gzip
+import json
 
 import numpy as np
 import pandas as pd
@@ -53,6 +54,23 @@ def test_csv_row_numbers_match_a_spreadsheet(tmp_path, monkeypatch):
     first_rows = {problem.code: [row.rsplit(":")[-1] for row in problem.first_rows] for problem in result.problems}
     assert first_rows == {"malformed_row": ["36"], "quality_out_of_range": ["37"]}
     assert (result.is_ready, result.usable_row_count) == (False, 31)
+
+
+@pytest.mark.parametrize(("header_end", "row_end"), [("", ","), (",client", "")])
+def test_csv_of_only_irregular_rows_is_streamed(tmp_path, monkeypatch, header_end, row_end):
+    monkeypatch.setattr(csv_reader, "BLOCK_SIZE", 200)
+    path, lines = tmp_path / "log.csv", [f'a,1,{index + 1},"[1,2]"{row_end}\n' for index in range(100)]
+    path.write_text("".join([f"model,quality,cost,embedding{header_end}\n", *lines]))
+    batches = list(open_log(path).read_batches(MODELS, EmbeddingSpace(dimension=2)))
+    assert np.concatenate([batch.cost for batch in batches]).tolist() == list(range(1, 101))
+    assert max(len(batch.cost) for batch in batches) <= 30
+
+
+def test_json_array_may_hold_nan_as_python_writes_it(tmp_path):
+    row, path = {"embedding": [1] * 8, "model": "a", "quality": 0.5, "cost": 0.01}, tmp_path / "log.json"
+    path.write_text(json.dumps([row, {**row, "quality": float("nan")}]))
+    rows, problems = read_log(path)
+    assert (rows.quality.tolist(), problems) == ([0.5], {"missing_quality": 1})
 
 
 def test_mapping_aliases_and_score_range(tmp_path):

@@ -39,14 +39,8 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
     header_index, delimiter, names = _find_header(path, lines, request)
     if header_index + 1 == len(lines):
         return
-    selected_names, locations = request.select_columns(names), request.find_locations(names)
+    locations = request.find_locations(names)
     min_field_count = max(names.index(name) for field in request.required_fields for name, _ in locations[field]) + 1
-    # Rows whose field count differs from the header's, by row number.
-    irregular_rows: dict[int, str] = {}
-
-    def set_row_aside(row: Any) -> str:
-        irregular_rows[row.number] = row.text
-        return "skip"
 
     def create_batch(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> RawBatch:
         repaired_rows, unreadable_rows = {}, {}
@@ -62,18 +56,42 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
             numbers, order = np.unique(np.append(numbers, list(repaired_rows)), return_index=True)
             batch = batch.take(order)
         is_filled = np.any([column.is_valid().to_numpy(zero_copy_only=False) for column in batch.columns], axis=0)
-        if not is_filled.all():
-            batch, numbers = batch.filter(is_filled), numbers[is_filled]
+        is_data = is_filled & (numbers > header_index + 1)
+        if not is_data.all():
+            batch, numbers = batch.filter(is_data), numbers[is_data]
         columns = dict(zip(batch.column_names, batch.columns, strict=True))
         return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows)
+
+    for block in _read_blocks(path, encoding, (header_index, delimiter, names), request.select_columns(names)):
+        yield partial(create_batch, *block)
+
+
+def _read_blocks(
+    path: Path, encoding: str, header: tuple[int, str, list[str]], selected_names: list[str]
+) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64], dict[int, str]]]:
+    """Yield, per block, the regular rows, their numbers, and the text of the other rows by number.
+
+    The header is the first row. Until PyArrow has found a regular row it keeps reading, which would hold a file of
+    only irregular rows in memory.
+    """
+    header_index, delimiter, names = header
+    # Rows whose field count differs from the header's, by row number.
+    irregular_rows: dict[int, str] = {}
+
+    def record_irregular_row(row: Any) -> str:
+        irregular_rows[row.number] = row.text
+        return "skip"
 
     reader = pyarrow.csv.open_csv(
         open_stream(path),
         pyarrow.csv.ReadOptions(
-            use_threads=False, block_size=BLOCK_SIZE, skip_rows=header_index + 1, column_names=names, encoding=encoding
+            use_threads=False, block_size=BLOCK_SIZE, skip_rows=header_index, column_names=names, encoding=encoding
         ),
         pyarrow.csv.ParseOptions(
-            delimiter=delimiter, newlines_in_values=True, ignore_empty_lines=False, invalid_row_handler=set_row_aside
+            delimiter=delimiter,
+            newlines_in_values=True,
+            ignore_empty_lines=False,
+            invalid_row_handler=record_irregular_row,
         ),
         pyarrow.csv.ConvertOptions(
             include_columns=selected_names,
@@ -82,7 +100,7 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
             strings_can_be_null=True,
         ),
     )
-    next_number = header_index + 2
+    next_number = header_index + 1
     with reader:
         for batch in reader:
             candidates = np.arange(next_number, next_number + batch.num_rows + len(irregular_rows))
@@ -91,9 +109,9 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
             while next_number in irregular_rows:
                 next_number += 1
             texts = {number: irregular_rows.pop(number) for number in list(irregular_rows) if number < next_number}
-            yield partial(create_batch, batch, numbers, texts)
+            yield batch, numbers, texts
     if irregular_rows:
-        yield partial(create_batch, pa.RecordBatch.from_pylist([], reader.schema), np.arange(0), irregular_rows)
+        yield pa.RecordBatch.from_pylist([], reader.schema), np.arange(0), irregular_rows
 
 
 def _split_row(text: str, delimiter: str) -> list[str]:

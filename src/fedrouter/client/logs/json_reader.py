@@ -7,6 +7,7 @@ import re
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -20,6 +21,8 @@ from fedrouter.client.logs.json_arrays import NumberLists, allocate_bytes, count
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
+ValueT = TypeVar("ValueT")
+
 # Blocks grow to this size: a small file is shared among threads, and a large one has few batches, each of which
 # releases the GIL hundreds of times.
 BLOCK_SIZE = 16 << 20
@@ -29,7 +32,7 @@ _ARRAY_BATCH_ROW_COUNT = 2048
 _TYPICAL_LINE_LENGTH = 1 << 16
 # Values stay undecoded: most are never needed, and `vectors.py` parses embeddings without the GIL.
 Row = dict[str, msgspec.Raw]
-_ROW_DECODER = msgspec.json.Decoder(Row)
+_ROW_DECODER, _ARRAY_DECODER = msgspec.json.Decoder(Row), msgspec.json.Decoder(list[Row])
 _NULL = msgspec.Raw(b"null")
 _DECODING_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 
@@ -74,9 +77,9 @@ def _find_last_line_start(block: NDArray[np.uint8]) -> int:
 def _read_array(path: Path, request: FieldRequest, content: bytes) -> Iterator[Callable[[], RawBatch]]:
     if len(content) > MAX_ARRAY_LENGTH:
         raise InvalidLogError(f"{path} is one JSON array of over {MAX_ARRAY_LENGTH >> 20} MiB; export JSON Lines")
-    text = content.decode()
+    content.decode()  # The JSON decoder does not validate the text of a raw value.
     try:
-        rows = msgspec.json.decode(text, type=list[Row])
+        rows = _decode_json(_ARRAY_DECODER, content)
     except _DECODING_ERRORS:
         rows = None
     if rows is None:
@@ -92,17 +95,21 @@ def _decode_lines(path: Path, request: FieldRequest, content: NDArray[np.uint8],
     rows, unreadable_rows = {}, {}
     for number, line in enumerate(remainder.splitlines(keepends=True), first_number):
         try:
-            rows[number] = _ROW_DECODER.decode(line)
+            rows[number] = _decode_json(_ROW_DECODER, line)
         except _DECODING_ERRORS:
-            try:
-                # Python's json module writes NaN and unpaired surrogates, which are not valid JSON.
-                row = json.loads(line.decode(), parse_constant=lambda name: None if name == "NaN" else name)
-                rows[number] = _ROW_DECODER.decode(json.dumps(row, ensure_ascii=False).encode(errors="replace"))
-            except _DECODING_ERRORS:
-                if line.decode().strip():
-                    is_terminated = line.endswith((b"\n", b"\r"))
-                    unreadable_rows[number] = Problem.MALFORMED_ROW if is_terminated else Problem.INCOMPLETE_LINE
+            if line.decode().strip():
+                is_terminated = line.endswith((b"\n", b"\r"))
+                unreadable_rows[number] = Problem.MALFORMED_ROW if is_terminated else Problem.INCOMPLETE_LINE
     return _create_batch(path, request, rows, unreadable_rows, lists)
+
+
+def _decode_json(decoder: msgspec.json.Decoder[ValueT], content: bytes) -> ValueT:
+    try:
+        return decoder.decode(content)
+    except _DECODING_ERRORS:
+        # Python's json module writes NaN and unpaired surrogates, which are not valid JSON.
+        value = json.loads(content.decode(), parse_constant=lambda name: None if name == "NaN" else name)
+        return decoder.decode(json.dumps(value, ensure_ascii=False).encode(errors="replace"))
 
 
 def _create_batch(
