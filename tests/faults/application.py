@@ -1,6 +1,6 @@
 """An application that creates a `Router` and then forks two workers, as a preloading web server does.
 
-Usage: python -m tests.faults.application CREDENTIALS DATA_DIRECTORY HOST PORT [FLOOR_DIRECTORY]
+Usage: python -m tests.faults.application CREDENTIALS DATA_DIRECTORY HOST PORT [ROUTER_KEYWORDS_AS_JSON]
 
 Its workers offer the Router's methods under the paths of a routing node, so the same load and faults apply.
 """
@@ -45,10 +45,10 @@ def start_worker(server):
         os._exit(0)
 
 
-def main(credentials_path, data_directory, host, port, floor_directory=None):
+def main(credentials_path, data_directory, host, port, keywords="{}"):
     configure_logging()
     signal.signal(signal.SIGTERM, lambda *arguments: sys.exit())
-    with Router(credentials_path, data_directory, timeout_seconds=0, floor_directory=floor_directory) as router:
+    with Router(credentials_path, data_directory, timeout_seconds=0, **msgspec.json.decode(keywords)) as router:
         server = create_json_server(host, int(port), lambda path, fields: call_router(router, path, fields))
         for _ in range(WORKER_COUNT):
             start_worker(server)

@@ -4,9 +4,10 @@ from collections import Counter
 
 import numpy as np
 
-from tests.faults.decision_checks import compare_decisions, get_answered_decisions
-from tests.faults.history import Feedback, NodeState
-from tests.faults.timeline import group_by, overlaps_fault
+from tests.faults.decision_checks import get_answered_decisions
+from tests.faults.history import ERASED_QUERY_INDEX, Feedback, NodeErasure, NodeState
+from tests.faults.replay_checks import compare_decisions
+from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
 # A node flushes its audit log every second. This leaves room for a slow disk and a busy machine.
 _MAX_UNFLUSHED_SECONDS = 10
@@ -15,16 +16,9 @@ _RETRY_SECONDS = 1
 _FULL_DISK_KINDS = ("full_disk", "full_disk_kill", "full_disk_kill_child")
 
 
-def _split_streams(records):
-    """Return {stream: its records in the order of their sequence numbers}."""
-    records = records[np.lexsort((records["sequence"], records["stream"]))]
-    streams, start_indices = np.unique(records["stream"], return_index=True)
-    return dict(zip(streams.tolist(), np.split(records, start_indices[1:]), strict=False))
-
-
 def check_decision_ids_are_unique(history):
     parts = [records[["stream", "sequence"]] for records in get_answered_decisions(history).values()]
-    for stream, records in _split_streams(np.concatenate(parts)).items() if parts else ():
+    for stream, records in split_streams(np.concatenate(parts)).items() if parts else ():
         if len(repeats := np.flatnonzero(np.diff(records["sequence"]) == 0)):
             yield f"stream={stream} gave sequence={records['sequence'][repeats[0]]} and {len(repeats) - 1} more twice"
 
@@ -35,24 +29,56 @@ def check_audit_logs_replay(history):
             yield f"{state.node_name}: {len(state.replay_errors)} errors, the first {state.replay_errors[:2]}"
 
 
-def check_decisions_are_audited(history):
-    """Each decision equals its audit record. Without one, it lies in a listed gap whose cause did occur."""
+def join_audit_records(history, node_name):
+    """Yield each stream of a node, its answered decisions with a record, those records, and the other decisions."""
     answered_by_name = get_answered_decisions(history)
     client_parts = [records for name, records in answered_by_name.items() if "-client" in name]
-    for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
-        gaps_by_stream = group_by([gap for state in states for gap in state.gaps], "stream")
-        records_by_stream = _split_streams(history.audit_records[node_name])
-        streams = np.array([*records_by_stream, *gaps_by_stream], np.uint64)
-        parts = [answered_by_name[node_name], *(part[np.isin(part["stream"], streams)] for part in client_parts)]
-        for stream, decisions in _split_streams(np.concatenate(parts)).items():
-            records = records_by_stream.get(stream, history.audit_records[node_name][:0])
-            is_recorded = np.isin(decisions["sequence"], records["sequence"])
-            recorded = decisions[is_recorded]
-            expected = records[np.searchsorted(records["sequence"], recorded["sequence"])]
-            is_equal = compare_decisions(recorded, {name: expected[name] for name in expected.dtype.names})
+    records_by_stream = split_streams(history.audit_records[node_name])
+    streams = np.array([*records_by_stream, *_get_gaps_by_stream(history, node_name)], np.uint64)
+    parts = [answered_by_name[node_name], *(part[np.isin(part["stream"], streams)] for part in client_parts)]
+    for stream, decisions in split_streams(np.concatenate(parts)).items():
+        records = records_by_stream.get(stream, history.audit_records[node_name][:0])
+        is_recorded = np.isin(decisions["sequence"], records["sequence"])
+        recorded = decisions[is_recorded]
+        records = records[np.searchsorted(records["sequence"], recorded["sequence"])]
+        yield stream, recorded, records, decisions[~is_recorded]
+
+
+def _get_gaps_by_stream(history, node_name):
+    states = [state for state in history.get_events(NodeState) if state.node_name == node_name]
+    return group_by([gap for state in states for gap in state.gaps], "stream")
+
+
+def get_erasure_times(history, node_name):
+    """Return the start and the end of the last erasure that covered each query of a node, or -inf.
+
+    An erasure covers the queries of all earlier ones too.
+    """
+    times, query_indices = np.full((2, len(history.queries)), -np.inf), []
+    for erasure in history.get_events(NodeErasure):
+        if erasure.node_name == node_name:
+            query_indices += erasure.query_indices
+            times[:, query_indices] = [[erasure.start_time], [erasure.end_time]]
+    return times
+
+
+def check_decisions_are_audited(history):
+    """Each decision equals its audit record. Without one, it lies in a listed gap whose cause did occur.
+
+    The record of an erased query lacks only that query.
+    """
+    for node_name in group_by(history.get_events(NodeState), "node_name"):
+        gaps_by_stream, erasure_end_times = (
+            _get_gaps_by_stream(history, node_name),
+            get_erasure_times(history, node_name)[1],
+        )
+        for stream, recorded, records, missing in join_audit_records(history, node_name):
+            may_be_erased = recorded["start_time"] <= erasure_end_times[recorded["query_index"]]
+            is_erased = may_be_erased & (records["query_index"] == ERASED_QUERY_INDEX)
+            records["query_index"][is_erased] = recorded["query_index"][is_erased]
+            is_equal = compare_decisions(recorded, {name: records[name] for name in records.dtype.names})
             if not is_equal.all():
-                yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {expected[~is_equal][0]}"
-            missing = decisions[~is_recorded]
+                yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {records[~is_equal][0]}"
             is_explained = np.zeros(len(missing), bool)
             for gap in gaps_by_stream.get(stream, ()):
                 is_explained |= _is_in_gap(missing, gap) & _has_cause(history, node_name, missing, gap.cause)
@@ -80,8 +106,10 @@ def check_feedback_is_stored_once(history):
     feedback_by_node = group_by(history.get_events(Feedback), "node_name")
     for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
         stored_ids = {decision_id for state in states for decision_id in state.feedback_ids}
-        for decision_id in {feedback.decision_id for feedback in feedback_by_node.get(node_name, ())} - stored_ids:
-            yield f"{node_name} has lost the acknowledged feedback on decision_id={decision_id}"
+        erasure_end_times = get_erasure_times(history, node_name)[1]
+        for decision_id, (first, *_) in group_by(feedback_by_node.get(node_name, ()), "decision_id").items():
+            if decision_id not in stored_ids and first.start_time > erasure_end_times[first.query_index]:
+                yield f"{node_name} has lost the acknowledged feedback on decision_id={decision_id}"
         for state in states:
             for decision_id, count in Counter(state.feedback_ids).items():
                 if count > 1:

@@ -7,6 +7,7 @@ The seed fixes the order, targets and durations of the faults, but not the inter
 
 import argparse
 import itertools
+import json
 import os
 import socket
 import sys
@@ -23,9 +24,11 @@ from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.checker import print_report
-from tests.faults.firm_faults import ClientFaults, RouterFaults
-from tests.faults.firms import ALL_MODELS, BASE_MODELS
+from tests.faults.client_faults import ClientFaults
+from tests.faults.firms import ALL_MODELS, BASE_MODELS, create_queries
 from tests.faults.history import load_history
+from tests.faults.node_faults import RouterFaults
+from tests.faults.node_files import save_query_blend
 from tests.faults.node_state import record_node_state
 from tests.faults.processes import ProcessControl, create_trigger_environment
 from tests.faults.provider import create_embedding_space, create_provider
@@ -35,6 +38,7 @@ from tests.faults.workload import MARKER, Workload
 from tests.support.cluster import run_cluster
 
 DIMENSION = 32
+EXPLORATION_RATE = 0.02
 
 
 def find_marker(marker, paths):
@@ -43,10 +47,22 @@ def find_marker(marker, paths):
     return [file for file in files if marker.encode() in file.read_bytes()]
 
 
-def add_embedded_nodes(cluster):
-    """Add a gateway and an application with a `Router` to cluster.json, not started. Return them as nodes."""
-    directory, nodes = Path(cluster.directory), []
+def configure_nodes(cluster):
+    """Add a gateway and an application with a `Router` to cluster.json, and return all nodes.
+
+    router-0 has the default options. router-1 explores and has a blend, the gateway explores, and the application
+    has a blend. All of this applies from the next start.
+    """
+    directory, nodes = Path(cluster.directory), msgspec.to_builtins(cluster.routers)
     cluster, token = load_cluster_info(directory), cluster.routers[0].token
+    blend_paths = {name: str(directory / f"{name}.blend") for name in ("router-1", "application")}
+    for path in blend_paths.values():
+        save_query_blend(create_queries(DIMENSION), create_embedding_space(DIMENSION), path)
+    nodes[1] |= {"exploration_rate": EXPLORATION_RATE, "blend_path": blend_paths["router-1"]}
+    cluster.get_process("router-1").argv += [
+        f"--exploration-rate={EXPLORATION_RATE}",
+        f"--blend={blend_paths['router-1']}",
+    ]
     for kind in ("gateway", "application"):
         port, credentials_path = allocate_port(directory), directory / "credentials" / f"{kind}.json"
         with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
@@ -55,15 +71,18 @@ def add_embedded_nodes(cluster):
             argv = [*FEDROUTER_COMMAND, "gateway", "serve", "--config", directory / "gateway.toml", "--workers", 2]
             argv += ["--credentials", credentials_path, "--data-directory", directory / kind, "--port", port]
             argv += ["--token-file", directory / "credentials" / "router-token"]
+            options = {"exploration_rate": EXPLORATION_RATE}
         else:
+            options = {"blend_path": blend_paths[kind]}
             argv = [sys.executable, "-m", "tests.faults.application", credentials_path, directory / kind]
-            argv += ["127.0.0.1", port, directory / "floors"]
+            argv += ["127.0.0.1", port, json.dumps(options | {"floor_directory": str(directory / "floors")})]
         paths = {"data_directory": str(directory / kind), "log_path": str(directory / "logs" / f"{kind}.log")}
         cluster.processes.append(
             ProcessInfo(name=kind, role="router", argv=list(map(str, argv)), ports=[port], **paths)
         )
         url = f"http://127.0.0.1:{port}"
         nodes.append({"name": kind, "kind": kind, "url": url, "token": token, "credentials": str(credentials_path)})
+        nodes[-1] |= options
     cluster.save()
     return nodes
 
@@ -104,13 +123,11 @@ def run_campaign(arguments):
     floor_directory = directory / "cluster" / "floors"
     settings |= {"router_arguments": ["--floor-directory", floor_directory]}
     with run_cluster(directory / "cluster", BASE_MODELS, **settings) as cluster:
-        nodes, control = (
-            msgspec.to_builtins(cluster.routers) + add_embedded_nodes(cluster),
-            ProcessControl(cluster.directory),
-        )
+        nodes, control = configure_nodes(cluster), ProcessControl(cluster.directory)
         workload = Workload(load_credentials(cluster.admin_credentials), nodes, directory / "history", arguments.seed)
         config_path = control.directory / "gateway.toml"
-        provider = create_provider(workload.queries, 0, config_path, floor_directory=str(floor_directory))
+        options = {"floor_directory": str(floor_directory), "exploration_rate": EXPLORATION_RATE}
+        provider = create_provider(workload.queries, 0, config_path, **options)
         threading.Thread(target=provider.serve_forever, daemon=True).start()
         for node in nodes:
             control.kill(node["name"])

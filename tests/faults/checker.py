@@ -9,13 +9,26 @@ from collections import Counter
 
 import numpy as np
 
-from tests.faults import audit_checks, decision_checks, privacy_checks, round_checks
+from tests.faults import (
+    audit_checks,
+    completion_checks,
+    decision_checks,
+    erasure_checks,
+    privacy_checks,
+    replay_checks,
+    round_checks,
+)
+from tests.faults.completions import is_streamed
 from tests.faults.history import (
+    ERASED_QUERY_INDEX,
+    GATEWAY_REGION,
     STATUS_NO_REPLY,
     Anomaly,
     ClientRun,
+    Completion,
     Fault,
     Feedback,
+    NodeErasure,
     RoundRead,
     TableRead,
     Upload,
@@ -35,6 +48,9 @@ MIN_ACTIVITY = {
     "client_uploads": 2,
     "audit_records": 1000,
     "acknowledged_feedback": 1,
+    "explored_decisions": 1,
+    "blended_decisions": 1,
+    "erased_matters": 1,
 }
 
 
@@ -43,7 +59,7 @@ def count_activity(history):
     acknowledgements = Counter((upload.round_id, upload.firm_id) for upload in uploads if upload.receipt)
     states = Counter(read.state for read in history.get_events(RoundRead) if read.is_final)
     answered = decision_checks.get_answered_decisions(history).values()
-    client_firm_ids = {run.firm_id for run in client_runs}
+    client_firm_ids, completions = {run.firm_id for run in client_runs}, history.get_events(Completion)
     return {
         "faults": len(history.get_events(Fault)),
         "decisions": sum(map(len, answered)),
@@ -59,6 +75,15 @@ def count_activity(history):
         "client_uploads": sum(firm_id in client_firm_ids for _, firm_id in acknowledgements),
         "audit_records": sum(map(len, history.audit_records.values())),
         "acknowledged_feedback": len({feedback.decision_id for feedback in history.get_events(Feedback)}),
+        "explored_decisions": sum(int(records["is_exploration"].sum()) for records in answered),
+        "blended_decisions": sum(int(np.count_nonzero(records["blend_id"])) for records in answered),
+        "stream_variants": sum(is_streamed(completion.query_index) for completion in completions),
+        "closed_streams": sum(completion.ending == "closed" for completion in completions),
+        "erased_matters": erasure_checks.count_erased_matters(history),
+        "node_erasures": len(history.get_events(NodeErasure)),
+        "erased_audit_records": sum(
+            int((r["query_index"] == ERASED_QUERY_INDEX).sum()) for r in history.audit_records.values()
+        ),
     }
 
 
@@ -70,6 +95,8 @@ def check_activity(history):
     for name, records in decision_checks.get_answered_decisions(history).items():
         if len(np.unique(records["table_version"])) < MIN_ACTIVITY["served_versions"]:
             yield f"{name} served fewer than {MIN_ACTIVITY['served_versions']} versions"
+        if (records["region"] == GATEWAY_REGION).any() and not activity["stream_variants"]:
+            yield f"{name} is a gateway, but no stream was recorded"
 
 
 def check_anomalies(history):
@@ -78,7 +105,7 @@ def check_anomalies(history):
 
 
 CHECKS = (*round_checks.CHECKS, *decision_checks.CHECKS, *audit_checks.CHECKS, *privacy_checks.CHECKS)
-CHECKS += (check_activity, check_anomalies)
+CHECKS += (*replay_checks.CHECKS, *completion_checks.CHECKS, *erasure_checks.CHECKS, check_activity, check_anomalies)
 
 
 def check_history(history, checks=CHECKS):

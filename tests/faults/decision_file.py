@@ -5,7 +5,14 @@ import time
 import msgspec
 import numpy as np
 
-from tests.faults.history import BATCH_REGION, DECISION_DTYPE, GATEWAY_REGION, NO_MODEL_INDEX, hash_stream_id
+from tests.faults.history import (
+    BATCH_REGION,
+    DECISION_DTYPE,
+    GATEWAY_REGION,
+    NO_MODEL_INDEX,
+    get_blend_id,
+    hash_stream_id,
+)
 
 _FLUSH_INTERVAL_SECONDS = 0.1
 
@@ -22,13 +29,19 @@ class Reply(msgspec.Struct, gc=False):
     decision_id: str = ""
     models: tuple[str, ...] = ()
     first_decision_id: str = ""
+    blend_digest: str | None = None
+    is_unfamiliar: bool = False
+    is_exploration: bool = False
+    unfamiliar_indices: tuple[int, ...] = ()
+    exploration_indices: tuple[int, ...] = ()
+    failed_models: tuple[str, ...] = ()
 
 
 class DecisionFile:
-    """One process's records of one node or client. `latest_decision_id` is that of the latest single decision."""
+    """One process's records of one node or client. `latest_decision` is (ID, query index) of a single decision."""
 
     def __init__(self, history_directory, name, process_index, models):
-        self.latest_decision_id = None
+        self.latest_decision = None
         self._path = history_directory / "decisions" / f"{name}.{process_index}"
         self._model_indices = {model: index for index, model in enumerate(models)}
         self._rows, self._flush_time = [], 0.0
@@ -37,24 +50,29 @@ class DecisionFile:
         """Add one row per decision; a batch covers consecutive queries from `query_index`."""
         request, get_index = (option_index, status, start_time, end_time), self._model_indices.get
         if reply is None:
-            self._rows.append((0, 0, 0, 0, 0, 0, query_index, NO_MODEL_INDEX, NO_MODEL_INDEX, *request))
+            self._rows.append((0, 0, 0, 0, 0, 0, query_index, NO_MODEL_INDEX, 0, 0, 0, NO_MODEL_INDEX, 0, *request))
         elif models := getattr(reply, "models", None):
-            stream, sequence = _parse_decision_id(reply.first_decision_id)
+            (stream, sequence), blend_id = _parse_decision_id(reply.first_decision_id), get_blend_id(reply.blend_digest)
+            unfamiliar_indices, exploration_indices = set(reply.unfamiliar_indices), set(reply.exploration_indices)
             self._rows += [
                 (
                     stream, sequence + offset, reply.table_version, 0, 0, BATCH_REGION, query_index + offset,
-                    get_index(model, NO_MODEL_INDEX), NO_MODEL_INDEX, *request,
+                    get_index(model, NO_MODEL_INDEX), blend_id, offset in unfamiliar_indices,
+                    offset in exploration_indices, NO_MODEL_INDEX, 0, *request,
                 )
                 for offset, model in enumerate(models)
             ]  # fmt: skip
         else:
-            self.latest_decision_id = reply.decision_id
+            self.latest_decision = reply.decision_id, query_index
             fallback_index = get_index(reply.fallback_models[0]) if reply.fallback_models else NO_MODEL_INDEX
+            failed_models = getattr(reply, "failed_models", ())
+            failed_mask = sum(1 << get_index(model) for model in failed_models) if failed_models else 0
             self._rows.append(
                 (
                     *_parse_decision_id(reply.decision_id), reply.table_version, reply.expected_quality,
                     reply.expected_cost, reply.region, query_index, get_index(reply.model, NO_MODEL_INDEX),
-                    fallback_index, *request,
+                    get_blend_id(reply.blend_digest), reply.is_unfamiliar, reply.is_exploration, fallback_index,
+                    failed_mask, *request,
                 )
             )  # fmt: skip
         if end_time > self._flush_time + _FLUSH_INTERVAL_SECONDS:

@@ -2,14 +2,15 @@
 
 Usage: python -m tests.faults.deployment --cluster-file FILE --history-directory DIR COMMAND ...
 
-FILE has the keys `admin_credentials` and `routers` of cluster.json. The federation must have no firms, the models
-a, b and c, and the embedding space of `provider.create_embedding_space`. `rounds`, `routing` and `clients` run until
-SIGTERM; stop `rounds` last. docs/guarantees.md has the procedure.
+FILE has the keys `admin_credentials` and `routers` of cluster.json; node_requests.py has a node's further keys. The
+federation must have no firms, the models a, b and c, and the embedding space of `provider.create_embedding_space`.
+`rounds`, `routing` and `clients` run until SIGTERM; stop `rounds` last. docs/guarantees.md has the procedure.
 """
 
 import argparse
 import itertools
 import json
+import random
 import secrets
 import signal
 import ssl
@@ -23,10 +24,14 @@ import numpy as np
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.firms import ALL_MODELS, ClientFirm, create_queries, wait_for_uploads
 from tests.faults.history import HistoryWriter, load_history
+from tests.faults.node_files import save_query_blend
 from tests.faults.node_state import record_node_state
 from tests.faults.provider import create_embedding_space
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.faults.workload import MARKER, RECOVERY_TIMEOUT_SECONDS, Workload
+
+# Per attempt of the last client of a machine.
+_ERASURE_PROBABILITY = 0.02
 
 
 def wait_for_sigterm():
@@ -83,6 +88,8 @@ def run_clients(arguments, nodes, admin_credentials):
 
     def run_client(firm):
         while not stop_event.wait(0.3):
+            if firm is firms[-1] and firm.success_count and random.random() < _ERASURE_PROBABILITY:
+                firm.request_erasure()
             firm.upload_log()
         firm.record_state()
 
@@ -94,6 +101,12 @@ def run_clients(arguments, nodes, admin_credentials):
         finally:
             stop_event.set()
         list(results)
+
+
+def write_blend(arguments, nodes, admin_credentials):
+    """Write the blend of every node that has a `blend_path`. Do this on its machine and on that of `rounds`."""
+    for path in {node["blend_path"] for node in nodes if "blend_path" in node}:
+        save_query_blend(create_queries(arguments.dimension), create_embedding_space(arguments.dimension), path)
 
 
 def read_node_state(arguments, nodes, admin_credentials):
@@ -114,6 +127,7 @@ def main():
         subparser.set_defaults(function=function)
         return subparser.add_argument
 
+    add_command("blend", write_blend)
     add_argument = add_command("rounds", run_rounds)
     add_argument("--seed", type=int, default=0)
     add_argument("--remote-firms", nargs="+", default=[], help="their uploads pass through this machine")

@@ -18,10 +18,11 @@ import pyarrow.parquet as pq
 
 from fedrouter.client.checkpoint import get_checkpoint_path
 from fedrouter.errors import FedRouterError
+from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.policy.reference import quantize_embeddings
 from fedrouter.transport import CoordinatorConnection
-from tests.faults.history import Anomaly, ClientRun, ClientState, LedgerReset
+from tests.faults.history import Anomaly, ClientRun, ClientState, LedgerErasure, LedgerReset
 from tests.faults.routing_load import PROCESS_TABLE_LOCK
 from tests.support.cluster import wait_until
 from tests.support.samples import create_summary
@@ -29,8 +30,15 @@ from tests.support.samples import create_summary
 BASE_MODELS, EXTRA_MODEL = ("a", "b", "c"), "d"
 ALL_MODELS = (*BASE_MODELS, EXTRA_MODEL)
 QUERY_COUNT = 1024
+# Each of these matters has one of the last coordinates of the embeddings and one model to itself.
+MATTER_COUNT = len(BASE_MODELS)
+# The qualities in a client's log are multiples of this, except in the rows of a matter.
+QUALITY_STEP = 1 / 16
+_MATTER_ROW_FRACTION = 0.005
+_RESET_ROW_COUNT = 300
 # The only refusals that a valid upload may get.
 _EXPECTED_REFUSAL_CODES = ("round_closed", "upload_conflict")
+_EXPECTED_ERROR_CODES = {"upload": "round_closed", "erase": "not_found"}
 _FORK_SERVER = multiprocessing.get_context("forkserver")
 _FORK_SERVER.set_forkserver_preload(
     ["fedrouter.cli.main", "fedrouter.cli.client", "fedrouter.client.uploader", __name__]
@@ -90,6 +98,22 @@ def create_log_rows(row_count, dimension, marker, rng):
     )
 
 
+def add_matters(rows, rng):
+    """Assign a few of `rows` to matters, and mark them so that any sum that holds one of them shows it."""
+    embeddings, model_indices = np.stack(rows["embedding"].to_numpy()), np.searchsorted(BASE_MODELS, rows["model"])
+    has_matter = rng.random(len(rows)) < _MATTER_ROW_FRACTION
+    # The oldest rows of a large batch are the first to be released, so an erasure has something to take out.
+    for matter in range(MATTER_COUNT) if len(rows) >= _RESET_ROW_COUNT else ():
+        has_matter[np.flatnonzero(model_indices == matter)[:2]] = True
+    embeddings[:, -MATTER_COUNT:] = np.eye(MATTER_COUNT)[model_indices] * has_matter[:, None]
+    columns = {name: rows[name] for name in rows.column_names} | {
+        "embedding": pa.FixedSizeListArray.from_arrays(embeddings.ravel(), embeddings.shape[1]),
+        "quality": QUALITY_STEP * (np.round(rows["quality"].to_numpy() / QUALITY_STEP) + has_matter / 32),
+        "matter": np.where(has_matter, np.char.add("matter-", model_indices.astype(str)), "other"),
+    }
+    return pa.table(columns)
+
+
 def create_queries(dimension):
     """Return the routing queries. None is near a rounding boundary, so normalizing it changes no decision."""
     rng = np.random.default_rng(1)
@@ -141,14 +165,16 @@ class ClientFirm:
         self._rng = np.random.default_rng(seed)
         self._log_path = path = directory / "log.parquet"
         self._log_arguments = (path, "--log-config", directory / "log.toml")
-        self._rows = pq.read_table(path) if path.exists() else create_log_rows(1000, dimension, marker, self._rng)
+        self._rows = pq.read_table(path) if path.exists() else self._create_rows(1000)
+        self._erased_matters_path = directory / "erased-matters.json"
+        self._pending_matter = None
         directory.mkdir(exist_ok=True)
         credentials.save(directory / "credentials.json")
         (directory / "log.toml").write_text(f'embedding_space = "{embedding_space.name}"')
 
     def append_rows(self, row_count):
         """Add `row_count` new queries, and as many repeats of earlier rows, which must not count as queries."""
-        rows = create_log_rows(row_count, self._dimension, self._marker, self._rng)
+        rows = self._create_rows(row_count)
         repeats = self._rows.take(self._rng.integers(len(self._rows), size=row_count))
         self._rows, temporary_path = pa.concat_tables([self._rows, rows, repeats]), self._log_path.with_suffix(".tmp")
         pq.write_table(self._rows, temporary_path, compression="none", use_dictionary=False)
@@ -156,23 +182,27 @@ class ClientFirm:
 
     def upload_log(self):
         with self.lock:
+            if self._pending_matter is not None and not self._erase_pending_matter():
+                return
             self.append_rows(random.choice([1, 3, 10, 30]))
-            start_time, is_excused = time.monotonic(), self.may_be_refused
-            query_count = len(self._rows["query_id"].unique())
-            self._writer.record_event(ClientRun(firm_id=self.name, query_count=query_count, start_time=start_time))
-            exit_status, error_code, output = self._run_command("upload", *self._log_arguments)
-            if error_code == "ledger_unconfirmed" and self.may_be_unconfirmed and not self.may_be_refused:
-                exit_status, error_code, output = self._run_command("confirm-ledger")
-                exit_status = exit_status or 75
-            self.error_code = error_code
+            start_time, query_count = time.monotonic(), len(self._rows["query_id"].unique())
+            fields = {"query_count": query_count, "erased_matters": self._read_erased_matters()}
+            self._writer.record_event(ClientRun(firm_id=self.name, **fields, start_time=start_time))
+            exit_status, _ = self._run_attempt("upload", *self._log_arguments)
             self.postponed_count = self.postponed_count + 1 if exit_status == 75 else 0
             if exit_status == 0:
                 self.success_count += 1
                 self.upload_seconds = min(self.upload_seconds, time.monotonic() - start_time)
-            is_expected = exit_status in (0, 75, -9) or error_code == "round_closed" or "No space left" in output
-            if not (is_expected or is_excused or self.may_be_refused) or "Traceback" in output:
-                description = f"{self.name} ended with exit_status={exit_status}: {output[-600:]}"
-                self._writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
+
+    def request_erasure(self):
+        """Make the next attempts erase one more matter before they upload. With none left, the last is repeated."""
+        self._pending_matter = min(len(self._read_erased_matters()), MATTER_COUNT - 1)
+
+    def erase_matter(self):
+        """Erase one more matter without an upload, and return whether that succeeded."""
+        with self.lock:
+            self.request_erasure()
+            return self._erase_pending_matter()
 
     def record_state(self):
         digests = tuple(compute_digest(path.read_bytes()) for path in self.state_directory.glob("uploads/*.summary"))
@@ -185,9 +215,43 @@ class ClientFirm:
             # An attempt with an unknown outcome may have reset the ledger too.
             self._writer.record_event(LedgerReset(firm_id=self.name, end_time=time.monotonic()))
             is_reset = self._run_command("reset-ledger", *self._log_arguments, "--force")[0] == 0
+            # The lost ledger took its erasures along.
+            self._erased_matters_path.unlink(missing_ok=True)
+            self._pending_matter = None
             if is_reset:
-                self.append_rows(300)
+                self.append_rows(_RESET_ROW_COUNT)
             return is_reset
+
+    def _create_rows(self, row_count):
+        return add_matters(create_log_rows(row_count, self._dimension, self._marker, self._rng), self._rng)
+
+    def _read_erased_matters(self):
+        return tuple(json.loads(path.read_text())) if (path := self._erased_matters_path).exists() else ()
+
+    def _erase_pending_matter(self):
+        """If the ledger has read no row of the matter, the erasure holds all the same."""
+        self._writer.record_event(LedgerErasure(firm_id=self.name, start_time=time.monotonic()))
+        matter = self._pending_matter
+        exit_status, error_code = self._run_attempt("erase", "--matter", f"matter-{matter}")
+        if exit_status == 0 or error_code == "not_found":
+            matters = sorted({*self._read_erased_matters(), matter})
+            write_file_atomically(self._erased_matters_path, json.dumps(matters).encode())
+            self._pending_matter = None
+        return self._pending_matter is None
+
+    def _run_attempt(self, command, *options):
+        """Return the exit status and the error code, and record an unexpected failure."""
+        is_excused = self.may_be_refused
+        exit_status, error_code, output = self._run_command(command, *options)
+        if error_code == "ledger_unconfirmed" and self.may_be_unconfirmed and not self.may_be_refused:
+            exit_status, error_code, output = self._run_command("confirm-ledger")
+            exit_status = exit_status or 75
+        self.error_code = error_code
+        is_expected = exit_status in (0, 75, -9) or error_code == _EXPECTED_ERROR_CODES[command]
+        if not (is_expected or "No space left" in output or is_excused or self.may_be_refused) or "Traceback" in output:
+            description = f"{self.name} ended {command} with exit_status={exit_status}: {output[-600:]}"
+            self._writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
+        return exit_status, error_code
 
     def _run_command(self, command, *options):
         arguments = ["client", command, *options]

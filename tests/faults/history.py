@@ -25,6 +25,8 @@ STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.
 BATCH_REGION, GATEWAY_REGION = -2, -3
 NO_MODEL_INDEX = 255
+# The `query_index` of an audit record whose query is the zero vector, and of one with a query that nobody sent.
+ERASED_QUERY_INDEX, UNKNOWN_QUERY_INDEX = 0xFFFE, 0xFFFF
 # The parameters of a request. Every table of the workloads has an eligible model for each entry.
 ROUTE_OPTIONS = (
     {"cost_weight": 0.0},
@@ -42,14 +44,19 @@ _DECISION_FIELDS = [
     ("region", "i4"),
     ("query_index", "u2"),
     ("model_index", "u1"),
+    ("blend_id", "u4"),
+    ("is_unfamiliar", "?"),
+    ("is_exploration", "?"),
 ]
 # One audit record. `stream` and `sequence` are the parts of the decision ID. `model_index` indexes `Setup.models`.
 AUDIT_DTYPE = np.dtype(_DECISION_FIELDS)
 # One routing request, with its HTTP status, its index into ROUTE_OPTIONS and the index of its first fallback model.
+# Bit i of `failed_mask` is set if a gateway lists model i under `failed_models`.
 DECISION_DTYPE = np.dtype(
     [
         *_DECISION_FIELDS,
         ("fallback_index", "u1"),
+        ("failed_mask", "u1"),
         ("option_index", "u1"),
         ("status", "u2"),
         ("start_time", "f8"),
@@ -67,6 +74,11 @@ def hash_stream_id(stream_id):
     return zlib.crc32(stream_id[:12].encode()) << 32 | zlib.crc32(stream_id[12:].encode())
 
 
+def get_blend_id(blend_digest):
+    """Return the `blend_id` of a record, which is 0 without a blend."""
+    return int(blend_digest[:8], 16) if blend_digest else 0
+
+
 class Event(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     start_time: float = 0.0
     end_time: float = 0.0
@@ -80,16 +92,31 @@ class Setup(Event):
     sample_weights: dict[str, int]
     marker: str = ""
     failover_nodes: tuple[str, ...] = ()
+    exploration_rates: dict[str, float] = {}
 
 
 class Upload(Event):
-    """One HTTP request. With neither `receipt` nor `refusal_code`, its outcome is unknown."""
+    """One HTTP request. With neither `receipt` nor `refusal_code`, its outcome is unknown.
+
+    A partition held it for `delay_seconds` before `start_time`.
+    """
 
     firm_id: str
     round_id: int
     digest: str
     receipt: Receipt | None = None
     refusal_code: str | None = None
+    delay_seconds: float = 0.0
+
+    @property
+    def send_time(self):
+        return self.start_time - self.delay_seconds
+
+
+class PoolChange(Event):
+    """A request to add or retire the model that the operator changes, which no coordinator has refused."""
+
+    is_addition: bool
 
 
 class ManifestEntry(msgspec.Struct, frozen=True):
@@ -132,10 +159,20 @@ class LatestVersionRead(Event):
 
 
 class ClientRun(Event):
-    """The start of one `fedrouter client upload`, over a log of `query_count` distinct queries that only grows."""
+    """The start of one `fedrouter client upload`, over a log of `query_count` distinct queries that only grows.
+
+    `erased_matters` are the indices of the matters whose `client erase` has succeeded since the last reset.
+    """
 
     firm_id: str
     query_count: int
+    erased_matters: tuple[int, ...] = ()
+
+
+class LedgerErasure(Event):
+    """The start of one `fedrouter client erase` on a firm's ledger, whatever its outcome."""
+
+    firm_id: str
 
 
 class ClientState(Event):
@@ -150,6 +187,45 @@ class Feedback(Event):
 
     node_name: str
     decision_id: str
+    query_index: int = 0
+
+
+class Completion(Event):
+    """What the caller of a gateway got with status 200. `model` and `failed_models` are those of `fedrouter`.
+
+    `ending` is "done" for a whole reply, "error" for an error event, "none" for a whole HTTP reply with neither, and
+    "closed" if the connection failed inside the reply. Except for "closed", only the first of equal events is recorded.
+    """
+
+    node_name: str
+    query_index: int
+    model: str
+    contents: tuple[str, ...]
+    ending: Literal["done", "error", "none", "closed"]
+    failed_models: tuple[str, ...] = ()
+    has_equal_headers: bool = True
+
+
+class BlendChange(Event):
+    """A node may use the blend with this content from `start_time` on, and no earlier one after `end_time`."""
+
+    node_name: str
+    digest: str
+
+
+class ModelBlock(Event):
+    """`router block` and then `router unblock`. Each of them took at most `command_seconds`."""
+
+    node_name: str
+    model: str
+    command_seconds: float
+
+
+class NodeErasure(Event):
+    """A `client erase` that succeeded on all data directories of a node."""
+
+    node_name: str
+    query_indices: tuple[int, ...]
 
 
 class AuditGap(msgspec.Struct, frozen=True):
@@ -160,12 +236,13 @@ class AuditGap(msgspec.Struct, frozen=True):
 
 
 class NodeState(Event):
-    """One data directory of a node after the run: the outcome of `audit replay`, and the rows of its feedback log."""
+    """One data directory of a node after the run: the outcome of `audit replay`, its feedback and its blends."""
 
     node_name: str
     replay_errors: tuple[str, ...] = ()
     gaps: tuple[AuditGap, ...] = ()
     feedback_ids: tuple[str, ...] = ()
+    blended_query_indices: tuple[int, ...] = ()
 
 
 class LedgerReset(Event):
@@ -191,12 +268,13 @@ class Anomaly(Event):
 
 
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
-EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState
+EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState | PoolChange | LedgerErasure | Completion
+EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure
 
 
 @dataclass
 class History:
-    """`contents` maps a SHA-256 digest to the bytes of an upload or a table.
+    """`contents` maps a SHA-256 digest to the bytes of an upload, a table or a blend.
 
     `decisions` and `audit_records` map a name to an array of DECISION_DTYPE and AUDIT_DTYPE.
     """

@@ -13,6 +13,10 @@ from tests.faults.history import Fault
 from tests.faults.processes import ProcessControl, limit_file_size
 from tests.faults.recording_proxy import LinkFault
 
+# These apply to routing nodes and to clients.
+FIRM_FAULT_KINDS = ("kill", "pause", "partition", "full_disk", "old_disk", "empty_disk", "power_loss", "clock_step")
+CLOCK_OFFSETS_SECONDS = (-2 * 86400, -30, 30, 2 * 86400)
+
 
 class FaultInjector:
     """Injects one fault at a time. Several injectors run at once, so faults on different roles overlap.
@@ -36,10 +40,16 @@ class FaultInjector:
     def inject_fault(self, role, kind, node_name=None):
         names, seconds = [node_name] if node_name else self.choose_names(role), self.choose_duration(role)
         time.sleep(self.rng.uniform(0, 1))
-        start_time = time.monotonic()
-        print(f"{start_time:.3f} {time.strftime('%T')} {role}:{kind} {names} for {seconds} s", flush=True)
-        try:
+        print(f"{time.monotonic():.3f} {time.strftime('%T')} {role}:{kind} {names} for {seconds} s", flush=True)
+        with self.record_fault(role, kind, names):
             getattr(self, f"inject_{kind}")(names, seconds)
+
+    @contextlib.contextmanager
+    def record_fault(self, role, kind, names):
+        """The fault lasts from the start of the block until the recovery after it."""
+        start_time = time.monotonic()
+        try:
+            yield
             self.wait_until_recovered(names)
         finally:
             times = {"start_time": start_time, "end_time": time.monotonic()}

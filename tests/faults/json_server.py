@@ -1,6 +1,8 @@
 """A threaded HTTP server for a function from JSON to JSON."""
 
 import contextlib
+import inspect
+import itertools
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import msgspec
@@ -25,7 +27,10 @@ class ThreadedServer(ThreadingHTTPServer):
 
 
 def create_json_server(host, port, handle_request):
-    """`handle_request(path, fields)` returns the status and the reply of a POST. Every GET gets 200."""
+    """`handle_request(path, fields)` returns the status and the reply of a POST. Every GET gets 200.
+
+    A reply that is a generator yields the parts of an event stream. If it raises OSError, the connection is closed.
+    """
 
     class Handler(QuietHandler):
         def do_GET(self):
@@ -36,7 +41,14 @@ def create_json_server(host, port, handle_request):
             if len(body := self.rfile.read(size)) == size:
                 self.send_reply(*handle_request(self.path, msgspec.json.decode(body)))
 
+        def send_stream(self, parts):
+            self.wfile.write(b"HTTP/1.1 200 -\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n")
+            for part in itertools.chain(parts, [b""]):
+                self.wfile.write(b"%x\r\n%b\r\n" % (len(part), part))
+
         def send_reply(self, status, reply):
+            if inspect.isgenerator(reply):
+                return self.send_stream(reply)
             body = msgspec.json.encode(reply)
             head = f"HTTP/1.1 {status} -\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
             self.wfile.write(head.encode() + body)

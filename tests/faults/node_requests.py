@@ -1,6 +1,7 @@
 """The HTTP requests that each kind of node takes. A node is an entry of `routers` in cluster.json.
 
 Its optional key `kind` is "server" (the default), "gateway" or "application", which hosts an in-process `Router`.
+The optional keys `exploration_rate` and `blend_path` state the options that the node runs with.
 """
 
 import base64
@@ -13,6 +14,7 @@ import httpx
 import msgspec
 import numpy as np
 
+from tests.faults.completions import is_streamed, parse_completion
 from tests.faults.decision_file import Reply
 from tests.faults.history import ROUTE_OPTIONS
 
@@ -30,14 +32,7 @@ class Request(NamedTuple):
     content: bytes
 
 
-class _Completion(msgspec.Struct):
-    """`model` is the name that the upstream received."""
-
-    model: str
-    fedrouter: Reply
-
-
-_decode_decision, _decode_completion = msgspec.json.Decoder(Reply).decode, msgspec.json.Decoder(_Completion).decode
+_decode_decision = msgspec.json.Decoder(Reply).decode
 
 
 def get_node_kind(node):
@@ -52,18 +47,15 @@ def create_tls_context(ca_certificate):
 
 
 def decode_reply(node, body):
-    if get_node_kind(node) != "gateway":
-        return _decode_decision(body)
-    completion = _decode_completion(body)
-    assert completion.model == completion.fedrouter.model, f"the gateway called another model: {completion}"
-    return completion.fedrouter
+    return parse_completion(body)[0] if get_node_kind(node) == "gateway" else _decode_decision(body)
 
 
 def create_query(node, queries, query_index, options, marker=""):
     """Return the path and the JSON fields of a request for one decision."""
     if get_node_kind(node) == "gateway":
         messages = [{"role": "user", "content": f"{marker} {query_index}"}]
-        return "/v1/chat/completions", {"model": "auto", "messages": messages, "fedrouter": options}
+        fields = {"model": "auto", "messages": messages, "stream": is_streamed(query_index), "fedrouter": options}
+        return "/v1/chat/completions", fields
     query = queries[query_index]
     return "/v1/route", {
         "embedding": base64.b64encode(query).decode() if query_index % 16 else query.tolist()

@@ -1,50 +1,67 @@
-"""Reads what a stopped routing node has left in its data directories: the audit log and the feedback log."""
+"""Reads what a stopped routing node has left in its data directories: the audit log, feedback and blends."""
 
 import contextlib
 import json
-from functools import cache
+from functools import cache, partial
 from io import FileIO
 
 import numpy as np
 
 from fedrouter.errors import FedRouterError, NotFoundError
-from fedrouter.policy.kernels import NO_MODEL
+from fedrouter.policy.blend import apply_blend, load_blend
+from fedrouter.policy.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
 from fedrouter.policy.reference import quantize_embeddings
 from fedrouter.policy.table import RoutingTable
-from fedrouter.router.audit.reader import get_queries, read_records
+from fedrouter.router.audit.reader import find_erased_records, get_queries, read_records
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments, read_header
+from fedrouter.router.table_loader import ErasedBlendError
 from tests.faults.decision_checks import decode_tables
-from tests.faults.history import AUDIT_DTYPE, AuditGap, NodeState, hash_stream_id
+from tests.faults.history import (
+    AUDIT_DTYPE,
+    ERASED_QUERY_INDEX,
+    UNKNOWN_QUERY_INDEX,
+    AuditGap,
+    NodeState,
+    get_blend_id,
+    hash_stream_id,
+)
 
 # The leading 8 quantized values identify one of the workload's queries.
 _FINGERPRINT_SIZE = 8
-_UNKNOWN_QUERY_INDEX = 0xFFFF
 
 
 def record_node_state(node_name, data_directories, history, writer):
     """`data_directories` includes those that a fault took from the node. `history` has the tables and the queries."""
-    tables = decode_tables(history)
+    tables, find_queries = decode_tables(history), _create_query_finder(history.queries)
 
     @cache
-    def load_table(version, blend_digest):
+    def load_table(directory, version, blend_digest):
         if version not in tables:
             raise NotFoundError(f"no coordinator has returned table version={version}")
-        return RoutingTable(tables[version][0])
+        if not blend_digest:
+            return RoutingTable(tables[version][0])
+        if (path := directory / "blends" / f"{blend_digest}.blend").exists() and not path.stat().st_size:
+            raise ErasedBlendError(f"{path} is empty")
+        return RoutingTable(apply_blend(tables[version][0], load_blend(path)))
 
     for index, directory in enumerate(data_directories):
-        report = replay_log(directory, load_table)
+        report = replay_log(directory, partial(load_table, directory))
         errors = () if report.is_verified else (*report.errors, *report.failed_decision_ids, "the replay failed")
-        gaps = (
-            AuditGap(hash_stream_id(gap.stream_id), gap.first_sequence, gap.count, gap.cause) for gap in report.gaps
+        # An erasure leaves every record in place, so its gaps explain no missing one.
+        gaps = tuple(
+            AuditGap(hash_stream_id(gap.stream_id), gap.first_sequence, gap.count, gap.cause)
+            for gap in report.gaps
+            if gap.cause != "erased"
         )
         lines = (line for path in directory.glob("feedback/*.jsonl") for line in path.read_bytes().split(b"\n")[:-1])
-        feedback_ids = tuple(json.loads(line)["query_id"] for line in lines)
-        writer.record_event(
-            NodeState(node_name=node_name, replay_errors=errors, gaps=tuple(gaps), feedback_ids=feedback_ids)
-        )
+        feedback_ids = tuple(json.loads(line)["query_id"] for line in lines if line.strip())
+        blends = [load_blend(path) for path in directory.glob("blends/*.blend") if path.stat().st_size]
+        blended_indices = {int(index) for blend in blends for index in find_queries(blend.queries)}
+        contents = {"feedback_ids": feedback_ids, "blended_query_indices": tuple(sorted(blended_indices))}
+        writer.record_event(NodeState(node_name=node_name, replay_errors=errors, gaps=gaps, **contents))
         with (writer.directory / "audit_records" / f"{node_name}.{index}").open("wb") as file:
-            for records in _read_audit_log(directory, history.queries):
+            for records in _read_audit_log(directory, find_queries):
                 records.tofile(file)
 
 
@@ -52,22 +69,34 @@ def _compute_fingerprints(quantized_queries):
     return np.ascontiguousarray(quantized_queries[:, :_FINGERPRINT_SIZE], np.int8).view("u8")[:, 0]
 
 
-def _read_audit_log(directory, queries):
-    """Yield the intact records of each segment. Every pool of the workloads is a prefix of `Setup.models`."""
+def _create_query_finder(queries):
+    """Return a function from quantized queries to their indices in `queries`."""
     fingerprints, query_indices = np.unique(_compute_fingerprints(quantize_embeddings(queries)), return_index=True)
+
+    def find_queries(quantized_queries):
+        stored_fingerprints = _compute_fingerprints(quantized_queries)
+        positions = np.searchsorted(fingerprints, stored_fingerprints) % len(fingerprints)
+        return np.where(fingerprints[positions] == stored_fingerprints, query_indices[positions], UNKNOWN_QUERY_INDEX)
+
+    return find_queries
+
+
+def _read_audit_log(directory, find_queries):
+    """Yield the intact records of each segment. Every pool of the workloads is a prefix of `Setup.models`."""
     for segment in list_segments(directory):
         path = segment.get_path(directory)
         # The replay has reported a damaged header.
         with contextlib.suppress(FedRouterError), FileIO(path) as file:
             header = read_header(file)
             stored, is_intact = read_records(file, header, 0, path.stat().st_size // header.dimension)
-            stored_fingerprints = _compute_fingerprints(get_queries(stored, _FINGERPRINT_SIZE))
-            positions = np.searchsorted(fingerprints, stored_fingerprints) % len(fingerprints)
-            is_known = fingerprints[positions] == stored_fingerprints
             records, decisions = np.empty(len(stored), AUDIT_DTYPE), stored["decision"]
             records["stream"], records["table_version"] = hash_stream_id(segment.stream_id), header.table_version
             records["sequence"] = segment.first_sequence + np.arange(len(stored))
-            records["query_index"] = np.where(is_known, query_indices[positions], _UNKNOWN_QUERY_INDEX)
+            records["query_index"] = find_queries(get_queries(stored, _FINGERPRINT_SIZE))
+            records["query_index"][find_erased_records(stored, header.dimension)] = ERASED_QUERY_INDEX
+            records["blend_id"] = get_blend_id(header.blend_digest)
+            records["is_unfamiliar"] = decisions["flags"] & FLAG_UNFAMILIAR
+            records["is_exploration"] = decisions["flags"] & FLAG_EXPLORED
             records["model_index"], records["region"] = decisions["ranking"] & NO_MODEL, decisions["region"]
             records["expected_quality"], records["expected_cost"] = decisions["quality"], decisions["cost"]
             yield records[is_intact]

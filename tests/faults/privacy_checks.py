@@ -1,7 +1,7 @@
 """Checks of P5 on the bytes that real clients sent, acknowledged or not.
 
 In the workload's logs each query has one model and rows are only appended, so the totals of an upload count the
-queries that it covers.
+queries that it covers. Only an erasure lowers them.
 """
 
 import bisect
@@ -12,7 +12,7 @@ from collections import Counter
 import numpy as np
 import safetensors.numpy
 
-from tests.faults.history import ClientRun, ClientState, LedgerReset, TableRead, Upload
+from tests.faults.history import ClientRun, ClientState, LedgerErasure, LedgerReset, TableRead, Upload
 from tests.faults.timeline import group_by
 
 _CONTAINER_PREFIX_SIZE = 10
@@ -20,18 +20,19 @@ _CONTAINER_PREFIX_SIZE = 10
 _BASE_MODEL_COUNT = 3
 
 
-def get_client_uploads(history):
-    """Return {firm ID: [(first Upload of each content, its arrays)]} for the firms that run the real client.
+def read_arrays(history, digest):
+    """Read an upload without `Summary.from_bytes`, so that its validation is not taken on trust."""
+    return safetensors.numpy.load(history.contents[digest][_CONTAINER_PREFIX_SIZE:])
 
-    The arrays are read without `Summary.from_bytes`, so that its validation is not taken on trust.
-    """
+
+def get_client_uploads(history):
+    """Return {firm ID: [(first Upload of each content, its arrays)]} for the firms that run the real client."""
     firm_ids = {run.firm_id for run in history.get_events(ClientRun)}
     uploads = sorted(history.get_events(Upload), key=lambda upload: upload.start_time)
     uploads_by_firm = {}
     for (firm_id, digest), repeats in group_by(uploads, "firm_id", "digest").items():
         if firm_id in firm_ids:
-            arrays = safetensors.numpy.load(history.contents[digest][_CONTAINER_PREFIX_SIZE:])
-            uploads_by_firm.setdefault(firm_id, []).append((repeats[0], arrays))
+            uploads_by_firm.setdefault(firm_id, []).append((repeats[0], read_arrays(history, digest)))
     return uploads_by_firm
 
 
@@ -44,22 +45,29 @@ def check_uploads_meet_the_floors(history):
 
 
 def check_upload_differences_meet_the_floors(history):
-    """Subtracting two uploads of one ledger isolates no small set, and a reset ledger releases no row again."""
+    """Subtracting two uploads of one ledger isolates no small set, and a reset ledger releases no row again.
+
+    Across an erasure, some groups leave and others arrive, so the totals may differ by any number.
+    """
+    erasures_by_firm = group_by(history.get_events(LedgerErasure), "firm_id")
     resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
     runs_by_firm = group_by(history.get_events(ClientRun), "firm_id")
     for firm_id, uploads in get_client_uploads(history).items():
         reset_times = sorted(reset.end_time for reset in resets_by_firm.get(firm_id, ()))
-        sizes_by_ledger, counts_by_ledger = {}, {}
+        erasure_times = sorted(erasure.start_time for erasure in erasures_by_firm.get(firm_id, ()))
+        max_sizes_by_ledger, sizes_by_period, counts_by_period = {}, {}, {}
         for upload, arrays in uploads:
-            ledger_index = bisect.bisect(reset_times, upload.start_time)
-            sizes_by_ledger.setdefault(ledger_index, set()).add(int(arrays["sizes"].sum()))
+            ledger_index, size = bisect.bisect(reset_times, upload.send_time), int(arrays["sizes"].sum())
+            period = ledger_index, bisect.bisect(erasure_times, upload.send_time)
+            max_sizes_by_ledger[ledger_index] = max(size, max_sizes_by_ledger.get(ledger_index, 0))
+            sizes_by_period.setdefault(period, set()).add(size)
             for model_index, count in enumerate(arrays["counts"].sum(axis=0)[:_BASE_MODEL_COUNT].tolist()):
-                counts_by_ledger.setdefault((ledger_index, model_index), set()).add(count)
-        for name, totals_by_ledger, floor in (("queries", sizes_by_ledger, 20), ("evaluations", counts_by_ledger, 5)):
-            for totals in totals_by_ledger.values():
+                counts_by_period.setdefault((period, model_index), set()).add(count)
+        for name, totals_by_period, floor in (("queries", sizes_by_period, 20), ("evaluations", counts_by_period, 5)):
+            for totals in totals_by_period.values():
                 if len(totals) > 1 and (difference := np.diff(sorted(totals)).min()) < floor:
                     yield f"two uploads of firm_id={firm_id} differ by {difference} {name}"
-        released_count = sum(map(max, sizes_by_ledger.values()))
+        released_count = sum(max_sizes_by_ledger.values())
         query_count = max(run.query_count for run in runs_by_firm[firm_id])
         if released_count > query_count:
             yield f"the ledgers of firm_id={firm_id} released {released_count} queries of a log with {query_count}"

@@ -4,12 +4,15 @@ Usage: python -m tests.faults.provider QUERIES_FILE PORT GATEWAY_CONFIG_OUTPUT
 """
 
 import base64
+import json
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
 
 from fedrouter.embedders import EmbedderSettings, create_embedder
+from tests.faults.completions import create_answer, get_delay_seconds
 from tests.faults.firms import ALL_MODELS
 from tests.faults.json_server import create_json_server
 
@@ -27,16 +30,17 @@ def create_provider(queries, port, config_path, **node_options):
 
     def handle_request(path, fields):
         if path == "/v1/embeddings":
-            embeddings = (base64.b64encode(queries[int(text.split()[-1])]).decode() for text in fields["input"])
+            query_indices = [int(text.split()[-1]) for text in fields["input"]]
+            time.sleep(get_delay_seconds(query_indices[0]))
+            embeddings = (base64.b64encode(queries[index]).decode() for index in query_indices)
             return 200, {"data": [{"index": index, "embedding": text} for index, text in enumerate(embeddings)]}
-        choice = {"index": 0, "message": {"role": "assistant", "content": ""}, "finish_reason": "stop"}
-        return 200, {"id": "c", "object": "chat.completion", "model": fields["model"], "choices": [choice]}
+        return create_answer(fields["model"], int(fields["messages"][0]["content"].split()[-1]), fields.get("stream"))
 
     server = create_json_server("127.0.0.1", port, handle_request)
     base_url = f'base_url = "http://127.0.0.1:{server.server_port}/v1"'
     lines = [f'embedder = {{model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, {base_url}}}']
     lines += [f"upstreams.{model}.{base_url}" for model in ALL_MODELS]
-    lines += [f'node.{name} = "{value}"' for name, value in node_options.items()]
+    lines += [f"node.{name} = {json.dumps(value)}" for name, value in node_options.items()]
     config_path.write_text("\n".join(lines))
     return server
 

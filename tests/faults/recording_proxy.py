@@ -10,14 +10,16 @@ import httpx
 import msgspec
 
 from fedrouter.errors import RetryLaterError
+from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
 from fedrouter.transport import decode_error_reply
-from tests.faults.history import Anomaly, TableRead, Upload
+from tests.faults.history import Anomaly, PoolChange, TableRead, Upload
 from tests.faults.json_server import QuietHandler, ThreadedServer
 from tests.faults.node_requests import create_tls_context
 
 _UPLOAD_PATH = re.compile(r"/v1/rounds/(\d+)/upload")
+_POOL_CHANGE_PATHS = (ADD_MODEL.path, RETIRE_MODEL.path)
 _HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "content-encoding", "date", "server"}
 _UPSTREAM_TIMEOUT = httpx.Timeout(90, connect=1.5)
 
@@ -36,9 +38,10 @@ class _Handler(QuietHandler):
         self.close_connection = True
         if len(body) < size:
             return
+        receive_time = time.monotonic()
         proxy.wait_while_partitioned()
         headers = {name: value for name, value in self.headers.items() if name.lower() not in _HOP_HEADERS}
-        response = proxy.exchange(self.command, self.path, headers, body)
+        response = proxy.exchange(self.command, self.path, headers, body, receive_time)
         proxy.before_reply(self.path)
         proxy.wait_while_partitioned()
         if response is None or LinkFault.LOSING_REPLIES in proxy.faults:
@@ -83,7 +86,7 @@ class RecordingProxy(ThreadedServer):
         while LinkFault.PARTITIONED in self.faults:
             time.sleep(0.02)
 
-    def exchange(self, method, path, headers, body):
+    def exchange(self, method, path, headers, body, receive_time):
         """Return the coordinator's response, or None if there is none."""
         upload_match, response = _UPLOAD_PATH.fullmatch(path), None
         if self._marker and self._marker in f"{path}{headers}".encode() + body:
@@ -95,7 +98,9 @@ class RecordingProxy(ThreadedServer):
             response = self._client.request(method, path, headers=headers, content=body)
         times = {"start_time": start_time, "end_time": time.monotonic()}
         if upload_match:
-            self._record_upload(int(upload_match[1]), body, response, times)
+            self._record_upload(
+                int(upload_match[1]), body, response, times | {"delay_seconds": start_time - receive_time}
+            )
             with self._lock:
                 self.pending_upload_count -= 1
         elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
@@ -103,6 +108,8 @@ class RecordingProxy(ThreadedServer):
             self._writer.record_event(
                 TableRead(version=version, digest=self._writer.record_content(response.content), **times)
             )
+        elif path.startswith(_POOL_CHANGE_PATHS) and (response is None or not response.is_client_error):
+            self._writer.record_event(PoolChange(is_addition=path.startswith(ADD_MODEL.path), **times))
         if response is not None and response.status_code == 500:
             self._record_anomaly(f"{method} {path} returned http_status=500: {response.text[:200]}")
         return response

@@ -17,6 +17,7 @@ import numpy as np
 import uvloop
 
 from tests.faults.client_load import run_async_client, run_sync_client
+from tests.faults.completions import CompletionRecorder
 from tests.faults.decision_file import DecisionFile
 from tests.faults.history import STATUS_NO_REPLY, Anomaly, Feedback, HistoryWriter
 from tests.faults.node_requests import create_tls_context, decode_reply, encode_requests, get_node_kind
@@ -57,14 +58,25 @@ class _ReplyCollector:
     def __init__(self):
         self.parser = httptools.HttpResponseParser(self)
         self.replies = []
-        self._body = b""
+        self.incomplete_body = b""
 
     def on_body(self, body):
-        self._body += body
+        self.incomplete_body += body
 
     def on_message_complete(self):
-        self.replies.append((time.monotonic(), self.parser.get_status_code(), self._body))
-        self._body = b""
+        self.replies.append((time.monotonic(), self.parser.get_status_code(), self.incomplete_body))
+        self.incomplete_body = b""
+
+
+class _CompletionCollector(_ReplyCollector):
+    """Also keeps the headers, of one reply."""
+
+    def __init__(self):
+        super().__init__()
+        self.headers = {}
+
+    def on_header(self, name, value):
+        self.headers[name.decode().lower()] = value.decode()
 
 
 async def _send_bursts(settings, node, requests, decision_file, stop_event):
@@ -74,10 +86,11 @@ async def _send_bursts(settings, node, requests, decision_file, stop_event):
     requests_per_second *= 1 if is_server else _EMBEDDED_RATE_FRACTION
     burst_size = int(np.clip(requests_per_second / 50, 1, MAX_BURST_SIZE)) if is_server else 1
     singles, batches = requests
-    writer, scheduled_time = None, time.monotonic()
+    writer, scheduled_time, is_gateway = None, time.monotonic(), get_node_kind(node) == "gateway"
+    completion_recorder = CompletionRecorder(settings.history_directory, node["name"], decision_file)
     while not stop_event.is_set():
         burst = random.choices(batches) if batches and random.random() < 0.02 else random.choices(singles, k=burst_size)
-        collector, start_time = _ReplyCollector(), time.monotonic()
+        collector, start_time = _CompletionCollector() if is_gateway else _ReplyCollector(), time.monotonic()
         with contextlib.suppress(OSError):  # The requests without a reply are recorded below.
             async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                 if writer is None:
@@ -93,6 +106,9 @@ async def _send_bursts(settings, node, requests, decision_file, stop_event):
             reply = decode_reply(node, body) if status == 200 else None
             assert reply is None or max(len(reply.models), 1) == row_count, f"expected {row_count} rows: {reply}"
             decision_file.record_reply(start_time, end_time, query_index, option_index, status, reply)
+        if is_gateway and collector.parser.get_status_code() == 200:
+            body = collector.incomplete_body or replies[0][2]
+            completion_recorder.record_reply(burst[0], start_time, collector.headers, body, bool(missing_count))
         has_failed = replies[-1][1] not in (200, 400)
         if writer and (has_failed or random.randrange(BURSTS_PER_CONNECTION) == 0):
             writer.transport.abort()
@@ -111,15 +127,16 @@ def _send_feedback(settings, node, decision_file, stop_event):
     headers = {"authorization": f"Bearer {node['token']}"}
     with httpx.Client(headers=headers, verify=context, trust_env=False) as client:
         while not stop_event.wait(_FEEDBACK_INTERVAL_SECONDS):
-            fields = {"decision_id": decision_file.latest_decision_id, "quality": 0.5, "cost": 0.01}
-            for _ in range(2 if fields["decision_id"] else 0):
+            decision_id, query_index = decision_file.latest_decision or (None, None)
+            fields = {"decision_id": decision_id, "quality": 0.5, "cost": 0.01}
+            for _ in range(2 if decision_id else 0):
                 start_time = time.monotonic()
                 with contextlib.suppress(httpx.RequestError):
                     status = client.post(f"{node['url']}/v1/feedback", json=fields).status_code
                     times = {"start_time": start_time, "end_time": time.monotonic()}
                     if status == 200:
                         writer.record_event(
-                            Feedback(node_name=node["name"], decision_id=fields["decision_id"], **times)
+                            Feedback(node_name=node["name"], decision_id=decision_id, query_index=query_index, **times)
                         )
                     elif status not in (404, 503):
                         writer.record_event(Anomaly(description=f"{node['name']}: feedback got {status=}", **times))

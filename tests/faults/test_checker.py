@@ -1,169 +1,30 @@
 """The checker accepts a valid history, and each check rejects a history that violates its promise."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedrouter.formats.federation import parse_model_pool
-from fedrouter.formats.proofs import Receipt
-from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
-from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.table import RoutingTable
+from fedrouter.formats.signatures import generate_private_key
 from tests.faults.checker import CHECKS, check_activity, check_history
+from tests.faults.completions import create_answer, get_contents, parse_completion
+from tests.faults.example_history import MODELS, STREAM, ExampleHistory, during
 from tests.faults.history import (
-    AUDIT_DTYPE,
     BATCH_REGION,
-    DECISION_DTYPE,
+    ERASED_QUERY_INDEX,
     FAILOVER_CLIENT_PREFIX,
     GATEWAY_REGION,
     ORDERED_CLIENT_PREFIX,
-    ROUTE_OPTIONS,
     Anomaly,
-    AuditGap,
-    ClientRun,
-    ClientState,
-    Fault,
-    Feedback,
-    History,
     LatestVersionRead,
     LedgerReset,
-    ManifestEntry,
     NodeState,
-    RoundRead,
-    Setup,
     StoreRestore,
     TableRead,
-    Upload,
 )
-from tests.support.samples import create_summary, create_table_data
+from tests.support.samples import create_table_data
 
-PRIVATE_KEY = generate_private_key()
-MODELS = ("a", "b", "c")
-NODES = ("node-0", "node-1")
-STREAM = 7
-WEIGHTS = {"large": 60, "small": 40}
 SAFETY_CHECKS = [check for check in CHECKS if check is not check_activity]
-
-
-def during(start_time, end_time=None):
-    return {"start_time": start_time, "end_time": end_time or start_time + 0.5}
-
-
-class ExampleHistory(History):
-    """Rounds 1 and 2 publish versions 10 and 20 at exactly 60% coverage, and round 3 is refused."""
-
-    def __init__(self):
-        super().__init__(queries=np.random.default_rng(0).normal(size=(8, 256)).astype(np.float32))
-        self.events.append(
-            Setup(
-                public_key=derive_public_key(PRIVATE_KEY),
-                models=MODELS,
-                sample_weights=WEIGHTS,
-                marker="MARKER",
-                failover_nodes=NODES,
-            )
-        )
-        self.events.append(ClientRun(firm_id="large", query_count=1000))
-        self.tables, self.next_sequence = {}, 0
-        self.audit_records["node-0"] = np.empty(0, AUDIT_DTYPE)
-        self.uploads = [
-            self.add_upload(1, "large", 1),
-            self.add_upload(2, "large", 11),
-            self.add_upload(3, "small", 21),
-        ]
-        self.add_table(10, 5)
-        self.add_table(20, 15, parent_version=10)
-        self.reads = [self.add_read(upload, 100, is_final=True) for upload in self.uploads]
-        for node_name in (*NODES, FAILOVER_CLIENT_PREFIX, ORDERED_CLIENT_PREFIX):
-            self.add_decision(node_name, 10, 6)
-            self.add_decision(node_name, 20, 16)
-        self.node_state = NodeState(node_name="node-0", feedback_ids=("s-1",))
-        self.events += [self.node_state, Feedback(node_name="node-0", decision_id="s-1")]
-
-    def add_content(self, content):
-        self.contents[compute_digest(content)] = content
-        return compute_digest(content)
-
-    def add_upload(self, round_id, firm_id, time, is_acknowledged=True, refusal_code=None, **arrays):
-        summary = create_summary(firm_id, round_id=round_id, ledger_sequence=round_id)
-        digest = self.add_content(dataclasses.replace(summary, **arrays).to_bytes())
-        receipt = Receipt(round_id, firm_id, digest, WEIGHTS[firm_id]).sign(PRIVATE_KEY) if is_acknowledged else None
-        fields = {"firm_id": firm_id, "round_id": round_id, "receipt": receipt, "refusal_code": refusal_code}
-        self.events.append(Upload(digest=digest, **fields, **during(time)))
-        return self.events[-1]
-
-    def add_table(self, version, time, parent_version=None, seed=0, sample_count=264, cause="round", **fields):
-        data = create_table_data(version, seed=seed + version)
-        parent_digest = decode_table(self.tables[parent_version].to_bytes())[1].digest if parent_version else ""
-        arrays = dataclasses.replace(data.arrays, sample_counts=np.full_like(data.arrays.sample_counts, sample_count))
-        content = TableData(replace(data.header, firm_count=1, parent_digest=parent_digest, **fields), arrays).to_bytes(
-            PRIVATE_KEY
-        )
-        self.tables[version] = RoutingTable.from_bytes(content)
-        digest = self.add_content(content)
-        self.events.append(TableRead(version=version, digest=digest, cause=cause, **during(time)))
-
-    def add_read(self, upload, time, **changes):
-        weight = WEIGHTS[upload.firm_id]
-        read = RoundRead(
-            round_id=upload.round_id,
-            state="published" if weight >= 60 else "refused",
-            registered_weight=100,
-            acknowledged_weight=weight,
-            manifest=(ManifestEntry(upload.firm_id, upload.digest, weight),),
-            table_version=10 * upload.round_id if weight >= 60 else None,
-            **during(time),
-        )
-        self.events.append(replace(read, **changes))
-        return self.events[-1]
-
-    def add_decision(self, node_name, version, time, end_time=None, is_audited=True, **changes):
-        decision = self.tables[version].route(self.queries[3], **ROUTE_OPTIONS[1])
-        self.next_sequence += 1
-        fields = {
-            "stream": STREAM,
-            "sequence": self.next_sequence,
-            "table_version": version,
-            "expected_quality": decision.expected_quality,
-            "expected_cost": decision.expected_cost,
-            "region": decision.region,
-            "query_index": 3,
-            "status": 200,
-            "option_index": 1,
-            "fallback_index": MODELS.index(decision.fallback_models[0]),
-            "model_index": MODELS.index(decision.model),
-            **during(time, end_time),
-            **changes,
-        }
-        record = np.array([tuple(fields[name] for name in DECISION_DTYPE.names)], DECISION_DTYPE)
-        self.decisions[node_name] = np.concatenate([self.decisions.get(node_name, record[:0]), record])
-        if is_audited:
-            audit_record = np.array([tuple(fields[name] for name in AUDIT_DTYPE.names)], AUDIT_DTYPE)
-            self.audit_records["node-0"] = np.concatenate([self.audit_records["node-0"], audit_record])
-
-    def lose_audit_record(self, fault_kind, cause, count=None, name="node-0", time=31):
-        """Add a decision without a record, a fault from time 30 to 32, and a gap that starts at the decision."""
-        self.add_decision(name, 20, time, is_audited=False)
-        self.add_fault("node-0", fault_kind)
-        self.change_event(self.node_state, gaps=(AuditGap(STREAM, self.next_sequence, count, cause),))
-
-    def add_client_state(self, uploads):
-        self.events.append(ClientState(firm_id="large", upload_digests=tuple(upload.digest for upload in uploads)))
-
-    def change_event(self, event, **changes):
-        self.events[self.events.index(event)] = replace(event, **changes)
-
-    def add_fault(self, target, kind="kill"):
-        self.events.append(Fault(kind=kind, role="router", target=target, **during(30, 32)))
-
-    def add_unanswered_upload(self, **arrays):
-        self.add_upload(3, "large", 22, is_acknowledged=False, **arrays)
-
-    def replace_second_table(self, **changes):
-        self.events.remove(self.get_events(TableRead)[1])
-        self.add_table(20, 15, **changes)
 
 
 def add_to_first_entry(array, increment):
@@ -193,6 +54,40 @@ VALID_CHANGES = {
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
     "retired model": lambda h: h.add_table(30, 40, 20, cause="retire c", models=parse_model_pool(("a", "b", "d"))),
     "republished table": lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10"),
+    "pool change during the restore alarm": lambda h: h.add_recovery_with_extra_model(request_time=37),
+    "explorations at the rate": lambda h: (h.add_exploration(49), h.add_exploration(99)),
+    "exploration on a lost and a restored disk": lambda h: (
+        h.add_exploration(49),
+        h.audit_records.update({"node-0": np.tile(h.audit_records["node-0"], 2)}),
+    ),
+    "either blend during a restart": lambda h: (
+        h.add_blend(30),
+        h.add_blend(40, 0.1),
+        h.add_blended_decision(40.2),
+        h.add_blended_decision(40.2, 0.1),
+    ),
+    "blended reply to a client": lambda h: (
+        h.add_blend(30),
+        h.add_blended_decision(35),
+        h.add_blended_decision(35, node_name=FAILOVER_CLIENT_PREFIX),
+    ),
+    "blocked model": lambda h: (h.block_best_model(), h.add_decision_without_best_model(50)),
+    "either model during the block command": lambda h: (
+        h.block_best_model(),
+        h.add_decision("node-0", 20, 40.2),
+        h.add_decision_without_best_model(40.2),
+    ),
+    "fallback of a gateway": lambda h: h.add_decision_without_best_model(
+        50, failed_mask=1 << MODELS.index(h.get_ranking()[0])
+    ),
+    "whole and interrupted answers": lambda h: (
+        h.add_completion(0, "done"),
+        h.add_completion(1, "done", failed_models=("a",)),
+        h.add_completion(7, "error"),
+    ),
+    "stream closed by a kill": lambda h: (h.add_fault("node-0"), h.add_completion(1, "closed", contents=("b 1 0",))),
+    "erased query": lambda h: (h.erase_node_query(40), h.add_decision("node-0", 20, 50)),
+    "upload without the erased matter": lambda h: h.add_upload_after_erasure(),
     "upload lost by a restore": lambda h: (
         h.add_upload(4, "small", 41),
         h.events.append(StoreRestore(**during(40, 45))),
@@ -254,6 +149,9 @@ VIOLATIONS = {
     "check_only_pool_changes_alter_the_pool": [
         lambda h: h.add_table(30, 40, 20, cause="republish 10", models=parse_model_pool(("a", "b", "d"))),
         lambda h: h.add_table(30, 40, 20, cause="recover", models=parse_model_pool(("a", "b", "d"))),
+        lambda h: h.add_recovery_with_extra_model(request_time=25),
+        lambda h: h.add_recovery_with_extra_model(request_time=45),
+        lambda h: h.add_recovery_with_extra_model(request_time=37, is_addition=False),
     ],
     "check_latest_version_never_falls": [
         lambda h: h.events.extend(LatestVersionRead(version=20 - 10 * i, **during(50 + i)) for i in range(2)),
@@ -269,6 +167,50 @@ VIOLATIONS = {
         lambda h: h.add_decision("node-0", 20, 50, region=BATCH_REGION, model_index=255),
         lambda h: h.add_decision("node-0", 20, 50, region=GATEWAY_REGION, expected_quality=0.125),
         lambda h: h.add_decision("node-0", 20, 50, fallback_index=255),
+        lambda h: h.add_decision("node-0", 20, 50, is_unfamiliar=not h.tables[20].route(h.queries[3]).is_unfamiliar),
+        lambda h: h.add_decision("node-0", 20, 50, is_exploration=True),
+        lambda h: h.add_exploration(49, is_exploration=False),
+        lambda h: (h.add_blend(30), h.add_blended_decision(35, blend_id=0)),
+        lambda h: (h.add_blend(30), h.add_blended_decision(35, blend_id=1)),
+        lambda h: (h.block_best_model(), h.add_decision("node-0", 20, 50)),
+        lambda h: (h.block_best_model(), h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 50)),
+        lambda h: (h.block_best_model(), h.add_decision_without_best_model(61)),
+        lambda h: h.add_decision_without_best_model(50),
+    ],
+    "check_nodes_use_their_blend": [
+        lambda h: (h.add_blend(30), h.add_decision("node-2", 20, 35)),
+        lambda h: (h.add_blend(30), h.add_blended_decision(35, node_name="node-1")),
+        lambda h: (h.add_blend(30), h.add_blend(40, 0.1), h.add_blended_decision(42)),
+    ],
+    "check_exploration_is_capped": [
+        lambda h: h.add_exploration(48),
+        lambda h: (h.add_exploration(49), h.add_exploration(98)),
+        lambda h: (h.add_exploration(49), h.change_event(h.events[0], exploration_rates={})),
+    ],
+    "check_completions_come_from_the_named_model": [
+        lambda h: h.add_completion(0, "done", contents=get_contents("c", 0)),
+        lambda h: h.add_completion(1, "done", contents=get_contents("b", 1)[:-1]),
+        lambda h: h.add_completion(1, "done", contents=get_contents("b", 1)[::-1]),
+        lambda h: h.add_completion(1, "closed", contents=get_contents("b", 3)[:1]),
+        lambda h: h.add_completion(1, "done", has_equal_headers=False),
+        lambda h: h.add_completion(1, "done", failed_models=("c",)),
+    ],
+    "check_incomplete_streams_are_reported": [
+        lambda h: h.add_completion(7, "none"),
+        lambda h: h.add_completion(7, "done"),
+        lambda h: h.add_completion(1, "error"),
+        lambda h: (h.add_fault("node-1"), h.add_completion(1, "closed")),
+        lambda h: (h.add_fault("node-0", "restart"), h.add_completion(1, "closed")),
+    ],
+    "check_erased_matters_leave_the_uploads": [
+        lambda h: h.add_upload_after_erasure("centroids"),
+        lambda h: h.add_upload_after_erasure("quality_sums"),
+        lambda h: (h.add_upload_after_erasure(), h.events.append(replace(h.uploads[1], **during(33)))),
+    ],
+    "check_erased_queries_leave_the_node": [
+        lambda h: (h.erase_node_query(40, is_applied=False), h.change_event(h.node_state, feedback_ids=())),
+        lambda h: (h.erase_node_query(40), h.events.append(h.node_state)),
+        lambda h: (h.erase_node_query(40), h.events.append(NodeState(node_name="node-0", blended_query_indices=(3,)))),
     ],
     "check_routing_continues": [
         lambda h: (h.add_fault("coordinator-0"), h.add_decision("node-0", 20, 31, status=503)),
@@ -286,6 +228,9 @@ VIOLATIONS = {
         lambda h: h.add_decision("node-0", 20, 50, is_audited=False, stream=STREAM + 1),
         lambda h: h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 50, is_audited=False),
         lambda h: h.audit_records["node-0"]["query_index"].fill(4),
+        lambda h: h.audit_records["node-0"]["query_index"].fill(ERASED_QUERY_INDEX),
+        lambda h: h.audit_records["node-0"]["is_exploration"].fill(True),
+        lambda h: h.erase_node_query(10),
         lambda h: h.lose_audit_record("kill", "crash"),
         lambda h: h.lose_audit_record("power_loss", "rotated"),
         lambda h: h.lose_audit_record("power_loss", "crash", time=50),
@@ -294,6 +239,7 @@ VIOLATIONS = {
     "check_feedback_is_stored_once": [
         lambda h: h.change_event(h.node_state, feedback_ids=()),
         lambda h: h.change_event(h.node_state, feedback_ids=("s-1", "s-1")),
+        lambda h: h.erase_node_query(10),
     ],
     "check_uploads_meet_the_floors": [
         lambda h: h.add_unanswered_upload(sizes=np.full(8, 19)),
@@ -332,6 +278,13 @@ def test_check_rejects_violating_history(check_name, index):
 
 def test_every_check_has_a_violating_history():
     assert VIOLATIONS.keys() == {check.__name__ for check in SAFETY_CHECKS}
+
+
+@pytest.mark.parametrize(("query_index", "expected_ending"), [(1, "done"), (15, "none")])
+def test_stream_is_parsed_into_its_texts_and_its_ending(query_index, expected_ending):
+    body = b"".join(create_answer("b", query_index, is_stream=True)[1])
+    assert parse_completion(body)[1:] == (get_contents("b", query_index), expected_ending)
+    assert parse_completion(body[: body.index(b"\n\n") + 2] + b'data: {"error": {"code": "x"}}\n\n')[2] == "error"
 
 
 def test_history_with_too_little_activity_fails():

@@ -10,7 +10,7 @@ import pytest
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.messages import TablePoll
 from fedrouter.transport import CoordinatorConnection
-from tests.faults import decision_checks
+from tests.faults import decision_checks, replay_checks
 from tests.faults.checker import check_history
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.firms import ALL_MODELS, BASE_MODELS
@@ -19,6 +19,8 @@ from tests.faults.observer import Observer
 from tests.faults.processes import is_ready
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.support.cluster import run_command, wait_until
+
+ROUTING_CHECKS = (*decision_checks.CHECKS, *replay_checks.CHECKS)
 
 
 @pytest.fixture
@@ -74,7 +76,7 @@ def test_every_decision_replays_across_an_addition_a_retirement_and_a_republish(
             versions.append(federation.wait_until_served(change_table()))
             wait_for_decisions(directory)
     history = load_history(directory)
-    assert check_history(history, decision_checks.CHECKS) == {}
+    assert check_history(history, ROUTING_CHECKS) == {}
     for records in history.decisions.values():
         assert np.unique(records["table_version"]).tolist() == versions
         models_by_version = [set(records["model_index"][records["table_version"] == version]) for version in versions]
@@ -97,7 +99,7 @@ def test_routing_loses_no_request_while_all_coordinators_are_down(federation, tm
         wait_for_decisions(directory)
         control.start("coordinator-0")
         federation.publish_round(seed=1)
-    assert check_history(load_history(directory), decision_checks.CHECKS) == {}
+    assert check_history(load_history(directory), ROUTING_CHECKS) == {}
 
 
 def test_node_that_reboots_on_an_old_disk_waits_for_a_coordinator(federation, tmp_path):

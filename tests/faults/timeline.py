@@ -14,6 +14,13 @@ def group_by(events, *field_names):
     return groups
 
 
+def split_streams(records):
+    """Return {stream: its records in the order of their sequence numbers}."""
+    records = records[np.lexsort((records["sequence"], records["stream"]))]
+    streams, start_indices = np.unique(records["stream"], return_index=True)
+    return dict(zip(streams.tolist(), np.split(records, start_indices[1:]), strict=False))
+
+
 def get_surviving_events(history, event_type):
     """Return the events whose effect no restore from a backup may have undone."""
     restores = history.get_events(StoreRestore)

@@ -5,6 +5,7 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -13,7 +14,7 @@ from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
 from tests.faults.firms import ALL_MODELS, EXTRA_MODEL, ClientFirm, RawFirm, create_queries, wait_for_uploads
-from tests.faults.history import Anomaly, HistoryWriter, Setup
+from tests.faults.history import Anomaly, BlendChange, HistoryWriter, Setup
 from tests.faults.node_requests import get_node_kind, get_served_version
 from tests.faults.observer import Observer
 from tests.faults.recording_proxy import RecordingProxy
@@ -64,6 +65,7 @@ class Workload:
             for name in weights
             if name not in raw_weights
         ]
+        self.erasing_firm = self.client_firms[-1]
         self._operator = AdminClient(self.route_through_proxies(admin_credentials), retry_seconds=5)
         failover_nodes = tuple(node["name"] for node in nodes if get_node_kind(node) == "server")
         self.writer.record_event(
@@ -73,8 +75,18 @@ class Workload:
                 sample_weights=weights | remote_weights,
                 marker=MARKER,
                 failover_nodes=failover_nodes,
+                exploration_rates={node["name"]: node.get("exploration_rate", 0.0) for node in nodes},
             )
         )
+        for node in nodes:
+            if "blend_path" in node:
+                self.record_blend(node, time.monotonic())
+
+    def record_blend(self, node, start_time):
+        """Record that `node` has taken the present content of its blend file into use since `start_time`."""
+        digest = self.writer.record_content(Path(node["blend_path"]).read_bytes())
+        times = {"start_time": start_time, "end_time": time.monotonic()}
+        self.writer.record_event(BlendChange(node_name=node["name"], digest=digest, **times))
 
     def route_through_proxies(self, credentials, create_listener=lambda: None):
         """Return credentials whose every link to a coordinator is recorded and can fail."""
@@ -97,6 +109,8 @@ class Workload:
             observer = Observer(msgspec.structs.replace(self.admin.credentials, coordinator_urls=(url,)), self.writer)
             self._start_loop(observer.read_latest_state, interval_seconds=0.2)
         wait_for_uploads(self.client_firms, _START_TIMEOUT_SECONDS)
+        # The other client never erases, so that any two of its uploads can be compared.
+        self.erasing_firm.request_erasure()
         self.wait_for_progress()
 
     def get_served_version(self, node):

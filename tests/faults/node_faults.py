@@ -1,27 +1,28 @@
-"""Faults inside a firm: on routing nodes and on clients."""
+"""Faults on routing nodes, and the commands that a firm runs on them."""
 
 import contextlib
 import os
-import resource
-import shutil
 import signal
+import subprocess
 import time
 
 import psutil
 
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.processes import is_alive, send_signal
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.version_floor import open_floors
-from tests.faults.firms import wait_for_uploads
-from tests.faults.injector import FaultInjector
-from tests.faults.processes import discard_unsynced_writes, is_ready, mark_written_back, step_clocks
-from tests.faults.recording_proxy import LinkFault
+from tests.faults.history import ModelBlock, NodeErasure
+from tests.faults.injector import CLOCK_OFFSETS_SECONDS, FIRM_FAULT_KINDS, FaultInjector
+from tests.faults.node_files import create_query_ledger
+from tests.faults.processes import discard_unsynced_writes, is_ready, step_clocks
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
 
-_COMMON_KINDS = ("kill", "pause", "partition", "full_disk", "old_disk", "empty_disk", "power_loss", "clock_step")
-_CLOCK_OFFSETS_SECONDS = (-2 * 86400, -30, 30, 2 * 86400)
+_ERASED_QUERY_COUNT = 32
+# Every entry of ROUTE_OPTIONS leaves another model eligible.
+_BLOCKED_MODEL = "b"
 
 
 class RouterFaults(FaultInjector):
@@ -30,7 +31,8 @@ class RouterFaults(FaultInjector):
     def list_faults(self):
         kinds = ("restart", "kill_child", "pause_child", "kill_supervisor", "reboot", "corrupt_disk", "full_disk_kill")
         kinds += ("old_disk_while_running", "corrupt_disk_while_running", "full_disk_kill_child", "kill_beside_lag")
-        return [("router", kind) for kind in (*_COMMON_KINDS, *kinds)]
+        kinds += ("erase_queries", "block_model")
+        return [("router", kind) for kind in (*FIRM_FAULT_KINDS, *kinds)]
 
     def choose_names(self, role):
         return [self.rng.choice(self.workload.nodes)["name"]]
@@ -88,7 +90,7 @@ class RouterFaults(FaultInjector):
         )
 
     def inject_clock_step(self, names, seconds):
-        with step_clocks(names, self.rng.choice(_CLOCK_OFFSETS_SECONDS)):
+        with step_clocks(names, self.rng.choice(CLOCK_OFFSETS_SECONDS)):
             self.workload.wait_for_progress()
 
     def inject_old_disk(self, names, seconds):
@@ -136,6 +138,49 @@ class RouterFaults(FaultInjector):
             time.sleep(max(seconds, 1))
             self.inject_kill(names, seconds)
 
+    def inject_erase_queries(self, names, seconds):
+        """The node keeps serving. The first `client erase` is killed, and a node with a blend is restarted."""
+        node, start_time = self._get_node(names[0]), time.monotonic()
+        query_indices = self.rng.sample(range(len(self.workload.queries)), _ERASED_QUERY_COUNT)
+        state_directory = self.workload.writer.directory.parent / f"{names[0]}-ledger"
+        if not state_directory.exists():
+            create_query_ledger(self.workload.queries, state_directory)
+        arguments = ["client", "erase", "--state-directory", state_directory]
+        arguments += [f"--query-id=query-{index}" for index in query_indices]
+        arguments += [f"--data-directory={path}" for path in self.control.list_disks(names[0])]
+        arguments += [f"--blend={node['blend_path']}"] if "blend_path" in node else []
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run([*FEDROUTER_COMMAND, *arguments], capture_output=True, timeout=self.rng.uniform(0.5, 2.5))
+        last_start_time = time.monotonic()
+        run_command(*arguments)
+        times = {"start_time": last_start_time, "end_time": time.monotonic()}
+        self.workload.writer.record_event(NodeErasure(node_name=names[0], query_indices=tuple(query_indices), **times))
+        if "blend_path" in node:
+            with self.record_fault("router", "restart", names):
+                self.inject_restart(names, seconds)
+                self.workload.record_blend(node, start_time)
+
+    def inject_block_model(self, names, seconds):
+        """The block outlasts new tables, and a restart on a disk that never held it."""
+        name, command_durations = names[0], []
+
+        def run_block_command(command):
+            command_start_time = time.monotonic()
+            run_command("router", command, _BLOCKED_MODEL, "--data-directory", self.control.directory / name)
+            command_durations.append(time.monotonic() - command_start_time)
+
+        with self.record_fault("router", "pause", names):
+            self.control.copy_disk(name)
+        start_time = time.monotonic()
+        run_block_command("block")
+        self.workload.wait_for_progress()
+        with self.record_fault("router", "old_disk", names):
+            self.inject_kill(names, seconds, lambda: self.control.restore_disk(name))
+        self.workload.wait_for_progress()
+        run_block_command("unblock")
+        fields = {"model": _BLOCKED_MODEL, "command_seconds": max(command_durations), "start_time": start_time}
+        self.workload.writer.record_event(ModelBlock(node_name=name, **fields, end_time=time.monotonic()))
+
     def _lose_disk(self, name, seconds, change_disk):
         is_rebooted = self.rng.random() < 0.5
 
@@ -167,118 +212,3 @@ class RouterFaults(FaultInjector):
 
     def _wait_until_listening(self, name):
         wait_until(lambda: is_ready(self._get_node(name)["url"], "/healthz"), RECOVERY_TIMEOUT_SECONDS)
-
-
-class ClientFaults(FaultInjector):
-    """Every attempt of a client is a new process, so each fault also covers a restart."""
-
-    def list_faults(self):
-        return [
-            ("client", kind) for kind in (*_COMMON_KINDS, "kill_at_request", "power_loss_at_request", "lose_replies")
-        ]
-
-    def choose_names(self, role):
-        self._firm = self.rng.choice(self.workload.client_firms)
-        return [self._firm.name]
-
-    def choose_duration(self, role):
-        return self.rng.choice([0.5, 2])
-
-    def wait_until_recovered(self, names):
-        wait_for_uploads([self._firm], RECOVERY_TIMEOUT_SECONDS)
-
-    def inject_kill(self, names, seconds):
-        send_signal(self._wait_for_attempt(), signal.SIGKILL)
-
-    def inject_pause(self, names, seconds):
-        processes = self._wait_for_attempt()
-        send_signal(processes, signal.SIGSTOP)
-        time.sleep(seconds)
-        send_signal(processes, signal.SIGCONT)
-
-    def inject_partition(self, names, seconds):
-        self._wait_for_attempt()
-        with self.partition_party(names[0]):
-            time.sleep(seconds)
-
-    def inject_lose_replies(self, names, seconds):
-        self._wait_for_attempt()
-        with self.fail_links(self._get_proxies(), LinkFault.LOSING_REPLIES):
-            time.sleep(seconds)
-
-    def inject_kill_at_request(self, names, seconds):
-        """Kill the client when the coordinator has accepted its ledger advance or upload, before the reply."""
-        path_suffix, killed_pids = self.rng.choice(["/ledger", "/upload"]), []
-
-        def kill_client(path):
-            if path.endswith(path_suffix) and not killed_pids and (process := self._firm.process):
-                process.kill()
-                killed_pids.append(process.pid)
-
-        for proxy in self._get_proxies():
-            proxy.before_reply = kill_client
-        wait_until(lambda: killed_pids, RECOVERY_TIMEOUT_SECONDS)
-
-    def inject_power_loss(self, names, seconds):
-        self._lose_power(self.inject_kill, names, seconds)
-
-    def inject_power_loss_at_request(self, names, seconds):
-        self._lose_power(self.inject_kill_at_request, names, seconds)
-
-    def inject_clock_step(self, names, seconds):
-        with step_clocks(names, self.rng.choice(_CLOCK_OFFSETS_SECONDS)):
-            for _ in range(2):
-                self.wait_until_recovered(names)
-
-    def inject_full_disk(self, names, seconds):
-        firm = self._firm
-        with firm.lock:
-            firm.may_be_refused, firm.file_size_limit = True, self.rng.choice([0, 100, 5000, 20000])
-        self._wait_for_attempt()
-        with firm.lock:
-            firm.may_be_refused, firm.file_size_limit = False, resource.RLIM_INFINITY
-
-    def inject_old_disk(self, names, seconds):
-        copy_path = self._firm.state_directory.with_name("state-copy")
-        with self._firm.lock:
-            shutil.copytree(self._firm.state_directory, copy_path)
-        mark_written_back(copy_path)
-        for _ in range(self.rng.randint(2, 3)):
-            self.wait_until_recovered(names)
-        self._replace_state(lambda: copy_path.rename(self._firm.state_directory))
-
-    def inject_empty_disk(self, names, seconds):
-        self._replace_state(lambda: None)
-
-    def _lose_power(self, kill_client, names, seconds):
-        kill_client(names, seconds)
-        with self._firm.lock:
-            discard_unsynced_writes(self._firm.state_directory, self.rng)
-            self._firm.checkpoint_path.unlink(missing_ok=True)
-
-    def _replace_state(self, create_state):
-        """The client must refuse to upload until its ledger is reset."""
-        firm, is_rebooted = self._firm, self.rng.random() < 0.5
-        with self.state_loss_lock if is_rebooted else contextlib.nullcontext():
-            with firm.lock:
-                firm.may_be_refused, firm.error_code = True, None
-                shutil.rmtree(firm.state_directory)
-                create_state()
-                if is_rebooted:
-                    firm.checkpoint_path.unlink()
-            wait_until(lambda: "ledger" in (firm.error_code or ""), RECOVERY_TIMEOUT_SECONDS)
-            wait_until(firm.reset_ledger, RECOVERY_TIMEOUT_SECONDS, 1)
-        firm.may_be_refused = False
-
-    def _wait_for_attempt(self):
-        """Return the process of the next attempt at a random moment of its run, or none if it has ended."""
-        wait_until(lambda: self._firm.process is None, RECOVERY_TIMEOUT_SECONDS, 0.005)
-        pid = wait_until(lambda: self._firm.process, RECOVERY_TIMEOUT_SECONDS, 0.005).pid
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process = psutil.Process(pid)
-            time.sleep(self.rng.random() * self._firm.upload_seconds)
-            return [process]
-        return []
-
-    def _get_proxies(self):
-        return [proxy for proxy in self.workload.proxies if proxy.party_name == self._firm.name]

@@ -1,0 +1,149 @@
+"""Faults on the clients that upload."""
+
+import contextlib
+import resource
+import shutil
+import signal
+import time
+
+import psutil
+
+from fedrouter.cluster.processes import send_signal
+from tests.faults.firms import wait_for_uploads
+from tests.faults.injector import CLOCK_OFFSETS_SECONDS, FIRM_FAULT_KINDS, FaultInjector
+from tests.faults.processes import discard_unsynced_writes, mark_written_back, step_clocks
+from tests.faults.recording_proxy import LinkFault
+from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
+from tests.support.cluster import wait_until
+
+
+class ClientFaults(FaultInjector):
+    """Every attempt of a client is a new process, so each fault also covers a restart."""
+
+    def list_faults(self):
+        kinds = ("kill_at_request", "power_loss_at_request", "lose_replies", "erase_matter", "old_disk_after_erasure")
+        return [("client", kind) for kind in (*FIRM_FAULT_KINDS, *kinds)]
+
+    def choose_names(self, role):
+        self._firm = self.rng.choice(self.workload.client_firms)
+        return [self._firm.name]
+
+    def choose_duration(self, role):
+        return self.rng.choice([0.5, 2])
+
+    def wait_until_recovered(self, names):
+        wait_for_uploads([self._firm], RECOVERY_TIMEOUT_SECONDS)
+
+    def inject_kill(self, names, seconds):
+        send_signal(self._wait_for_attempt(), signal.SIGKILL)
+
+    def inject_pause(self, names, seconds):
+        processes = self._wait_for_attempt()
+        send_signal(processes, signal.SIGSTOP)
+        time.sleep(seconds)
+        send_signal(processes, signal.SIGCONT)
+
+    def inject_partition(self, names, seconds):
+        self._wait_for_attempt()
+        with self.partition_party(names[0]):
+            time.sleep(seconds)
+
+    def inject_lose_replies(self, names, seconds):
+        self._wait_for_attempt()
+        with self.fail_links(self._get_proxies(), LinkFault.LOSING_REPLIES):
+            time.sleep(seconds)
+
+    def inject_kill_at_request(self, names, seconds):
+        """Kill the client when the coordinator has accepted its ledger advance or upload, before the reply."""
+        path_suffix, killed_pids = self.rng.choice(["/ledger", "/upload"]), []
+
+        def kill_client(path):
+            if path.endswith(path_suffix) and not killed_pids and (process := self._firm.process):
+                process.kill()
+                killed_pids.append(process.pid)
+
+        for proxy in self._get_proxies():
+            proxy.before_reply = kill_client
+        wait_until(lambda: killed_pids, RECOVERY_TIMEOUT_SECONDS)
+
+    def inject_power_loss(self, names, seconds):
+        self._lose_power(self.inject_kill, names, seconds)
+
+    def inject_power_loss_at_request(self, names, seconds):
+        self._lose_power(self.inject_kill_at_request, names, seconds)
+
+    def inject_clock_step(self, names, seconds):
+        with step_clocks(names, self.rng.choice(CLOCK_OFFSETS_SECONDS)):
+            for _ in range(2):
+                self.wait_until_recovered(names)
+
+    def inject_full_disk(self, names, seconds):
+        firm = self._firm
+        with firm.lock:
+            firm.may_be_refused, firm.file_size_limit = True, self.rng.choice([0, 100, 5000, 20000])
+        self._wait_for_attempt()
+        with firm.lock:
+            firm.may_be_refused, firm.file_size_limit = False, resource.RLIM_INFINITY
+
+    def inject_old_disk(self, names, seconds):
+        copy_path = self._copy_state()
+        for _ in range(self.rng.randint(2, 3)):
+            self.wait_until_recovered(names)
+        self._replace_state(lambda: copy_path.rename(self._firm.state_directory))
+
+    def inject_empty_disk(self, names, seconds):
+        self._replace_state(lambda: None)
+
+    def inject_erase_matter(self, names, seconds):
+        """Another fault hits the erasure, or the upload that follows it."""
+        self._firm = self.workload.erasing_firm
+        names[0], kind = self._firm.name, self.rng.choice(["kill", "power_loss", "power_loss_at_request", "full_disk"])
+        self._firm.request_erasure()
+        getattr(self, f"inject_{kind}")(names, seconds)
+
+    def inject_old_disk_after_erasure(self, names, seconds):
+        """The restored ledger lacks the erasure, so the client must refuse to use it."""
+        self._firm = firm = self.workload.erasing_firm
+        names[0], copy_path = firm.name, self._copy_state()
+        wait_until(firm.erase_matter, RECOVERY_TIMEOUT_SECONDS, 1)
+        self._replace_state(lambda: copy_path.rename(firm.state_directory))
+
+    def _copy_state(self):
+        copy_path = self._firm.state_directory.with_name("state-copy")
+        with self._firm.lock:
+            shutil.copytree(self._firm.state_directory, copy_path)
+        mark_written_back(copy_path)
+        return copy_path
+
+    def _lose_power(self, kill_client, names, seconds):
+        kill_client(names, seconds)
+        with self._firm.lock:
+            discard_unsynced_writes(self._firm.state_directory, self.rng)
+            self._firm.checkpoint_path.unlink(missing_ok=True)
+
+    def _replace_state(self, create_state):
+        """The client must refuse to upload until its ledger is reset."""
+        firm, is_rebooted = self._firm, self.rng.random() < 0.5
+        with self.state_loss_lock if is_rebooted else contextlib.nullcontext():
+            with firm.lock:
+                firm.may_be_refused, firm.error_code = True, None
+                shutil.rmtree(firm.state_directory)
+                create_state()
+                if is_rebooted:
+                    firm.checkpoint_path.unlink()
+            wait_until(lambda: "ledger" in (firm.error_code or ""), RECOVERY_TIMEOUT_SECONDS)
+            wait_until(firm.reset_ledger, RECOVERY_TIMEOUT_SECONDS, 1)
+        firm.may_be_refused = False
+
+    def _wait_for_attempt(self):
+        """Return the process of the next attempt at a random moment of its run, or none if it has ended."""
+        wait_until(lambda: self._firm.process is None, RECOVERY_TIMEOUT_SECONDS, 0.005)
+        pid = wait_until(lambda: self._firm.process, RECOVERY_TIMEOUT_SECONDS, 0.005).pid
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(pid)
+            time.sleep(self.rng.random() * self._firm.upload_seconds)
+            return [process]
+        return []
+
+    def _get_proxies(self):
+        return [proxy for proxy in self.workload.proxies if proxy.party_name == self._firm.name]

@@ -1,0 +1,37 @@
+"""Checks of what a gateway forwards: whole answers of the model that it names, or a visible failure."""
+
+from tests.faults.completions import get_contents, is_interrupted, is_refused
+from tests.faults.decision_checks import HARMLESS_KINDS
+from tests.faults.history import Completion, Fault
+
+# A gateway finishes the answers in progress after SIGTERM, and continues them after a pause.
+_STREAM_PRESERVING_KINDS = {*HARMLESS_KINDS, "restart", "pause", "pause_child"}
+
+
+def check_completions_come_from_the_named_model(history):
+    """The texts are those of this model for this query, in order. Only a model that did fail is listed as failed."""
+    for completion in history.get_events(Completion):
+        expected = get_contents(completion.model, completion.query_index)
+        if completion.contents != (expected[: len(completion.contents)] if completion.ending == "closed" else expected):
+            yield f"{completion} should have contents={expected}"
+        if not completion.has_equal_headers:
+            yield f"{completion} has headers that contradict its object `fedrouter`"
+        if not all(is_refused(model, completion.query_index) for model in completion.failed_models):
+            yield f"{completion} lists a failed model that would have answered"
+
+
+def check_incomplete_streams_are_reported(history):
+    """A stream ends with [DONE] if the model's did, and otherwise with an error. Only a crash closes it early."""
+    faults = [fault for fault in history.get_events(Fault) if fault.kind not in _STREAM_PRESERVING_KINDS]
+    for completion in history.get_events(Completion):
+        expected = "error" if is_interrupted(completion.query_index) else "done"
+        is_excused = completion.ending == "closed" and any(
+            fault.start_time <= completion.end_time and completion.start_time <= fault.end_time
+            for fault in faults
+            if fault.target == completion.node_name
+        )
+        if completion.ending != expected and not is_excused:
+            yield f"{completion} should have ending={expected}"
+
+
+CHECKS = (check_completions_come_from_the_named_model, check_incomplete_streams_are_reported)

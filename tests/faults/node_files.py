@@ -1,0 +1,38 @@
+"""A blend and a ledger that hold the routing queries, so that `client erase` can find those queries on a node."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import fedrouter
+from fedrouter.policy.blend import Blend, BlendHeader
+from fedrouter.policy.reference import quantize_embeddings
+from tests.faults.firms import BASE_MODELS
+
+# Per model. The tables expect about 0.55 of each, so the blend changes many decisions.
+_QUALITIES = np.array([0.35, 0.75, 0.55], np.float32)
+_COSTS = np.geomspace(0.0005, 0.03, len(BASE_MODELS), dtype=np.float32)
+
+
+def _get_model_indices(queries):
+    return (np.arange(len(queries)) % len(BASE_MODELS)).astype(np.uint8)
+
+
+def save_query_blend(queries, embedding_space, path):
+    indices = _get_model_indices(queries)
+    header = BlendHeader(BASE_MODELS, embedding_space)
+    Blend(header, quantize_embeddings(queries), indices, _QUALITIES[indices], _COSTS[indices]).save(path)
+
+
+def create_query_ledger(queries, state_directory):
+    """Query i has the ID `query-i`."""
+    indices, log_path = _get_model_indices(queries), state_directory.with_suffix(".parquet")
+    columns = {
+        "embedding": pa.FixedSizeListArray.from_arrays(queries.ravel(), queries.shape[1]),
+        "model": np.array(BASE_MODELS)[indices],
+        "quality": _QUALITIES[indices],
+        "cost": _COSTS[indices],
+        "query_id": [f"query-{index}" for index in range(len(queries))],
+    }
+    pq.write_table(pa.table(columns), log_path)
+    fedrouter.summarize_log(log_path, firm_id="firm", models=BASE_MODELS, state_directory=state_directory)

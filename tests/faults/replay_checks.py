@@ -1,0 +1,179 @@
+"""Checks that each decision follows from its table, and from the node's blend, blocks and exploration rate."""
+
+import itertools
+import tempfile
+from functools import cache, lru_cache
+from pathlib import Path
+
+import numpy as np
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.policy import reference
+from fedrouter.policy.blend import apply_blend, load_blend
+from tests.faults.decision_checks import decode_tables, get_answered_decisions
+from tests.faults.history import (
+    BATCH_REGION,
+    GATEWAY_REGION,
+    NO_MODEL_INDEX,
+    ROUTE_OPTIONS,
+    BlendChange,
+    ModelBlock,
+    get_blend_id,
+)
+from tests.faults.timeline import group_by, split_streams
+
+# The fields that a kind of reply does not state.
+_ABSENT_FIELDS_BY_REGION = {
+    BATCH_REGION: ("region", "expected_quality", "expected_cost", "fallback_index"),
+    GATEWAY_REGION: ("region", "fallback_index"),
+}
+
+
+def compare_decisions(decisions, expected):
+    """Return whether each decision has the values {field: array} of `expected`, in the fields that its reply states."""
+    is_equal = np.ones(len(decisions), bool)
+    for name, values in expected.items():
+        absent_regions = [region for region, names in _ABSENT_FIELDS_BY_REGION.items() if name in names]
+        is_equal &= (decisions[name] == values) | np.isin(decisions["region"], absent_regions)
+    return is_equal
+
+
+def split_by_node(history):
+    """Yield each name, a node that has answered under it, and those decisions. A client may have several nodes.
+
+    A stream belongs to the node whose direct replies or audit log hold it. The node is None for other streams.
+    """
+    answered_by_name = get_answered_decisions(history)
+    streams_by_node = {
+        name: np.union1d(records["stream"], history.audit_records.get(name, records)["stream"])
+        for name, records in answered_by_name.items()
+        if "-client" not in name
+    }
+    for name, records in answered_by_name.items():
+        if name in streams_by_node:
+            yield name, name, records
+            continue
+        for node_name, streams in streams_by_node.items():
+            is_from_node = np.isin(records["stream"], streams)
+            yield name, node_name, records[is_from_node]
+            records = records[~is_from_node]
+        yield name, None, records
+
+
+def check_decisions_replay(history):
+    """Every decision equals that of the NumPy reference on the table version and the blend that it carries.
+
+    It omits a gateway's failed models, and a model that is blocked. While a command changes a block, it may or may not.
+    """
+    tables, blocks_by_node = decode_tables(history), group_by(history.get_events(ModelBlock), "node_name")
+    blends = {get_blend_id(event.digest): event.digest for event in history.get_events(BlendChange)}
+
+    @lru_cache(maxsize=1)
+    def blend_table(version, blend_id):
+        table = tables[version][0]
+        return apply_blend(table, _decode_blend(history.contents[blends[blend_id]])) if blend_id else table
+
+    @cache
+    def get_expected_decisions(version, blend_id, excluded_mask):
+        return compute_expected_decisions(history, blend_table(version, blend_id), excluded_mask)
+
+    def replay_decisions(decisions, blocked_masks):
+        keys = decisions["table_version"], decisions["blend_id"], decisions["failed_mask"] | blocked_masks
+        order, is_equal = np.lexsort(keys[::-1]), np.zeros(len(decisions), bool)
+        boundaries = np.flatnonzero(np.any([np.diff(key[order]) for key in keys], axis=0)) + 1
+        for rows in np.split(order, boundaries) if len(order) else ():
+            version, blend_id, excluded_mask = (int(key[rows[0]]) for key in keys)
+            if version in tables and blend_id in (0, *blends):
+                group, expected = decisions[rows], get_expected_decisions(version, blend_id, excluded_mask)
+                indices = group["is_exploration"].astype(int), group["option_index"], group["query_index"]
+                is_equal[rows] = compare_decisions(group, {name: values[indices] for name, values in expected.items()})
+        return is_equal
+
+    for name, node_name, decisions in split_by_node(history):
+        for version in set(np.unique(decisions["table_version"]).tolist()) - tables.keys():
+            yield f"{name} served version={version}, which no coordinator has returned"
+        required_masks, possible_masks = _get_blocked_masks(history, blocks_by_node.get(node_name, ()), decisions)
+        is_different = ~replay_decisions(decisions, required_masks)
+        different = decisions[is_different]
+        different = different[~replay_decisions(different, possible_masks[is_different])]
+        if len(different):
+            yield f"{name}: {len(different)} decisions differ from their replay: {different[0]}"
+
+
+def _decode_blend(content):
+    with tempfile.NamedTemporaryFile() as file:
+        Path(file.name).write_bytes(content)
+        return load_blend(file.name)
+
+
+def _get_blocked_masks(history, blocks, decisions):
+    """Return for each decision the bits of the models that were surely blocked, and of those that may have been."""
+    required_masks, possible_masks = np.zeros((2, len(decisions)), np.uint8)
+    start_times, end_times = decisions["start_time"], decisions["end_time"]
+    for block in blocks:
+        bit, margin = 1 << history.setup.models.index(block.model), block.command_seconds
+        required_masks[(start_times > block.start_time + margin) & (end_times < block.end_time - margin)] |= bit
+        possible_masks[(end_times >= block.start_time) & (start_times <= block.end_time)] |= bit
+    return required_masks, possible_masks
+
+
+def compute_expected_decisions(history, table, excluded_mask=0):
+    """Return {field of DECISION_DTYPE: values [is_exploration, option index, query index]}.
+
+    An exploration takes the eligible model with the highest upper bound, if that is not the usual choice. The usual
+    choice is then the first fallback. A model without evidence is no fallback of one with evidence.
+    """
+    estimates, names = reference.compute_estimates(table, history.queries), [m.name for m in table.header.models]
+    model_indices = np.array([*map(history.setup.models.index, names), NO_MODEL_INDEX])
+    models = {name for name in names if not excluded_mask >> history.setup.models.index(name) & 1}
+    option_list = [
+        entry | {"allowed_models": models & set(entry.get("allowed_models", names))} for entry in ROUTE_OPTIONS
+    ]
+    # With negated margins every model counts as having evidence, and the lower bounds become the upper ones.
+    choices, explorations = (
+        np.stack([reference.choose_models(table, bounds, **options) for options in option_list])
+        for bounds in (estimates, estimates._replace(margins=-estimates.margins))
+    )
+    fallbacks = np.full_like(choices, -1)
+    for (option_index, options), (index, name) in itertools.product(enumerate(option_list), enumerate(names)):
+        other_options = options | {"allowed_models": options["allowed_models"] - {name}}
+        other_choices = reference.choose_models(table, estimates, **other_options)
+        np.copyto(fallbacks[option_index], other_choices, where=choices[option_index] == index)
+    query_indices, has_evidence = np.arange(len(history.queries)), estimates.margins < NO_EVIDENCE_MARGIN
+    fallbacks[has_evidence[query_indices, choices] & ~has_evidence[query_indices, fallbacks]] = -1
+    choices, fallbacks = np.stack([choices, np.where(explorations == choices, -1, explorations)]), [fallbacks, choices]
+    return {
+        "model_index": model_indices[choices].astype(np.uint8),
+        "fallback_index": model_indices[np.stack(fallbacks)].astype(np.uint8),
+        "region": np.broadcast_to(estimates.regions, choices.shape),
+        "is_unfamiliar": np.broadcast_to(estimates.is_unfamiliar, choices.shape),
+        "expected_quality": estimates.quality[query_indices, choices],
+        "expected_cost": estimates.cost[query_indices, choices],
+    }
+
+
+def check_nodes_use_their_blend(history):
+    """A node without a blend uses none. A node with one always uses it, and the latest after its restart."""
+    changes_by_node = group_by(history.get_events(BlendChange), "node_name")
+    for name, node_name, decisions in split_by_node(history):
+        changes = changes_by_node.get(node_name, [])
+        is_valid = (decisions["blend_id"] == 0) & (not changes) | (node_name is None)
+        for change, next_change in itertools.zip_longest(changes, changes[1:]):
+            is_in_force = decisions["start_time"] <= (next_change.end_time if next_change else np.inf)
+            is_in_force &= decisions["end_time"] >= change.start_time
+            is_valid |= is_in_force & (decisions["blend_id"] == get_blend_id(change.digest))
+        if not is_valid.all():
+            yield f"{name}: {(~is_valid).sum()} decisions of {node_name} have another blend: {decisions[~is_valid][0]}"
+
+
+def check_exploration_is_capped(history):
+    """In every prefix of a process's decisions, the share that explores is at most the node's rate."""
+    for node_name, records in history.audit_records.items():
+        rate = history.setup.exploration_rates.get(node_name, 0.0)
+        for stream, explored in split_streams(records[records["is_exploration"]]).items():
+            sequences = np.unique(explored["sequence"])  # A restored disk repeats records of the lost one.
+            if len(excessive := sequences[np.arange(1, len(sequences) + 1) > rate * (sequences + 1.0) + 1e-9]):
+                yield f"{node_name}: stream={stream} exceeds exploration_rate={rate} at sequence={excessive[0]}"
+
+
+CHECKS = (check_decisions_replay, check_nodes_use_their_blend, check_exploration_is_capped)
