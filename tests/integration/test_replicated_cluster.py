@@ -22,8 +22,8 @@ pytestmark = pytest.mark.replicated
 def test_round_survives_a_failover_and_a_restart(tmp_path):
     world, directory = create_world(firm_count=2), tmp_path / "cluster"
     status_command = ("cluster", "status", "--node-directory", directory / "store" / "store-0", "--json")
-    run_command("cluster", "up", "--directory", directory, "--models", ",".join(world.models), "--replicated")
     try:
+        run_command("cluster", "up", "--directory", directory, "--models", ",".join(world.models), "--replicated")
         cluster = load_cluster_info(directory)
         assert [len(cluster.get_processes(role)) for role in ("coordinator", "postgres", "etcd")] == [3, 3, 3]
         roles = [node["role"] for node in json.loads(run_command(*status_command).stdout)["nodes"]]

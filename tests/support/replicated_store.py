@@ -21,7 +21,7 @@ from fedrouter.cluster.processes import find_group_members, is_alive, kill_group
 from fedrouter.cluster.store.configuration import SUPERUSER_NAME, load_node_configuration, read_database_url
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.server_monitor import create_connection_string
-from fedrouter.cluster.store.status import fetch_store_status
+from fedrouter.cluster.store.status import fetch_store_status, open_status_reader
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.postgres import PostgresDatabase
 from tests.support.cluster import wait_until
@@ -128,12 +128,13 @@ class ReplicatedStore:
 
     def wait_until_healthy(self):
         """Return the indexes of the primary and of the two standbys."""
+        with open_status_reader(self.configuration) as fetch_status:
 
-        def find_primary_indexes():
-            status = self.fetch_status()
-            return status.is_healthy and status.primary_indexes
+            def find_primary_indexes():
+                status = fetch_status()
+                return status.is_healthy and status.primary_indexes
 
-        [primary_index] = wait_until(find_primary_indexes, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.5)
+            [primary_index] = wait_until(find_primary_indexes, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.3)
         return primary_index, *(index for index in MACHINE_INDICES if index != primary_index)
 
     def try_write(self, byte_count=1000):

@@ -185,20 +185,22 @@ def _start_missing_processes(cluster: ClusterInfo) -> None:
 def start_store(cluster: ClusterInfo) -> None:
     """Start the etcd and postgres processes that are down. Return when the store tolerates the loss of a node."""
     # Imported here, because psycopg would slow down the start of every cluster.
-    from fedrouter.cluster.store.status import fetch_store_status
+    from fedrouter.cluster.store.status import open_status_reader
 
     leaders = _spawn_missing_processes(cluster, cluster.get_processes("etcd", "postgres"))
     if not leaders:
         return
     configuration = load_node_configuration(get_store_directory(Path(cluster.directory)) / "store-0")
+    with open_status_reader(configuration) as fetch_status:
 
-    def check_health() -> bool:
-        for name, leader in leaders.items():
-            if not is_alive(leader):
-                raise create_start_error(cluster.get_process(name), "exited during start-up")
-        return fetch_store_status(configuration).is_healthy
+        def check_health() -> bool:
+            for name, leader in leaders.items():
+                if not is_alive(leader):
+                    raise create_start_error(cluster.get_process(name), "exited during start-up")
+            return fetch_status().is_healthy
 
-    if not poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3):
+        is_healthy = poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3)
+    if not is_healthy:
         reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"
         # The processes that only wait for the failing one write nothing.
         infos = cluster.get_processes("etcd", "postgres")

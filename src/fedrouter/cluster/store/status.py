@@ -1,12 +1,14 @@
 """The health of a replicated store, as seen from one of its machines."""
 
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from typing import Literal
 
 import msgspec
 
 from fedrouter.cluster.store.configuration import NodeConfiguration
+from fedrouter.cluster.store.election import ServerState
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
 from fedrouter.cluster.store.server_monitor import ServerPoller
 
@@ -35,13 +37,33 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def fetch_store_status(configuration: NodeConfiguration) -> StoreStatus:
+    with open_status_reader(configuration) as fetch_status:
+        return fetch_status()
+
+
+@contextmanager
+def open_status_reader(configuration: NodeConfiguration) -> Iterator[Callable[[], StoreStatus]]:
+    """Yield a function for polling the status. It keeps its connections, whose handshakes are most of the cost.
+
+    A server that was down is reported as down for up to two more calls.
+    """
     with (
         closing(ServerPoller(configuration, configuration.nodes)) as poller,
         create_http_client(configuration) as http_client,
         ThreadPoolExecutor(len(configuration.nodes)) as executor,
     ):
-        quorums = executor.map(lambda address: EtcdClient(http_client, [address]).has_quorum(), configuration.nodes)
-        servers = poller.fetch_states()
+        etcd_clients = [EtcdClient(http_client, [address]) for address in configuration.nodes]
+
+        def fetch_status() -> StoreStatus:
+            quorums = executor.map(EtcdClient.has_quorum, etcd_clients)
+            return _create_status(configuration, poller.fetch_states(), list(quorums))
+
+        yield fetch_status
+
+
+def _create_status(
+    configuration: NodeConfiguration, servers: Mapping[str, ServerState], quorums: list[bool]
+) -> StoreStatus:
     nodes = []
     for address, has_quorum in zip(configuration.nodes, quorums, strict=True):
         server = servers.get(address.name)
