@@ -41,7 +41,8 @@ discarded execution.
 
 A supervisor publishes the term, which is its vote, only after it has read a peer's clock. No design closes the rest: a
 snapshot that resumes at once is the same, to every node, as a short delay, and a store that fails over after a delay must
-fail over then.
+fail over then. That argument is right for a standby and wrong for the primary: see
+[snapshot-resume.md](snapshot-resume.md).
 
 ## The 48 s without uploads
 

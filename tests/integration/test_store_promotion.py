@@ -197,3 +197,40 @@ def test_crash_recovery_of_a_primary_that_lost_one_commit_record_does_not_outran
             etcd.compare_and_set({}, {LEADER_KEY: None})
         wait_until(monitor.fetch_state, 60, interval_seconds=0.2)
     assert store.find_lost_ids() == set()
+
+
+@pytest.mark.parametrize("needs_election", [False, True], ids=["failover", "election"])
+def test_primary_that_resumes_from_a_memory_snapshot_loses_no_commit(store, tmp_path, needs_election):
+    """The paused supervisor and the copied files are the snapshot. The server resumes through a child's crash."""
+    primary, *standbys = store.wait_until_healthy()
+    data_path = store.get_data_path(f"postgres-{primary}") / "pgdata"
+    monitor = ServerMonitor(store.configuration, store.configuration.nodes[primary])
+    patroni_processes = find_patroni(store, primary)
+    supervisor_processes = [process for process in find_supervisors(store, primary) if process not in patroni_processes]
+    # A gate is open from a comparison until the first poll after the standby has connected.
+    for index in standbys:
+        store.find_wal_sender(primary, index)
+    wait_until(lambda: not list(store.directory.glob("postgres-*/upstream-verified.conf")))
+    store.execute_statement(primary, "CHECKPOINT")
+    with store.pause_processes(supervisor_processes), contextlib.closing(monitor):
+        with store.pause_processes(find_server_processes(data_path)):
+            shutil.copytree(data_path, tmp_path / "snapshot")
+        if needs_election:
+            store.kill_processes(f"postgres-{standbys[0]}")
+        store.write_records(20)
+        with store.pause_processes(patroni_processes):
+            postmaster, *children = find_server_processes(data_path)
+            with store.pause_processes([postmaster]):
+                send_signal(children, signal.SIGKILL)
+                wait_until(lambda: not any(map(is_alive, children)))
+                shutil.rmtree(data_path / "pg_wal")
+                shutil.copytree(tmp_path / "snapshot", data_path, dirs_exist_ok=True)
+                with contextlib.suppress(PermissionError):
+                    create_unprivileged_command(data_path)
+            wait_until(monitor.fetch_state, 60, interval_seconds=0.2)
+        # Takes the resumed primary's position past that of the standbys.
+        store.try_write(1_000_000)
+    wait_until(lambda: "postgres_stopping" in store.read_log(f"postgres-{primary}"), 60, interval_seconds=0.2)
+    store.start_processes(*ALL_NAMES)
+    store.write_records(20)
+    assert store.find_lost_ids() == set()

@@ -43,6 +43,7 @@ def create_server(lsn, timeline=2, is_primary=False, has_vote=True, upstreams=("
         is_primary=is_primary,
         has_vote=has_vote,
         upstreams=frozenset(upstreams),
+        is_streaming=False,
         term=term,
         start_time=start_time,
         clock_seconds=0.0,

@@ -34,6 +34,10 @@ class NodeAddress(msgspec.Struct, frozen=True):
     etcd_peer_port: int
 
     @property
+    def postgres_endpoint(self) -> str:
+        return f"{self.host}:{self.postgres_port}"
+
+    @property
     def etcd_client_url(self) -> str:
         return f"https://{self.host}:{self.etcd_client_port}"
 
@@ -136,7 +140,7 @@ def write_store_configuration(
         write_file_atomically(directories[-1] / _NODE_FILE_NAME, content)
 
     directories.append(write_certificates(_CLIENT_DIRECTORY_NAME, coordinator_hosts, is_client=False))
-    endpoints = ",".join(f"{address.host}:{address.postgres_port}" for address in addresses)
+    endpoints = ",".join(address.postgres_endpoint for address in addresses)
     database_url = (
         f"postgresql://{APPLICATION_NAME}:{passwords['application_password']}@{endpoints}/{APPLICATION_NAME}"
         f"?sslmode=verify-full&sslrootcert={quote(str(ca_path or directories[-1] / 'ca.crt'))}"

@@ -19,7 +19,7 @@ from fedrouter.cluster.store.configuration import (
 )
 from fedrouter.cluster.store.election import NO_DATA, DiskState, WalPosition
 from fedrouter.cluster.store.programs import create_postgres_environment, find_postgres_directory, run_child
-from fedrouter.cluster.store.server_monitor import create_connection_string, parse_lsn
+from fedrouter.cluster.store.server_monitor import create_connection_string, get_segment_name, parse_lsn
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import sync_directory, write_file_atomically
 
@@ -73,7 +73,7 @@ class DataDirectory:
         wal_directory = self.path / "pg_wal"
         names = [path.name for path in wal_directory.glob(f"{start.timeline:08X}{'[0-9A-F]' * 16}")]
         high, low = divmod(start.lsn, 2**32)
-        first_name = f"{start.timeline:08X}{high:08X}{low // segment_size:08X}"
+        first_name = get_segment_name(start, segment_size)
         if first_name not in names:
             return NO_DATA
         # Without a first file, pg_waldump reads the header of an arbitrary one, and fails if that is preallocated.

@@ -36,13 +36,14 @@ class ServerState(msgspec.Struct, frozen=True, kw_only=True):
     `upstreams` holds `HOST:PORT` of each server that it streams from or is configured to, and UNKNOWN_UPSTREAM while
     it connects or replays WAL from its disk. `has_vote` means that it has caught up with a current primary since
     `start_time`, so it holds every commit that it ever acknowledged. `term` is that of its last `Upstream`.
-    `clock_seconds` is its machine's Unix time.
+    `is_streaming` means that its WAL receiver is connected. `clock_seconds` is its machine's Unix time.
     """
 
     position: WalPosition
     is_primary: bool
     has_vote: bool
     upstreams: frozenset[str]
+    is_streaming: bool
     term: int | None
     start_time: str
     clock_seconds: float
@@ -79,6 +80,14 @@ def should_step_down(free_byte_count: int, peers: Iterable[ServerState | None]) 
     return free_byte_count < MIN_FREE_BYTE_COUNT and all(peer and peer.has_vote for peer in peers)
 
 
+def may_connect_receiver(
+    local: ServerState | None, upstream_endpoint: str | None, verified_endpoints: set[str]
+) -> bool:
+    """Return whether the local WAL receiver may open a connection. Patroni may still name the previous upstream."""
+    endpoints = {upstream_endpoint, *(local.upstreams if local else ())} - {UNKNOWN_UPSTREAM}
+    return not (local and local.is_streaming) and endpoints <= verified_endpoints
+
+
 def find_promotion_obstacle(
     candidate: NodeAddress, term: int | None, servers: Mapping[str, ServerState], last_promotion: Promotion | None
 ) -> str | None:
@@ -98,7 +107,6 @@ def find_promotion_obstacle(
     # not seen `term` and may return to it, could acknowledge more of its commits. The candidate may, because promotion
     # replays all that it received. A peer on an earlier timeline does not report what it received of this one.
     # A supervisor sets `term` only after it has checked that its machine was not paused.
-    own_endpoint = f"{candidate.host}:{candidate.postgres_port}"
     voters = [
         name
         for name, server in servers.items()
@@ -107,6 +115,6 @@ def find_promotion_obstacle(
         and server.position.timeline == position.timeline
         and server.position <= position
         and server.term == term
-        and (name == candidate.name or server.upstreams <= {own_endpoint})
+        and (name == candidate.name or server.upstreams <= {candidate.postgres_endpoint})
     ]
     return None if len(voters) >= QUORUM_SIZE else f"voters={sorted(voters)}, expected at least {QUORUM_SIZE}"

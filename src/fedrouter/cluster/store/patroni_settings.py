@@ -3,7 +3,7 @@
 import os
 import shlex
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from fedrouter.cluster.store.configuration import REPLICATION_USER_NAME, SUPERUSER_NAME, NodeAddress, NodeConfiguration
@@ -45,14 +45,15 @@ _SHARED_SETTINGS = {
 }
 
 
-def write_server_wrapper(data_path: Path) -> None:
+def write_server_wrapper(data_path: Path, environment: Mapping[str, str]) -> None:
     """Write the program that Patroni runs as `postgres`. It skips Patroni's crash recovery in single-user mode.
 
     That recovery appends checkpoint records to a former primary's WAL. On a disk that was rolled back, they would
     outrank the commits that the standbys hold. A start as a standby recovers too, and appends nothing.
     """
     program = shlex.quote(str(find_postgres_directory() / "postgres"))
-    script = f'#!/bin/sh\n[ "$1" = --single ] || exec {program} "$@"\n'
+    exports = "".join(f"export {name}={shlex.quote(value)}\n" for name, value in environment.items())
+    script = f'#!/bin/sh\n{exports}[ "$1" = --single ] || exec {program} "$@"\n'
     write_file_atomically(data_path.parent / _WRAPPER_NAME, script.encode(), mode=0o700)
 
 
@@ -97,7 +98,7 @@ def create_patroni_settings(
         "watchdog": {"mode": "off"},
         "postgresql": {
             "listen": f"{listen_host}:{address.postgres_port}",
-            "connect_address": f"{address.host}:{address.postgres_port}",
+            "connect_address": address.postgres_endpoint,
             "data_dir": str(data_path),
             "bin_dir": str(find_postgres_directory()),
             "bin_name": {"postgres": str(data_path.parent / _WRAPPER_NAME)},

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -20,6 +20,7 @@ from fedrouter.cluster.store.election import (
     DiskState,
     ServerState,
     Upstream,
+    may_connect_receiver,
     select_most_advanced,
     should_step_down,
 )
@@ -29,6 +30,7 @@ from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
 from fedrouter.cluster.store.programs import create_postgres_environment, run_child
 from fedrouter.cluster.store.server_monitor import ServerMonitor, ServerPoller
 from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason, select_upstream
+from fedrouter.cluster.store.wal_matching import ReceiverGate, match_primaries
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import write_file_atomically
 
@@ -54,7 +56,9 @@ class PostgresSupervisor:
         self._monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
         self._peer_poller = ServerPoller(configuration, configuration.peers)
         self._pause_detector = PauseDetector(time.time() - time.monotonic())
+        self._gate = ReceiverGate(data_directory)
         self._needs_copy = False
+        self._is_rolled_back = False
         self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
 
     def run_server(self) -> None:
@@ -72,7 +76,8 @@ class PostgresSupervisor:
             )
             write_file_atomically(self._settings_path, msgspec.json.encode(settings))
 
-        write_server_wrapper(self._data.path)
+        self._gate.create_closed()
+        write_server_wrapper(self._data.path, self._gate.server_environment)
         write_settings(upstream)
         with contextlib.ExitStack() as outer_stack:
             command = [sys.executable, "-P", "-m", "patroni", self._settings_path]
@@ -82,7 +87,8 @@ class PostgresSupervisor:
                 reason = self._watch_server(patroni, upstream, write_settings)
                 logger.warning("postgres_stopping", extra={"reason": reason})
                 patroni.kill()
-        self._needs_copy = reason in (StopReason.CANNOT_FOLLOW, StopReason.DEPOSED)
+        self._is_rolled_back = reason is StopReason.ROLLED_BACK
+        self._needs_copy = reason in (StopReason.CANNOT_FOLLOW, StopReason.DEPOSED, StopReason.ROLLED_BACK)
         if reason is StopReason.CANNOT_FOLLOW:
             # A large copy may need more time to become consistent.
             self._max_unanswered_polls *= 2
@@ -111,7 +117,7 @@ class PostgresSupervisor:
                     if self._coordination.announce_disk(shared, None):
                         break
                 else:
-                    disk = disk or self._data.measure_disk()
+                    disk = disk or self._measure_disk()
                     self._coordination.announce_disk(shared, disk)
                     self._coordination.expire_leader_lock(shared)
                     if self._win_election(shared.get_disks(first_revision)):
@@ -123,6 +129,11 @@ class PostgresSupervisor:
         if self._needs_copy or not self._data.is_standby():
             self._copy_primary(shared)
         return Upstream(shared.primary_name, shared.term)
+
+    def _measure_disk(self) -> DiskState:
+        disk = self._data.measure_disk()
+        # The WAL that a primary wrote after its rollback must not outrank the commits that it lost.
+        return DiskState(disk.position._replace(lsn=0), was_primary=False) if self._is_rolled_back else disk
 
     def _win_election(self, announced_disks: dict[str, DiskState | None]) -> bool:
         disks = {name: disk for name, disk in announced_disks.items() if disk}
@@ -165,8 +176,15 @@ class PostgresSupervisor:
             with contextlib.suppress(RetryLaterError):
                 shared = self._coordination.read_state()
             peers = self._peer_poller.fetch_states()
+            servers = {**peers, self._name: local} if local else peers
+            matches = match_primaries(servers, {**self._peer_poller.monitors, self._name: monitor})
+            if not matches.get(self._name, True):
+                return StopReason.ROLLED_BACK
             if self._detect_pause(peers):
                 return StopReason.PAUSED
+            # A primary without the voters' WAL counts as absent, so no standby follows it or is copied from it.
+            verified_peers = {name: peer for name, peer in peers.items() if matches.get(name, not peer.is_primary)}
+            self._update_gate(local, upstream, verified_peers)
             peer_states = (peers.get(peer.name) for peer in self._configuration.peers)
             if local and local.is_primary and should_step_down(shutil.disk_usage(self._data.path).free, peer_states):
                 return StopReason.DISK_FULL
@@ -182,7 +200,7 @@ class PostgresSupervisor:
                 logger.info("postgres_upstream_changed", extra={"upstream": upstream.name, "term": upstream.term})
                 write_settings(upstream)
                 patroni.send_signal(signal.SIGHUP)
-            if reason := tracker.record_poll(local, shared, peers):
+            if reason := tracker.record_poll(local, shared, verified_peers):
                 return reason
             with contextlib.suppress(RetryLaterError):
                 if self._coordination.expire_leader_lock(shared):
@@ -190,6 +208,11 @@ class PostgresSupervisor:
                 if tracker.is_primary_missing:
                     self._coordination.announce_disk(shared, None)
         return StopReason.PATRONI_EXITED
+
+    def _update_gate(self, local: ServerState | None, upstream: Upstream, verified_names: Iterable[str]) -> None:
+        endpoints = {node.name: node.postgres_endpoint for node in self._configuration.nodes}
+        verified_endpoints = {endpoints[name] for name in verified_names}
+        self._gate.set_open(may_connect_receiver(local, endpoints.get(upstream.name or ""), verified_endpoints))
 
     def _detect_pause(self, peers: Mapping[str, ServerState]) -> bool:
         peer_times = {name: peer.clock_seconds for name, peer in peers.items()}

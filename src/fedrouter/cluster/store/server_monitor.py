@@ -30,6 +30,19 @@ SELECT pg_is_in_recovery(),
        extract(epoch FROM pg_postmaster_start_time()),
        extract(epoch FROM clock_timestamp())
 """
+# initdb's default.
+_WAL_SEGMENT_SIZE = 16 * 2**20
+# A record holds a checksum and the address of its predecessor, so the last ones identify the history before them.
+_DIGESTED_BYTE_COUNT = 8192
+_WAL_DIGEST_QUERY = """
+SELECT CASE WHEN NOT pg_is_in_recovery() AND pg_current_wal_insert_lsn() < '0/0'::pg_lsn + {lsn} THEN 'unwritten'
+       ELSE encode(sha256(pg_read_binary_file('pg_wal/{file_name}', {offset}, {byte_count}, true)), 'hex') END
+"""
+
+
+def get_segment_name(position: WalPosition, segment_size: int) -> str:
+    high, low = divmod(position.lsn, 2**32)
+    return f"{position.timeline:08X}{high:08X}{low // segment_size:08X}"
 
 
 def parse_lsn(text: str) -> int:
@@ -79,10 +92,28 @@ class ServerMonitor:
             is_primary=is_in_recovery == "f",
             has_vote=has_vote == "t",
             upstreams=frozenset({sender, configured_upstream} - {""}),
+            is_streaming=sender not in ("", UNKNOWN_UPSTREAM),
             term=int(term or 0) or None,
             start_time=start_time,
             clock_seconds=float(clock),
         )
+
+    def fetch_wal_digest(self, position: WalPosition) -> str | None:
+        """Return a digest of the WAL just before `position` on the server that answered the last `fetch_state`.
+
+        Return "" if that segment has been removed, and None if the server does not answer.
+        """
+        end_offset = position.lsn % _WAL_SEGMENT_SIZE
+        byte_count = min(end_offset, _DIGESTED_BYTE_COUNT)
+        file_name = get_segment_name(position, _WAL_SEGMENT_SIZE)
+        query = _WAL_DIGEST_QUERY.format(
+            lsn=position.lsn, file_name=file_name, offset=end_offset - byte_count, byte_count=byte_count
+        )
+        try:
+            return self._fetch_row(query)[0]
+        except (psycopg.Error, OSError):
+            self.close()
+            return None
 
     def grant_vote(self) -> None:
         """Give the vote to the server that answered the last `fetch_state`, and to no later one."""
@@ -120,14 +151,15 @@ class ServerPoller:
     """Reads several servers at once. A server that did not answer the last poll does not delay the next one."""
 
     def __init__(self, configuration: NodeConfiguration, addresses: Iterable[NodeAddress]) -> None:
-        self._monitors = {address.name: ServerMonitor(configuration, address) for address in addresses}
-        self._executor = ThreadPoolExecutor(len(self._monitors))
+        # Between two polls, the caller may use those of the servers that answered.
+        self.monitors = {address.name: ServerMonitor(configuration, address) for address in addresses}
+        self._executor = ThreadPoolExecutor(len(self.monitors))
         self._requests: dict[str, Future[ServerState | None]] = {}
 
     def fetch_states(self) -> dict[str, ServerState]:
         """Return, by name, only states that were read during this call."""
         awaited_names = []
-        for name, monitor in self._monitors.items():
+        for name, monitor in self.monitors.items():
             previous = self._requests.get(name)
             if previous is None or previous.done():
                 self._requests[name] = self._executor.submit(monitor.fetch_state)
@@ -137,5 +169,5 @@ class ServerPoller:
 
     def close(self) -> None:
         self._executor.shutdown()
-        for monitor in self._monitors.values():
+        for monitor in self.monitors.values():
             monitor.close()
