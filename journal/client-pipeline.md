@@ -116,7 +116,13 @@ The parts that were measured alone, on Zen 5 unless stated:
 | Insert a row's four keys in one scan | Index 0.51 to 0.38 s. Merely touching the buckets takes 0.15 s. |
 | Map the ledger's blocks in place of copying them | 244 MiB in 0.05 s in place of 0.1 to 0.3 s. Blocks are still read once, so that a disk error is an exception and not SIGBUS, which costs half of that gain. |
 
-The routing node keeps the Python binding: it has one thread, and binding its buffers saved only 10 to 20 of 330 ns per row.
+The routing node first kept the Python binding, because it has one thread. So the product was bound twice, and the client
+loaded both copies of the library. Now both use the C API (`policy/product_session.py`). On Zen 5:
+
+| Only binding | Client | Routing node |
+|---|---|---|
+| Python | Encoding takes 0.54 to 0.64 s in place of 0.50 to 0.54 with tiles of 2,048 rows, and 1.8 to 3.0 s with 256. The reads could not stay in the kernel, so the third and fifth steps above would be lost. | Unchanged |
+| **C API** | Peak memory 825 to 831 MiB in place of 851 | Five `ctypes` calls per chunk: 195 in place of 187 µs for 256 rows, or about 30 ns per row of a large batch. With `ctypes` objects as arguments it was 17 µs more. |
 
 Regret before and after, in ten comparisons (`benchmarks.client.cluster_quality`; 400 firms at a twentieth, and 60 at full
 size): -4.2%, -4.1%, -1.7%, -1.3%, -0.6%, -0.6%, +0.9%, +1.8%, +2.2% and +2.7%, a mean of -0.5%. The inertia agreed within

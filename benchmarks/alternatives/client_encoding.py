@@ -7,21 +7,46 @@ leaves to be multiplied, which limits what pruning the assignment can gain.
 """
 
 import argparse
+import itertools
 import statistics
 import time
+import timeit
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
+import onnxruntime
 from numba import njit
 
 from fedrouter.client import encoding_kernels as kernels
 from fedrouter.client.encoding import CenterAssigner, RowEncoder, compute_origin
-from fedrouter.client.int8_product import Int8Product, multiply_rows
+from fedrouter.client.int8_product import multiply_rows
 from fedrouter.policy.clustering import fit_clusters
-from fedrouter.policy.matrix_product import create_product_session
+from fedrouter.policy.product_session import ProductSession, encode_product_model
 from fedrouter.simulation.world import create_world
 
 DIMENSION, WINDOW_ROW_COUNT, HADAMARD_ROW_COUNT = 256, 32768, 16
+
+
+def create_python_session(matrix):
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = options.inter_op_num_threads = 1
+    model = encode_product_model(matrix, is_signed=True)
+    return onnxruntime.InferenceSession(model, options, providers=["CPUExecutionProvider"])
+
+
+def measure_single_calls(rng):
+    """What a routing node does: one thread multiplies a chunk of a batch with 1,024 regions."""
+    matrix = rng.integers(-62, 63, (1024, DIMENSION), np.int8)
+    session = create_python_session(matrix)
+    functions = {
+        "C API (chosen)": ProductSession(matrix).multiply_rows,
+        "Python binding": lambda rows: session.run(["products"], {"queries": rows}),
+    }
+    for row_count, (name, function) in itertools.product((64, 256), functions.items()):
+        rows = rng.integers(0, 256, (row_count, DIMENSION), np.uint8)
+        seconds = statistics.median(timeit.repeat(partial(function, rows), number=1, repeat=2000))
+        print(f"{f'one call from Python, {row_count} rows, {name}':48} {1e6 * seconds:.0f} us")
 
 
 def encode_through_python_binding(window, origin, sessions, biases, tile_row_count):
@@ -132,7 +157,7 @@ def main():
     origin, centers = compute_origin(windows[:1]), fit_clusters(windows[0], 256).centers
     assigner, matrices = CenterAssigner(centers, origin), rng.integers(-62, 63, (2, 256, DIMENSION), np.int8)
     sessions, biases = (
-        [create_product_session(matrix, is_signed=True) for matrix in matrices],
+        [create_python_session(matrix) for matrix in matrices],
         np.zeros(256, np.float32),
     )
     designs = {
@@ -145,7 +170,7 @@ def main():
     for name, function in designs.items():
         measure_design(name, function, windows, options.threads)
     quantized = [np.uint8(np.rint(rows * (127 / np.abs(rows).max(axis=1, keepdims=True))) + 128) for rows in windows]
-    product, signs = Int8Product(matrices[0]), np.empty((WINDOW_ROW_COUNT, 32), np.uint8)
+    product, signs = ProductSession(matrices[0]), np.empty((WINDOW_ROW_COUNT, 32), np.uint8)
     flips = rng.choice(np.int16([-1, 1]), (2, DIMENSION))
     flips = np.stack([np.tile(flips[0], HADAMARD_ROW_COUNT), np.repeat(flips[1], HADAMARD_ROW_COUNT)])
     for name, function in {
@@ -155,6 +180,7 @@ def main():
         "signatures alone, Hadamard transforms": lambda rows: compute_hadamard_signs(flips, rows, signs.copy()),
     }.items():
         measure_design(name, function, quantized, options.threads)
+    measure_single_calls(rng)
     count_unpruned_centers(windows[-1][:4096], centers)
 
 

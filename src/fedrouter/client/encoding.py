@@ -12,12 +12,13 @@ from numpy.typing import NDArray
 
 from fedrouter.client import encoding_kernels as kernels
 from fedrouter.client.encoding_kernels import SCORE_SCALE, Centers
-from fedrouter.client.int8_product import NO_PRODUCT, Int8Product
+from fedrouter.client.int8_product import NO_PRODUCT
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, Array, allocate_aligned
 from fedrouter.client.log_source import DeferredEmbeddings, FileRows
 from fedrouter.client.ordered_tasks import map_row_ranges
 from fedrouter.client.windows import EmbeddingPart
 from fedrouter.errors import InvalidLogError
+from fedrouter.policy.product_session import ProductSession
 
 SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 # Subtracting the origin magnifies the angle between two copies of a query by at most 1 / (1 - _MAX_ORIGIN_NORM).
@@ -157,12 +158,12 @@ def compute_signatures(embeddings: NDArray[np.float32], origin: NDArray[np.int16
 
 
 @cache
-def _get_projection(dimension: int) -> Int8Product:
+def _get_projection(dimension: int) -> ProductSession:
     """Return the product with random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
     content = hashlib.shake_256(b"fedrouter signature hyperplanes 1").digest(4 * SIGNATURE_BIT_COUNT * dimension)
     # A sum of four uniform variates is close to normal, so the directions are close to isotropic.
     variates = np.frombuffer(content, np.uint8).reshape(SIGNATURE_BIT_COUNT, dimension, 4) % 32
-    return Int8Product((variates.sum(axis=2, dtype=np.int32) - 62).astype(np.int8))
+    return ProductSession((variates.sum(axis=2, dtype=np.int32) - 62).astype(np.int8))
 
 
 class CenterAssigner:
@@ -173,7 +174,7 @@ class CenterAssigner:
         scale = max(float(np.abs(offsets).max()), 1e-12) / _MAX_WEIGHT
         matrix = np.rint(offsets / scale).astype(np.int8)
         biases = (SCORE_SCALE / 2 * ((matrix * scale) ** 2).sum(axis=1)).astype(np.float32)
-        self._origin, self._product = origin, Int8Product(matrix)
+        self._origin, self._product = origin, ProductSession(matrix)
         self.centers: Centers = (self._product.handle, np.float32(scale * SCORE_SCALE), biases)
 
     def assign_rows(self, embeddings: Array, indices: NDArray[np.intp], executor: Executor | None) -> Assignment:

@@ -4,9 +4,10 @@ import numpy as np
 from numba import njit
 
 from fedrouter.client.file_reads import read_rows
-from fedrouter.client.int8_product import ProductHandle, multiply_rows
+from fedrouter.client.int8_product import multiply_rows
 from fedrouter.client.ledger import FIXED_POINT_SCALE, NO_INDEX, Array
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
+from fedrouter.policy.product_session import ProductHandle
 
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
 _INDEX_BIT_COUNT = 9

@@ -11,7 +11,7 @@ import pytest
 from fedrouter import summarize_log
 from fedrouter.client import ledger_store, windows
 from fedrouter.client.file_reads import read_rows
-from fedrouter.client.int8_product import Int8Product, multiply_rows
+from fedrouter.client.int8_product import multiply_rows
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.logs import parquet_pages
 from fedrouter.client.logs.config import LogConfig
@@ -21,6 +21,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.policy.product_session import ProductSession
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
 
 ROWS = create_rows(6000, dimension=32)
@@ -123,7 +124,7 @@ def test_product_is_exact_at_the_largest_weights(row_count):
     """A CPU without VNNI saturates with larger weights."""
     matrix = np.repeat(np.int8([[63], [-63], [1]]), 257, axis=1)
     quantized = np.repeat(np.uint8([[255], [1]] * 128), 257, axis=1)[:row_count]
-    product, products = Int8Product(matrix), np.empty((row_count, 3), np.int32)
+    product, products = ProductSession(matrix), np.empty((row_count, 3), np.int32)
     multiply_rows(product.handle, quantized, products)
     np.testing.assert_array_equal(products, (quantized.astype(int) - 128) @ matrix.T.astype(int))
 
