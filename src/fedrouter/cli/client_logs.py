@@ -12,6 +12,7 @@ import typer
 from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import MIN_CENTROID_SIZE
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.transport import CoordinatorConnection
@@ -65,6 +66,8 @@ def run_check(
     for problem in result.problems:
         lines.append(f"{'invalid' if problem.is_invalid else 'skipped'}: {problem.code}, row_count={problem.row_count}")
         lines += [f"  {problem.description}", f"  first at {', '.join(problem.first_rows)}"]
+    if result.usable_row_count < MIN_CENTROID_SIZE:
+        lines.append(f"not ready: usable_row_count={result.usable_row_count}, expected >= {MIN_CENTROID_SIZE}")
     print_result(result, as_json, "\n".join(lines))
     raise typer.Exit(0 if result.is_ready else 1)
 

@@ -61,8 +61,10 @@ def recommend_cost_weight(
         index = max(find_first_index(lambda outcome: outcome.expected_quality < quality_floor, index + 1) - 1, 0)
     outcome = predict_outcome(index)
     if (budget is not None and not is_budget_reachable) or outcome.expected_quality < quality_floor:
+        targets = {"budget": budget, "min_quality": min_quality}
+        description = " and ".join(f"{name}={value}" for name, value in targets.items() if value is not None)
         raise InvalidInputError(
-            f"no cost_weight meets budget={budget} and min_quality={min_quality}; the closest, "
+            f"no cost_weight meets {description}; the closest, "
             f"{outcome.cost_weight:g}, has quality={outcome.expected_quality:.3f} at cost={outcome.expected_cost:.3g}",
             "unreachable_target",
         )
