@@ -1,6 +1,6 @@
 """Time, memory and inertia of `summarize_log` on a Parquet log, against faiss and scikit-learn.
 
-    python -m benchmarks.client.summarize [--rows 2000000] [--cores 4] [--repeats 3] [--peers ""]
+    python -m benchmarks.client.summarize [--rows 2000000] [--cores 4] [--repeats 3] [--peers ""] [--identifiers]
 
 Every run is a new process on the same cores, with the log in the page cache. `seconds` starts after the imports and
 a warm-up of two rounds on a small log; `process_seconds` includes both. The next round's log is the same file written
@@ -18,6 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from pathlib import Path
 
 import numpy as np
@@ -97,7 +98,20 @@ def measure_size_mib(path):
     return sum(file.stat().st_size for file in (path, *path.rglob("*")) if file.is_file()) / 2**20
 
 
-def write_parquet(log, path):
+def add_identifiers(table, rng):
+    """Append a UUID, a time, one of 500 clients and one of 5,000 matters. A few of those have most rows."""
+    import pyarrow as pa
+
+    columns = {
+        "query_id": [str(uuid.UUID(bytes=bytes(row))) for row in rng.integers(0, 256, (len(table), 16), np.uint8)],
+        "timestamp": pa.array(rng.integers(1_780_000_000_000, 1_790_000_000_000, len(table)), pa.timestamp("ms")),
+        "client": [f"Client {index}" for index in rng.zipf(1.5, len(table)) % 500],
+        "matter": [f"M-{index}" for index in rng.zipf(1.3, len(table)) % 5000],
+    }
+    return pa.table(dict(zip(table.column_names, table.columns, strict=True)) | columns)
+
+
+def write_parquet(log, path, has_identifiers=False):
     """Write with PyArrow's default encodings, in row groups small enough for the peers to use every core."""
     import pyarrow as pa
     import pyarrow.parquet as pq
@@ -113,6 +127,11 @@ def write_parquet(log, path):
         )
         for batch in log.read_batches(MODELS, log.world.embedding_space)
     )
+    if has_identifiers:
+        # Seeded by a row, so that a longer log repeats the earlier batches.
+        tables = (
+            add_identifiers(table, np.random.default_rng(int(1e15 * table["cost"][0].as_py()))) for table in tables
+        )
     pending = list(itertools.islice(tables, BATCHES_PER_ROW_GROUP))
     with pq.ParquetWriter(path, pending[0].schema) as writer:
         while pending:
@@ -143,7 +162,7 @@ def write_logs(directory, options):
         logs[directory / "next.parquet" / "new.parquet"] = world.get_log(options.firm, options.rows // 100)
     logs = {path: log for path, log in logs.items() if not path.exists()}
     with create_worker_pool() as executor:
-        list(executor.map(write_parquet, logs.values(), logs))
+        list(executor.map(write_parquet, logs.values(), logs, itertools.repeat(options.identifiers)))
     # Otherwise the first fsync of a run would wait for the logs to be written back.
     os.sync()
 
@@ -184,6 +203,7 @@ def main():
     for name, default in (("rows", 2_000_000), ("cores", 4), ("repeats", 3), ("seed", 7), ("firm", 11)):
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--family", default="default")
+    parser.add_argument("--identifiers", action="store_true", help="add query_id, timestamp, client and matter")
     parser.add_argument("--peers", default="faiss scikit-learn")
     parser.add_argument("--directory", type=Path, help="keep the generated logs here and reuse them")
     parser.add_argument("--compile", action="store_true", help=argparse.SUPPRESS)

@@ -4,6 +4,7 @@ import re
 import warnings
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
+from functools import lru_cache, partial
 from typing import Any, NamedTuple, TypeVar
 
 import dateutil.parser
@@ -166,18 +167,20 @@ class LabelHashes(NamedTuple):
 def hash_labels(kind: IdentifierKind, cells: pa.Array) -> LabelHashes:
     """Do the same for a column with few distinct values: clients or matters."""
     texts, indices = encode_categories(_convert_labels(cells))
-    first_hashes: list[int] = []
-    extra_hashes: list[list[int] | None] = []
-    for text in texts:
-        first_label, *extra_labels = _split_labels(text) or [""]
-        first_hashes.append(hash_identifier(kind, first_label) if first_label else 0)
-        extra_hashes.append([hash_identifier(kind, label) for label in extra_labels if label] if extra_labels else None)
+    first_hashes, extra_hashes = zip(*map(partial(_hash_cell, kind), texts), strict=True)
+    row_hashes = np.array(first_hashes, np.uint64)[indices]
+    if not any(extra_hashes):
+        return LabelHashes(row_hashes, np.empty(0, np.intp), np.empty(0, np.uint64))
     extra_lists = pa.array(extra_hashes, pa.list_(pa.uint64())).take(indices)
-    return LabelHashes(
-        np.array(first_hashes, np.uint64)[indices],
-        extra_lists.value_parent_indices().to_numpy(),
-        extra_lists.flatten().to_numpy(),
-    )
+    return LabelHashes(row_hashes, extra_lists.value_parent_indices().to_numpy(), extra_lists.flatten().to_numpy())
+
+
+@lru_cache(maxsize=1 << 14)
+def _hash_cell(kind: IdentifierKind, text: str) -> tuple[int, tuple[int, ...]]:
+    """Return the hash of the first label, or 0, and those of the others."""
+    first_label, *extra_labels = _split_labels(text) or [""]
+    first_hash = hash_identifier(kind, first_label) if first_label else 0
+    return first_hash, tuple(hash_identifier(kind, label) for label in extra_labels if label)
 
 
 def _split_labels(text: str) -> list[str]:
