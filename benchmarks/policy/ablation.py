@@ -39,6 +39,7 @@ CHANGES = {
     "No firm effects": {"has_firm_effects": False},
     "Grader offset only": {"has_grader_scale": False},
     "No selection term": {"has_selection_term": False},
+    "No routing terms": {"has_routing_terms": False, "routing_deviation": 0.0},
     "Equal correlations between models": {"covariance_prior_count": 1000.0},
     "One tree": {"tree_count": 1},
     "No smoothing": {"has_smoothing": False},

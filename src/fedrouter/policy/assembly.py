@@ -9,12 +9,13 @@ from scipy.special import expit
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.curvature import fit_curvatures
+from fedrouter.policy.design import MIN_COST
 from fedrouter.policy.effects import count_evidence
 from fedrouter.policy.evidence import Evidence
 from fedrouter.policy.margins import compute_margins, find_extrapolated_estimates
 from fedrouter.policy.reference import invert_quality_link
 from fedrouter.policy.regions import Metric, Regions
-from fedrouter.policy.regression import MIN_COST, Regression
+from fedrouter.policy.regression import Regression
 from fedrouter.policy.shrinkage import Floats
 from fedrouter.policy.smoothing import fit_smoothing_matrix
 

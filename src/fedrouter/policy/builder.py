@@ -19,6 +19,7 @@ from fedrouter.policy.design import create_design
 from fedrouter.policy.evidence import stack_summaries
 from fedrouter.policy.regions import fit_regions
 from fedrouter.policy.regression import CostRegression, QualityRegression, Regression
+from fedrouter.policy.routed_rows import compute_routing_shifts
 from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.table import RoutingTable
 
@@ -73,11 +74,14 @@ def build_table_data(
         initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
         regions = fit_regions(evidence, initial_centers, settings, executor)
         design = create_design(evidence, regions, settings, executor)
-        quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
+        shifts = compute_routing_shifts(design)
+        quality, cost = QualityRegression(design, shifts, settings), CostRegression(design, shifts, settings)
         list(executor.map(Regression.fit, (quality, cost)))
         arrays = assemble_arrays(evidence, regions, quality, cost, executor)
         if previous:
-            arrays = carry_over_regions(arrays, previous, pool, evidence, regions.metric, settings, executor)
+            arrays = carry_over_regions(
+                arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
+            )
     header = TableHeader(
         version=version,
         models=tuple(pool),

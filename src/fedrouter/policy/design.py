@@ -12,6 +12,7 @@ from fedrouter.policy.regions import Regions, compute_residual_spectrum
 from fedrouter.policy.settings import PolicySettings
 from fedrouter.policy.shrinkage import Tree, create_tree
 
+MIN_COST = 1e-9
 _REGIONS_PER_GROUP = 10
 _MIN_FEATURE_GAIN = 0.3
 _MIN_FIRM_SAMPLE_COUNT = 30
@@ -28,6 +29,7 @@ class Design:
     firm_count: int
     region_count: int
     trees: list[Tree]
+    median_costs: NDArray[np.float64]  # [M]; at least MIN_COST.
     region_groups: NDArray[np.intp]  # [K]
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
@@ -89,6 +91,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         firm_count=len(evidence.firm_ids),
         region_count=region_count,
         trees=[create_tree(points, settings.branching, settings.seed + index) for index in range(settings.tree_count)],
+        median_costs=_compute_median_costs(evidence),
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
@@ -114,6 +117,14 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         quality=evidence.cell_quality[order].astype(np.float32),
         costs=evidence.cell_costs[order].astype(np.float32),
     )
+
+
+def _compute_median_costs(evidence: Evidence) -> NDArray[np.float64]:
+    """A model without cells gets the highest cost of any cell."""
+    medians = np.full(evidence.model_count, evidence.cell_costs.max())
+    for model in np.flatnonzero(np.bincount(evidence.cell_models)):
+        medians[model] = np.median(evidence.cell_costs[evidence.cell_models == model])
+    return np.asarray(np.maximum(medians, MIN_COST))
 
 
 def _find_stray_cells(evidence: Evidence) -> NDArray[np.bool_]:

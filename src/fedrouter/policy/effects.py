@@ -23,12 +23,7 @@ from fedrouter.policy.shrinkage import (
 # One float32 per cell.
 Cells = NDArray[np.floating[Any]]
 
-_ROOT_VARIANCE = 25.0
-_SELECTION_VARIANCE = 0.1
-# A stretch near -1 would cancel the scores that a firm helps to fit, and backfitting would diverge.
-_MAX_COEFFICIENT = 0.7
-# Degrees of freedom of the Student t prior on firm effects, under which one extreme firm does not move the others.
-_FIRM_FREEDOM = 5.0
+ROOT_VARIANCE = 25.0
 # With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 
@@ -77,7 +72,7 @@ class RegionEffects:
         self.values = self.scores.astype(np.float32).ravel()[design.region_models]
 
     def infer(self, tree_index: int, precisions: Floats, weighted_sums: Floats) -> TreePosterior:
-        root = create_covariance(self._design.model_count, 0, _ROOT_VARIANCE)
+        root = create_covariance(self._design.model_count, 0, ROOT_VARIANCE)
         centered_sums = weighted_sums - precisions * self._initial_scores
         shares = 1 / (1 + precisions * self._outlier_variances)
         tree = self._design.trees[tree_index]
@@ -150,73 +145,3 @@ class SlopeEffects:
         group_gain, global_gain = np.minimum(self._reliabilities / self._settings.full_reliability, 1) ** 2
         slopes = global_gain * self._global_slopes + group_gain * (self.slopes - self._global_slopes)
         return np.asarray(slopes * self._design.feature_gains)
-
-
-class FirmEffects:
-    """Per firm: a coefficient on each of `basis_count` covariates, the first of them constant, and one per model."""
-
-    def __init__(self, design: Design, basis_count: int) -> None:
-        self._design, self._basis_count = design, basis_count
-        self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 0.01), np.full(design.model_count, 0.01)])
-        self._scales = np.ones((design.firm_count, len(self.variances)))
-        # Of each firm's effect on each model, given its other coefficients.
-        self.model_variances: Floats = np.zeros((design.firm_count, design.model_count))
-        self.coefficients, self.means = np.zeros_like(self._scales), np.zeros_like(self.variances)
-        self.parameter_count = 0.0
-        self.values: Cells = np.zeros_like(design.counts)
-
-    def update(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> None:
-        """Refit jointly with the means over firms of the per-model effects and of the first basis's coefficient.
-
-        A grader's offset is confounded with the models that the firm tried, so alternating updates converge slowly.
-        The per-model means stay in the residuals for the regions to absorb.
-        """
-        design, basis_count = self._design, self._basis_count
-        grams, moments = self._compute_normal_equations(residuals, weights, bases)
-        prior_variances = self.variances * self._scales
-        posteriors = np.linalg.inv(grams + np.eye(len(self.variances)) / prior_variances[:, None, :])
-        gains, own = posteriors @ grams, np.einsum("fij,fj->fi", posteriors, moments)
-        mean_precisions = np.full(len(self.variances), 1 / _ROOT_VARIANCE)
-        mean_precisions[:basis_count] = 1e12
-        if bases:
-            mean_precisions[1] = 1 / _SELECTION_VARIANCE
-        mean_gram = (gains / prior_variances[:, :, None]).sum(axis=0) + np.diag(mean_precisions)
-        self.means = np.linalg.solve(mean_gram, (own / prior_variances).sum(axis=0))
-        self.coefficients = own - gains @ self.means
-        models = slice(basis_count, None)
-        self.model_variances = 1 / (np.einsum("fii->fi", grams) + 1 / prior_variances)[:, models]
-        self._update_variances(np.einsum("fii->fi", posteriors) / prior_variances)
-        coefficients = self.coefficients.astype(np.float32)
-        self.values = (coefficients[:, basis_count:] + coefficients[:, :1]).ravel()[design.firm_models]
-        for index, basis in enumerate(bases, 1):
-            # Any other mean over firms belongs to the regions' scores.
-            deviations = np.clip(coefficients[:, index], -_MAX_COEFFICIENT, _MAX_COEFFICIENT)
-            self.values += (deviations + np.float32(self.means[index] - deviations.mean()))[design.firms] * basis
-
-    def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, Floats]:
-        design, basis_count = self._design, self._basis_count
-        shape, size = (design.firm_count, design.model_count), len(self.variances)
-        grams, moments = np.zeros((design.firm_count, size, size)), np.zeros((design.firm_count, size))
-        moments[:, basis_count:] = sum_cells(design.firm_models, weights * residuals, *shape)
-        moments[:, 0] = moments[:, basis_count:].sum(axis=1)
-        for index, weighted in enumerate([weights, *(weights * basis for basis in bases)]):
-            sums = sum_cells(design.firm_models, weighted, *shape)
-            grams[:, index, basis_count:] = grams[:, basis_count:, index] = sums
-            grams[:, index, 0] = grams[:, 0, index] = sums.sum(axis=1)
-            for other, basis in enumerate(bases[:index], 1):
-                grams[:, index, other] = grams[:, other, index] = np.bincount(design.firms, weighted * basis, shape[0])
-            if index > 0:
-                moments[:, index] = np.bincount(design.firms, weighted * residuals, shape[0])
-        diagonal = np.arange(basis_count, size)
-        grams[:, diagonal, diagonal] = grams[:, 0, basis_count:]
-        return grams, moments
-
-    def _update_variances(self, uncertainty_ratios: Floats) -> None:
-        """`uncertainty_ratios` are posterior over prior variances; 1 minus each is an effective observation count."""
-        squares = self.coefficients**2
-        scatter, counts = (squares / self._scales).sum(axis=0), (1 - uncertainty_ratios).sum(axis=0)
-        self.parameter_count, models = float(counts.sum()), slice(self._basis_count, None)
-        scatter[models], counts[models] = scatter[models].sum(), counts[models].sum()
-        self.variances = np.maximum((scatter + self.variances) / (counts + 1), 1e-5)
-        expected_squares = squares / self.variances + uncertainty_ratios * self._scales
-        self._scales = (_FIRM_FREEDOM + expected_squares) / (_FIRM_FREEDOM + 1)

@@ -6,13 +6,14 @@ import numpy as np
 from scipy.special import expit, logit
 
 from fedrouter.policy.design import Design
-from fedrouter.policy.effects import Cells, FirmEffects, RegionEffects, SlopeEffects
+from fedrouter.policy.effects import Cells, RegionEffects, SlopeEffects
+from fedrouter.policy.firm_effects import FirmEffects
+from fedrouter.policy.routed_rows import RoutingShifts
 from fedrouter.policy.screening import find_cost_errors, find_inverted_firms
 from fedrouter.policy.selection import compute_selection_shifts
 from fedrouter.policy.settings import PolicySettings
 from fedrouter.policy.shrinkage import Floats
 
-MIN_COST = 1e-9
 # The first iterations keep the initial noise variances, under which no firm outweighs the others by its size.
 _SCREENING_ITERATION = 2
 # A firm's own residual variance gets half the weight once it has this many cells.
@@ -31,12 +32,17 @@ class Regression(ABC):
     """Iteratively reweighted backfitting of `score = region effect + slopes . features + firm effect`."""
 
     max_noise_variances: tuple[float, float, float]
+    # The number of covariates from `_compute_firm_bases` that describe selection, and of the others.
+    basis_counts: tuple[int, int]
 
-    def __init__(self, design: Design, initial_scores: Floats, basis_count: int, settings: PolicySettings) -> None:
+    def __init__(self, design: Design, initial_scores: Floats, shifts: RoutingShifts, settings: PolicySettings) -> None:
         self.design, self.settings = design, settings
         self.regions = RegionEffects(design, initial_scores, settings)
         self.slopes = SlopeEffects(design, settings)
-        self.firms = FirmEffects(design, basis_count)
+        self._routing_bases: list[Cells] = [*shifts] if settings.has_routing_terms else []
+        selection_count, grader_count = self.basis_counts
+        biases = settings.routing_deviation * shifts.advantages
+        self.firms = FirmEffects(design, len(self._routing_bases) + selection_count, grader_count, biases)
         # Variance of a cell's score: per unit of sampling variance, constant, and per unit of mixture distance.
         self.noise_variances = np.array([0.5, 0.05, 0.5 * settings.has_mixture_variance])
         self._leverages: Cells = np.zeros_like(design.counts)
@@ -66,7 +72,7 @@ class Regression(ABC):
 
     @abstractmethod
     def _compute_firm_bases(self, shared_scores: Cells) -> list[Cells]:
-        """Return the covariates, other than the constant, on which each firm has a coefficient."""
+        """Return the covariates on which each firm has a coefficient, besides the constant and the routing shifts."""
 
     def _update_effects(self, shared_scores: Cells) -> None:
         design, settings = self.design, self.settings
@@ -74,7 +80,9 @@ class Regression(ABC):
         weights = self._weights = self._compute_weights(residuals, sampling_variances)
         if settings.has_firm_effects:
             residuals += self.firms.values
-            self.firms.update(residuals, weights, self._compute_firm_bases(shared_scores))
+            # Before the regions have converged, these coefficients would absorb differences between topics.
+            routing_bases = [basis * (self._iteration_index >= _SCREENING_ITERATION) for basis in self._routing_bases]
+            self.firms.update(residuals, weights, routing_bases + self._compute_firm_bases(shared_scores))
             residuals -= self.firms.values
         # A firm's cells in one region share an error, so their total weight is capped at its inverse variance.
         shared_variance = max(self.noise_variances[1], settings.min_firm_deviation**2)
@@ -136,11 +144,12 @@ class QualityRegression(Regression):
 
     # Independent scores in 0 to 1 have at most the variance of binary ones, a factor of 1.
     max_noise_variances = (1.5, 0.1, np.inf)
+    basis_counts = (1, 2)
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
+    def __init__(self, design: Design, shifts: RoutingShifts, settings: PolicySettings) -> None:
         totals = np.bincount(design.models, design.quality, design.model_count)
         means = (totals + 0.5) / (np.bincount(design.models, minlength=design.model_count) + 1)
-        super().__init__(design, logit(means), 4, settings)
+        super().__init__(design, logit(means), shifts, settings)
         self.is_inverted = np.zeros(design.firm_count, bool)
         self._quality = design.quality
         self._selection_shifts: Cells = np.zeros_like(design.counts)
@@ -177,14 +186,12 @@ class CostRegression(Regression):
     """A firm's costs in another unit are rescaled: `cost_errors` [firm_count, M] are the log ratios removed."""
 
     max_noise_variances = (20.0, 0.5, np.inf)
+    basis_counts = (0, 0)
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
-        medians = np.full(design.model_count, design.costs.max())
-        for model in np.unique(design.models):
-            medians[model] = np.median(design.costs[design.models == model])
-        medians = np.maximum(medians, MIN_COST)
-        self._log_costs = np.log(np.maximum(design.costs, (1e-3 * medians)[design.models]))
-        super().__init__(design, np.log(medians).astype(np.float64), 1, settings)
+    def __init__(self, design: Design, shifts: RoutingShifts, settings: PolicySettings) -> None:
+        super().__init__(design, np.log(design.median_costs), shifts, settings)
+        min_costs = (1e-3 * design.median_costs).astype(np.float32)
+        self._log_costs = np.log(np.maximum(design.costs, min_costs[design.models]))
         self.cost_errors: Floats = np.zeros((design.firm_count, design.model_count))
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:

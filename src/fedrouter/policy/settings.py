@@ -55,6 +55,9 @@ class PolicySettings:
     has_firm_effects: bool = True
     has_grader_scale: bool = True
     has_selection_term: bool = True
+    has_routing_terms: bool = True
+    # In logits per unit of routing shift: the standard deviation of the bias that the routing terms leave.
+    routing_deviation: float = 0.25
     has_mixture_variance: bool = True
     has_leverage_correction: bool = True
 

@@ -6,6 +6,9 @@ from numpy.testing import assert_allclose
 
 from fedrouter import build_table
 from fedrouter.policy import reference
+from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.settings import DEFAULT_SETTINGS
+from fedrouter.policy.table import RoutingTable
 from tests.support.cooperative import MODELS, create_cooperative
 
 
@@ -48,6 +51,14 @@ def test_region_is_renewed_when_its_firms_return(summaries):
     assert build_table(summaries, MODELS, table).data.arrays.region_ages.tolist() == [0] * 12
 
 
+@pytest.mark.parametrize(("moved_firm_count", "expected_age"), [(2, 0), (6, 1)])
+def test_full_round_carries_only_a_region_that_lost_most_evidence(cooperative, moved_firm_count, expected_age):
+    summaries = cooperative.create_summaries(10)
+    first = build_table(summaries, MODELS)
+    summaries[:moved_firm_count] = cooperative.create_summaries(moved_firm_count, topics=range(1, 12))
+    assert get_age(build_table(summaries, MODELS, first), cooperative.centers[0]) == expected_age
+
+
 def test_dropout_of_a_fifth_of_the_firms_keeps_the_estimates(cooperative, summaries):
     first = build_table(summaries, MODELS)
     second = build_table(summaries[8:], MODELS, first)
@@ -63,6 +74,35 @@ def test_new_evidence_that_contradicts_a_region_replaces_it(cooperative):
     second = build_table(cooperative.create_summaries(7), MODELS, first)
     assert second.route_batch(cooperative.centers).models == cooperative.best_models
     assert [get_age(second, center) for center in cooperative.centers] == [1, 0, *[1] * 10]
+
+
+def test_single_firm_does_not_contradict_a_region_of_several_firms(cooperative):
+    counts = np.full((10, 12, 3), 1000)
+    counts[1:7, 1, 0] = 0
+    summaries = [cooperative.create_summary(index, counts[index]) for index in range(10)]
+    cooperative.quality[1, 0] += 0.4
+    summaries[0] = cooperative.create_summary(0, counts[0])
+    first = build_table(summaries, MODELS)
+    second = build_table(summaries[:7], MODELS, first)
+    assert second.data.arrays.region_ages.tolist() == [1] * 12
+    assert_allclose(second.data.arrays.quality_scores[:-1], first.data.arrays.quality_scores[:-1])
+
+
+def test_other_region_borders_do_not_contradict_the_previous_regions(cooperative):
+    cooperative.centers[1] = 0.92 * cooperative.centers[0] + 0.08 * cooperative.centers[1]
+    cooperative.quality[:2] = [[0.8, 0.3, 0.3], [0.3, 0.3, 0.8]]
+    summaries = cooperative.create_summaries(10, counts=1000)
+    settings = replace(DEFAULT_SETTINGS, merge_distance=0.01, max_feature_count=0, max_outlier_count=0)
+    first = build_table_data(summaries, MODELS, None, version=1, settings=settings).data
+    # The second round merges topics 0 and 1.
+    settings = replace(settings, merge_distance=0.12)
+    cold, second = (
+        RoutingTable(build_table_data(summaries[:7], MODELS, previous, version=2, settings=settings).data)
+        for previous in (None, first)
+    )
+    assert cold.region_count == 11
+    assert second.data.arrays.region_ages.tolist() == [1] * 12
+    assert second.route_batch(cooperative.centers).models == cooperative.best_models
 
 
 def test_carried_regions_use_a_new_model(cooperative):
