@@ -59,7 +59,7 @@ One of 2,147 files with random damage aborted the process. PyArrow's `RowGroupMe
 |---|---|
 | Read one row of each row group first, which raises the same exception as a Python error | It covers `column`, but 4 changes of one byte in a 613-byte footer still aborted in `statistics`. It also decodes a page of every column. |
 | Open each file in a child process first | Not built: a process that imports PyArrow takes as long as a later round. |
-| **Decode the seven fields that the reader needs from the footer's Thrift** | Chosen. `parquet_footer.py` has the decoder, and msgspec checks the types. |
+| **Decode the seven fields that the reader needs from the footer's Thrift** | Chosen. In Python it took 16 ms for 248 chunks, twice per round, or a tenth of a later round. So it is a kernel. |
 
 Flipping each bit of a footer then gave no abort, but one silent misread: a damaged offset made PyArrow read the quality
 column as the costs. Chunks that start at the same offset are now refused.

@@ -107,11 +107,11 @@ def test_damaged_footer_gives_the_same_rows_or_a_product_error(tmp_path):
 def test_column_chunks_agree_with_pyarrow(tmp_path):
     frame = create_frame(900).assign(flag=True, tags=[["a", None]] * 900, **{f"c{index}": 1.5 for index in range(20)})
     path = write_frame(frame, tmp_path / "log.parquet", row_group_size=50, write_page_index=True)
-    row_groups, metadata = read_column_chunks(path), pq.read_metadata(path)
-    assert len(row_groups) == 18
+    metadata = pq.read_metadata(path)
+    row_groups = read_column_chunks(path, 18, metadata.num_columns)
     for group_index, column_index in itertools.product(range(18), range(metadata.num_columns)):
         chunk, expected = row_groups[group_index][column_index], metadata.row_group(group_index).column(column_index)
-        assert (chunk.value_count, chunk.statistics.null_count) == (expected.num_values, expected.statistics.null_count)
+        assert (chunk.value_count, chunk.null_count) == (expected.num_values, expected.statistics.null_count)
         assert (chunk.byte_range.start, len(chunk.byte_range), chunk.uncompressed_size) == (
             expected.dictionary_page_offset or expected.data_page_offset,
             expected.total_compressed_size,

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.file_reads import read_bytes
-from fedrouter.client.logs.parquet_footer import BINARY, FALSE, I16, I64, STRUCT, TRUE
 
 _MAX_HEADER_SIZE = 512
 _MAX_HEADERS_PER_CALL = 256
@@ -17,7 +16,9 @@ _MAX_HEADERS_PER_CALL = 256
 _DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
 _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
 _FIELD_COUNT = 9
-_ABSENT = -1
+# Types of Thrift's compact protocol.
+TRUE, FALSE, I16, I64, DOUBLE, BINARY, LIST, STRUCT = 1, 2, 4, 6, 7, 8, 9, 12
+ABSENT = -1
 
 
 class Page(NamedTuple):
@@ -64,7 +65,7 @@ def _read_headers(descriptor: int, offset: int, end: int, fields: NDArray[np.int
     content, count = np.empty(_MAX_HEADER_SIZE, np.uint8), 0
     while offset < end and count < len(fields):
         header_size = _decode_header(content[: read_bytes(descriptor, offset, content)], fields[count])
-        if header_size == _ABSENT or not 0 < fields[count, 0, 3] < 2**31:
+        if header_size == ABSENT or not 0 < fields[count, 0, 3] < 2**31:
             break
         fields[count, 0, 0] = offset + header_size
         offset, count = offset + header_size + fields[count, 0, 3], count + 1
@@ -73,12 +74,12 @@ def _read_headers(descriptor: int, offset: int, end: int, fields: NDArray[np.int
 
 @numba.njit(cache=True, nogil=True)
 def _decode_header(content: NDArray[np.uint8], fields: NDArray[np.int64]) -> int:
-    """Store the integers and Booleans of a PageHeader and of its nested header. Return its size, or _ABSENT."""
-    fields[:] = _ABSENT
+    """Store the integers and Booleans of a PageHeader and of its nested header. Return its size, or ABSENT."""
+    fields[:] = ABSENT
     field_ids, depth, position = np.zeros(3, np.int64), 0, 0
     while depth >= 0:
         if position >= len(content):
-            return _ABSENT
+            return ABSENT
         delta, field_type = divmod(np.int64(content[position]), 16)
         field_ids[depth] += delta
         position, value = position + 1, int(field_type == TRUE)
@@ -89,27 +90,27 @@ def _decode_header(content: NDArray[np.uint8], fields: NDArray[np.int64]) -> int
             field_ids[depth] = 0
         elif delta and (field_type in (TRUE, FALSE, BINARY) or I16 <= field_type <= I64):
             if field_type > FALSE:
-                number, position = _read_varint(content, position)
+                number, position = read_varint(content, position)
                 if number < 0:
-                    return _ABSENT
+                    return ABSENT
                 position += min(number, len(content)) if field_type == BINARY else 0
                 value = (number >> 1) ^ -(number & 1)
             if depth < len(fields) and field_ids[depth] < _FIELD_COUNT and field_type != BINARY:
                 fields[depth, field_ids[depth]] = value
         else:
-            return _ABSENT
+            return ABSENT
     return position
 
 
 @numba.njit(cache=True, nogil=True)
-def _read_varint(content: NDArray[np.uint8], position: int) -> tuple[int, int]:
-    """Return the number, or _ABSENT if it is truncated, and the position after it."""
+def read_varint(content: NDArray[np.uint8], position: int) -> tuple[int, int]:
+    """Return the number, or ABSENT if it is truncated, and the position after it."""
     number, shift, is_complete = 0, 0, False
     while not is_complete and shift < 63 and position < len(content):
         byte = int(content[position])
         number, is_complete = number | (byte & 127) << shift, byte < 128
         position, shift = position + 1, shift + 7
-    return number if is_complete else _ABSENT, position
+    return number if is_complete else ABSENT, position
 
 
 @numba.njit(cache=True, nogil=True)
@@ -122,7 +123,7 @@ def decode_runs(content: NDArray[np.uint8], bit_width: int, output: NDArray[Any]
         padded[index] = content[index]
     position, filled_count, mask = 0, 0, np.uint64((1 << min(bit_width, 32)) - 1)
     while filled_count < len(output):
-        header, position = _read_varint(content, position)
+        header, position = read_varint(content, position)
         is_packed, length = header & 1, min(header >> 1, len(output))
         count = min(8 * length if is_packed else length, len(output) - filled_count)
         size = ((count if is_packed else 1) * bit_width + 7) // 8

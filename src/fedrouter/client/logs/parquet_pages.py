@@ -235,8 +235,8 @@ def plan_column(segment: Segment, column_index: int) -> PagedColumn | None:
     row_count = segment.metadata.row_group(segment.row_group_index).num_rows
     dimension, remainder = divmod(chunk.value_count, max(row_count, 1))
     is_supported = schema.physical_type in _VALUE_TYPES and chunk.codec in _CODECS
-    null_count = chunk.statistics.null_count
-    if not (is_supported and schema.max_repetition_level == 1) or null_count or remainder or dimension < 2:
+    null_count = chunk.null_count
+    if not (is_supported and schema.max_repetition_level == 1) or null_count > 0 or remainder or dimension < 2:
         return None
     offset, end = chunk.byte_range.start, chunk.byte_range.stop
     runs, pages, dictionary_page, run_value_count, remaining_count = [], [], None, 0, chunk.value_count

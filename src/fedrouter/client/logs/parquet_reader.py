@@ -73,10 +73,8 @@ def list_row_groups(path: Path) -> list[Segment]:
     if sum(row_counts) != metadata.num_rows:
         raise ValueError(f"the row groups have row_count={sum(row_counts)}, expected {metadata.num_rows}")
     first_rows = itertools.accumulate(row_counts, initial=0)
-    return [
-        Segment(path, index, next(first_rows), metadata, chunks)
-        for index, chunks in zip(range(len(row_counts)), read_column_chunks(path), strict=True)
-    ]
+    row_groups = read_column_chunks(path, len(row_counts), metadata.num_columns)
+    return [Segment(path, index, next(first_rows), metadata, chunks) for index, chunks in enumerate(row_groups)]
 
 
 def describe_row_group(segment: Segment) -> tuple[bytes, list[range]]:
