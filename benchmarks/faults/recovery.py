@@ -45,7 +45,8 @@ def measure_outage(federation, name, fail):
         seconds = max(executor.map(upload_summary, firms, connections)) - start_time
     control.resume(name)
     control.start(name)
-    wait_until(lambda: control.fetch_store_status().is_healthy and all(map(is_ready, cluster.coordinator_urls)), 180)
+    with control.open_store_status() as fetch_status:
+        wait_until(lambda: fetch_status().is_healthy and all(map(is_ready, cluster.coordinator_urls)), 180)
     assert federation.admin.cancel_round().upload_count == len(firms)
     return seconds
 

@@ -76,7 +76,8 @@ def check_decisions_are_audited(history):
             may_be_erased = recorded["start_time"] <= erasure_end_times[recorded["query_index"]]
             is_erased = may_be_erased & (records["query_index"] == ERASED_QUERY_INDEX)
             records["query_index"][is_erased] = recorded["query_index"][is_erased]
-            is_equal = compare_decisions(recorded, {name: records[name] for name in records.dtype.names})
+            names = set(records.dtype.names) & set(recorded.dtype.names)
+            is_equal = compare_decisions(recorded, {name: records[name] for name in names})
             if not is_equal.all():
                 yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {records[~is_equal][0]}"
             is_explained = np.zeros(len(missing), bool)

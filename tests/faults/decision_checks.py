@@ -59,7 +59,7 @@ def check_tables_form_one_chain(history):
 
 
 def check_only_pool_changes_alter_the_pool(history):
-    """Neither a round that was open meanwhile nor a republish undoes the addition or the retirement of a model.
+    """Neither a round that was open meanwhile nor a republish undoes a model's addition, retirement or price.
 
     A recovery publishes a change of EXTRA_MODEL only if the operator has asked for it since the restore.
     """
@@ -67,19 +67,19 @@ def check_only_pool_changes_alter_the_pool(history):
     causes = {read.version: read.cause for read in reads if read.cause}
     for parent_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
         pool, parent_pool = (tables[key][0].header.models for key in (version, parent_version))
-        is_addition = any(model.name == EXTRA_MODEL for model in pool)
-        if causes[version].startswith("recover") and _is_change_requested(history, version, is_addition):
+        is_retirement = all(model.name != EXTRA_MODEL for model in pool)
+        if causes[version].startswith("recover") and _is_change_requested(history, version, is_retirement):
             pool, parent_pool = ([m for m in models if m.name != EXTRA_MODEL] for models in (pool, parent_pool))
         if pool != parent_pool and causes[version].startswith(("round", "republish", "recover")):
             yield f"table version={version} with cause={causes[version]} has another pool than its parent"
 
 
-def _is_change_requested(history, version, is_addition):
+def _is_change_requested(history, version, is_retirement):
     """Return whether such a change may have taken effect between the preceding restore and the first read."""
     read_time = min(read.end_time for read in history.get_events(TableRead) if read.version == version)
     restore_times = [restore.end_time for restore in history.get_events(StoreRestore) if restore.end_time < read_time]
     return any(
-        change.is_addition == is_addition and change.end_time > max(restore_times, default=np.inf)
+        change.is_retirement == is_retirement and change.end_time > max(restore_times, default=np.inf)
         for change in history.get_events(PoolChange)
         if change.start_time < read_time
     )

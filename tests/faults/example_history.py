@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 from msgspec.structs import replace
 
+from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, decode_table
@@ -154,6 +155,7 @@ class ExampleHistory(History):
             "is_unfamiliar": decision.is_unfamiliar,
             "is_exploration": decision.is_exploration,
             "failed_mask": 0,
+            "may_explore": decision.is_exploration,
             "status": 200,
             "option_index": 1,
             "fallback_index": MODELS.index(decision.fallback_models[0]),
@@ -200,6 +202,12 @@ class ExampleHistory(History):
     def add_decision_without_best_model(self, time, node_name="node-0", **changes):
         self.add_decision(node_name, 20, time, options={"allowed_models": self.get_ranking()[1:]}, **changes)
 
+    def shrink_best_context(self):
+        """Publish the estimates of version 20 as version 30, with a context of one token for the best model."""
+        best_model = self.get_ranking()[0]
+        models = [replace(m, context_tokens=1) if m.name == best_model else m for m in parse_model_pool(MODELS)]
+        self.add_table(30, 40, 20, seed=-10, cause="set-context", models=tuple(models))
+
     def block_best_model(self):
         """Block it on node-0 from 40 to 41, and unblock it from 59 to 60."""
         fields = {"node_name": "node-0", "model": self.get_ranking()[0], "command_seconds": 1}
@@ -227,10 +235,10 @@ class ExampleHistory(History):
         sizes = np.array([99, *[100] * 7])
         self.add_upload(3, "large", 32, is_acknowledged=False, sizes=sizes, **arrays)
 
-    def add_recovery_with_extra_model(self, request_time, is_addition=True):
+    def add_recovery_with_extra_model(self, request_time, is_retirement=False):
         """The store is restored at time 35, and the recovery at time 40 publishes EXTRA_MODEL."""
         self.events.append(StoreRestore(**during(30, 35)))
-        self.events.append(PoolChange(is_addition=is_addition, **during(request_time)))
+        self.events.append(PoolChange(is_retirement=is_retirement, **during(request_time)))
         self.add_table(30, 40, 20, cause="recover", pool=(*MODELS, EXTRA_MODEL))
 
     def add_client_state(self, uploads):

@@ -49,7 +49,8 @@ _DECISION_FIELDS = [
     ("is_exploration", "?"),
 ]
 # One audit record. `stream` and `sequence` are the parts of the decision ID. `model_index` indexes `Setup.models`.
-AUDIT_DTYPE = np.dtype(_DECISION_FIELDS)
+# `may_explore` marks a query that was drawn for exploration, also if that did not change the choice.
+AUDIT_DTYPE = np.dtype([*_DECISION_FIELDS, ("may_explore", "?")])
 # One routing request, with its HTTP status, its index into ROUTE_OPTIONS and the index of its first fallback model.
 # Bit i of `failed_mask` is set if a gateway lists model i under `failed_models`.
 DECISION_DTYPE = np.dtype(
@@ -114,9 +115,9 @@ class Upload(Event):
 
 
 class PoolChange(Event):
-    """A request to add or retire the model that the operator changes, which no coordinator has refused."""
+    """A request to add, retire or modify EXTRA_MODEL, which no coordinator has refused."""
 
-    is_addition: bool
+    is_retirement: bool
 
 
 class ManifestEntry(msgspec.Struct, frozen=True):

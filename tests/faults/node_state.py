@@ -94,6 +94,7 @@ def _read_audit_log(directory, find_queries):
             records["sequence"] = segment.first_sequence + np.arange(len(stored))
             records["query_index"] = find_queries(get_queries(stored, _FINGERPRINT_SIZE))
             records["query_index"][find_erased_records(stored, header.dimension)] = ERASED_QUERY_INDEX
+            records["may_explore"] = stored["parameters"]["explore"]
             records["blend_id"] = get_blend_id(header.blend_digest)
             records["is_unfamiliar"] = decisions["flags"] & FLAG_UNFAMILIAR
             records["is_exploration"] = decisions["flags"] & FLAG_EXPLORED

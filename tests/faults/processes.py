@@ -18,7 +18,7 @@ from fedrouter.cluster.layout import get_store_directory
 from fedrouter.cluster.processes import find_group_members, is_alive, send_signal
 from fedrouter.cluster.store.configuration import load_node_configuration
 from fedrouter.cluster.store.postmaster import find_server_processes
-from fedrouter.cluster.store.status import fetch_store_status
+from fedrouter.cluster.store.status import open_status_reader
 from tests.support.cluster import wait_until
 
 _WRITEBACK_SECONDS = 30
@@ -190,11 +190,13 @@ class ProcessControl:
     def _get_trigger_path(self, name):
         return _get_trigger_directory() / str(self.get_info(name).pid)
 
-    def fetch_store_status(self):
-        return fetch_store_status(load_node_configuration(get_store_directory(self.directory) / "store-0"))
+    def open_store_status(self):
+        """Return a context manager for a function that fetches the status."""
+        return open_status_reader(load_node_configuration(get_store_directory(self.directory) / "store-0"))
 
     def find_primary_index(self):
-        return wait_until(lambda: self.fetch_store_status().primary_indexes)[0]
+        with self.open_store_status() as fetch_status:
+            return wait_until(lambda: fetch_status().primary_indexes)[0]
 
     @contextlib.contextmanager
     def drop_packets(self, *names):

@@ -10,7 +10,7 @@ import httpx
 import msgspec
 
 from fedrouter.errors import RetryLaterError
-from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL
+from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEXT_SIZE, SET_PRICE
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
 from fedrouter.transport import decode_error_reply
@@ -19,7 +19,7 @@ from tests.faults.json_server import QuietHandler, ThreadedServer
 from tests.faults.node_requests import create_tls_context
 
 _UPLOAD_PATH = re.compile(r"/v1/rounds/(\d+)/upload")
-_POOL_CHANGE_PATHS = (ADD_MODEL.path, RETIRE_MODEL.path)
+_POOL_CHANGE_PATHS = (ADD_MODEL.path, RETIRE_MODEL.path, SET_PRICE.path, SET_CONTEXT_SIZE.path)
 _HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "content-encoding", "date", "server"}
 _UPSTREAM_TIMEOUT = httpx.Timeout(90, connect=1.5)
 
@@ -109,7 +109,7 @@ class RecordingProxy(ThreadedServer):
                 TableRead(version=version, digest=self._writer.record_content(response.content), **times)
             )
         elif path.startswith(_POOL_CHANGE_PATHS) and (response is None or not response.is_client_error):
-            self._writer.record_event(PoolChange(is_addition=path.startswith(ADD_MODEL.path), **times))
+            self._writer.record_event(PoolChange(is_retirement=path.startswith(RETIRE_MODEL.path), **times))
         if response is not None and response.status_code == 500:
             self._record_anomaly(f"{method} {path} returned http_status=500: {response.text[:200]}")
         return response

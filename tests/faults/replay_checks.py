@@ -63,7 +63,8 @@ def split_by_node(history):
 def check_decisions_replay(history):
     """Every decision equals that of the NumPy reference on the table version and the blend that it carries.
 
-    It omits a gateway's failed models, and a model that is blocked. While a command changes a block, it may or may not.
+    A gateway omits the models that failed, and those whose context size in that table is too small. Every node omits
+    a blocked model, and may do so while the commands that block and unblock it run.
     """
     tables, blocks_by_node = decode_tables(history), group_by(history.get_events(ModelBlock), "node_name")
     blends = {get_blend_id(event.digest): event.digest for event in history.get_events(BlendChange)}
@@ -78,12 +79,15 @@ def check_decisions_replay(history):
         return compute_expected_decisions(history, blend_table(version, blend_id), excluded_mask)
 
     def replay_decisions(decisions, blocked_masks):
-        keys = decisions["table_version"], decisions["blend_id"], decisions["failed_mask"] | blocked_masks
+        excluded_masks, is_gateway = decisions["failed_mask"] | blocked_masks, decisions["region"] == GATEWAY_REGION
+        keys = decisions["table_version"], decisions["blend_id"], excluded_masks, is_gateway
         order, is_equal = np.lexsort(keys[::-1]), np.zeros(len(decisions), bool)
         boundaries = np.flatnonzero(np.any([np.diff(key[order]) for key in keys], axis=0)) + 1
         for rows in np.split(order, boundaries) if len(order) else ():
-            version, blend_id, excluded_mask = (int(key[rows[0]]) for key in keys)
+            version, blend_id, excluded_mask, has_context_limit = (int(key[rows[0]]) for key in keys)
             if version in tables and blend_id in (0, *blends):
+                for index, model in enumerate(tables[version][0].header.models if has_context_limit else ()):
+                    excluded_mask |= (model.context_tokens == 1) << index
                 group, expected = decisions[rows], get_expected_decisions(version, blend_id, excluded_mask)
                 indices = group["is_exploration"].astype(int), group["option_index"], group["query_index"]
                 is_equal[rows] = compare_decisions(group, {name: values[indices] for name, values in expected.items()})
@@ -170,7 +174,7 @@ def check_exploration_is_capped(history):
     """In every prefix of a process's decisions, the share that explores is at most the node's rate."""
     for node_name, records in history.audit_records.items():
         rate = history.setup.exploration_rates.get(node_name, 0.0)
-        for stream, explored in split_streams(records[records["is_exploration"]]).items():
+        for stream, explored in split_streams(records[records["is_exploration"] | records["may_explore"]]).items():
             sequences = np.unique(explored["sequence"])  # A restored disk repeats records of the lost one.
             if len(excessive := sequences[np.arange(1, len(sequences) + 1) > rate * (sequences + 1.0) + 1e-9]):
                 yield f"{node_name}: stream={stream} exceeds exploration_rate={rate} at sequence={excessive[0]}"

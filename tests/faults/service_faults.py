@@ -54,7 +54,8 @@ class ServiceFaults(FaultInjector):
 
     def wait_until_recovered(self, names):
         if self.cluster.settings.replicated:
-            wait_until(lambda: self.control.fetch_store_status().is_healthy, RECOVERY_TIMEOUT_SECONDS, 0.3)
+            with self.control.open_store_status() as fetch_status:
+                wait_until(lambda: fetch_status().is_healthy, RECOVERY_TIMEOUT_SECONDS, 0.3)
         for url in self.cluster.coordinator_urls:
             wait_until(lambda url=url: is_ready(url), RECOVERY_TIMEOUT_SECONDS)
 

@@ -80,6 +80,11 @@ VALID_CHANGES = {
     "fallback of a gateway": lambda h: h.add_decision_without_best_model(
         50, failed_mask=1 << MODELS.index(h.get_ranking()[0])
     ),
+    "small context": lambda h: (
+        h.shrink_best_context(),
+        h.add_decision("node-0", 30, 50),
+        h.add_decision_without_best_model(50, table_version=30, region=GATEWAY_REGION),
+    ),
     "whole and interrupted answers": lambda h: (
         h.add_completion(0, "done"),
         h.add_completion(1, "done", failed_models=("a",)),
@@ -151,7 +156,7 @@ VIOLATIONS = {
         lambda h: h.add_table(30, 40, 20, cause="recover", models=parse_model_pool(("a", "b", "d"))),
         lambda h: h.add_recovery_with_extra_model(request_time=25),
         lambda h: h.add_recovery_with_extra_model(request_time=45),
-        lambda h: h.add_recovery_with_extra_model(request_time=37, is_addition=False),
+        lambda h: h.add_recovery_with_extra_model(request_time=37, is_retirement=True),
     ],
     "check_latest_version_never_falls": [
         lambda h: h.events.extend(LatestVersionRead(version=20 - 10 * i, **during(50 + i)) for i in range(2)),
@@ -176,6 +181,7 @@ VIOLATIONS = {
         lambda h: (h.block_best_model(), h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 50)),
         lambda h: (h.block_best_model(), h.add_decision_without_best_model(61)),
         lambda h: h.add_decision_without_best_model(50),
+        lambda h: (h.shrink_best_context(), h.add_decision("node-0", 30, 50, region=GATEWAY_REGION)),
     ],
     "check_nodes_use_their_blend": [
         lambda h: (h.add_blend(30), h.add_decision("node-2", 20, 35)),
@@ -184,6 +190,7 @@ VIOLATIONS = {
     ],
     "check_exploration_is_capped": [
         lambda h: h.add_exploration(48),
+        lambda h: h.add_decision("node-0", 20, 50, may_explore=True),
         lambda h: (h.add_exploration(49), h.add_exploration(98)),
         lambda h: (h.add_exploration(49), h.change_event(h.events[0], exploration_rates={})),
     ],

@@ -197,6 +197,8 @@ class Workload:
             operator.seal_round(report.round_id)
         if status.latest_table and self._round_count % 3 == 0:
             self._change_table(status)
+        elif any(model.name == EXTRA_MODEL for model in status.models):
+            self._change_extra_model(status.models[-1])
         operator.wait_for_round(report.round_id, timeout_seconds=5)
 
     def _submit_uploads(self, firms, report, max_delay_seconds):
@@ -215,6 +217,13 @@ class Workload:
             self._operator.retire_model(EXTRA_MODEL)
         else:
             self._operator.add_model(EXTRA_MODEL)
+
+    def _change_extra_model(self, model):
+        """A context of one token excludes the model on a gateway."""
+        if self._round_count % 3 == 1 and model.context_tokens != 1:
+            self._operator.set_model_price(model.name, self._rng.uniform(0.5, 2))
+        else:
+            self._operator.set_model_context(model.name, 1_000_000 if model.context_tokens == 1 else 1)
 
     def _run_client(self, firm):
         """Try once in each round."""
