@@ -1,10 +1,12 @@
 """The models that the firm has blocked on one node, in a file that every process of the node watches.
 
-The follower keeps a copy beside the second floor and the later file counts, so a restore does not lift a block.
+The follower keeps a copy beside the second floor and the later file counts, so a restore does not lift a block. It
+also records the copy's path in the data directory, because a change on a stopped node must start from the later file.
 """
 
+import os
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -17,6 +19,7 @@ from fedrouter.router.settings import NodeSettings
 from fedrouter.router.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
+_COPY_PATH_FILE_NAME = "blocked-models.path"
 _CHECK_INTERVAL_SECONDS = 0.1
 
 
@@ -35,7 +38,7 @@ class BlockList:
     def get_models(self) -> frozenset[str]:
         """Return the same object until the set changes. Raises RetryLaterError while a file is unreadable."""
         if (now := time.monotonic()) >= self._check_time:
-            models = self._read_latest_file().models
+            models = _read_latest_file(self._paths).models
             self._models = self._models if models == self._models else models
             self._check_time = now + _CHECK_INTERVAL_SECONDS
         return self._models
@@ -43,12 +46,11 @@ class BlockList:
     def update_copies(self) -> None:
         """Overwrite the earlier file with the later one."""
         for path in self._paths:
-            if _read_file(path) != self._read_latest_file():
+            if _read_file(path) != _read_latest_file(self._paths):
                 with lock_directory(self._paths[0].parent):
-                    _write_file(path, self._read_latest_file())
-
-    def _read_latest_file(self) -> _BlockFile:
-        return max(map(_read_file, self._paths), key=lambda file: file.change_time_ms)
+                    _write_file(path, _read_latest_file(self._paths))
+        if _read_copy_paths(self._paths[0].parent) != [self._paths[1]]:
+            write_file_atomically(self._paths[0].with_name(_COPY_PATH_FILE_NAME), os.fsencode(self._paths[1]))
 
 
 @convert_os_errors()
@@ -57,7 +59,7 @@ def change_blocked_models(
 ) -> list[str]:
     """Return the blocked models. The change is durable, and applies to every request that is sent afterwards."""
     with lock_directory(data_directory):
-        old_file = _read_file(data_directory / _FILE_NAME)
+        old_file = _read_latest_file([data_directory / _FILE_NAME, *_read_copy_paths(data_directory)])
         if unknown_models := sorted(set(removed_models) - old_file.models):
             raise InvalidInputError(
                 f"models={unknown_models} are not blocked, expected some of {sorted(old_file.models)}"
@@ -71,6 +73,18 @@ def change_blocked_models(
 def _write_file(path: Path, file: _BlockFile) -> None:
     # The node may run as another user than the command. Both directories are private.
     write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
+
+
+def _read_copy_paths(data_directory: Path) -> list[Path]:
+    """Return the copy's path, or nothing if no follower has recorded it."""
+    try:
+        return [Path(os.fsdecode((data_directory / _COPY_PATH_FILE_NAME).read_bytes()))]
+    except FileNotFoundError:
+        return []
+
+
+def _read_latest_file(paths: Iterable[Path]) -> _BlockFile:
+    return max(map(_read_file, paths), key=lambda file: file.change_time_ms)
 
 
 def _read_file(path: Path) -> _BlockFile:
