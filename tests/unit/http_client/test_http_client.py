@@ -15,6 +15,8 @@ from tests.support.connect_proxy import run_connect_proxy
 from tests.support.mock_upstream import run_mock_upstream
 
 OK_REPLY = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+# Tests wait for this to expire. It also limits connecting, which took over 1 s on busy cores.
+SHORT_TIMEOUT_SECONDS = 5
 CHUNKED_HEAD = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 NO_TRUST_CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
@@ -87,7 +89,7 @@ def test_incomplete_reply_raises_and_is_not_repeated(run, steps, expected_messag
     async def check():
         async with serve_replies(steps, [OK_REPLY]) as (client, heads):
             with pytest.raises(TransferError, match=expected_message) as caught:
-                await fetch_body(client, 1 if expected_message == "timeout" else 30)
+                await fetch_body(client, SHORT_TIMEOUT_SECONDS if expected_message == "timeout" else 30)
             assert not isinstance(caught.value, ConnectError)
             assert await fetch_body(client) == b"ok"
         assert list(map(len, heads)) == [1, 1]
@@ -110,9 +112,9 @@ def test_time_of_a_slow_reader_does_not_count_toward_the_timeout(run):
         size = 8 << 20
         steps = [b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % size, bytes(size)]
         async with serve_replies(steps) as (client, _):
-            reply = client.post(b"", b"", 1)
+            reply = client.post(b"", b"", SHORT_TIMEOUT_SECONDS)
             await reply.read_head()
-            await asyncio.sleep(1.5)
+            await asyncio.sleep(SHORT_TIMEOUT_SECONDS + 0.5)
             assert await reply.read_body() == bytes(size)
 
     run(check())
