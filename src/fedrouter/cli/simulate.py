@@ -10,7 +10,7 @@ import typer
 
 from fedrouter.cli.output import JsonOption, print_progress, print_result
 from fedrouter.cores import count_usable_cores
-from fedrouter.errors import ConflictError, InputTooLargeError, InvalidInputError
+from fedrouter.errors import ConflictError, InputTooLargeError
 from fedrouter.formats.federation import DEFAULT_DIMENSION
 from fedrouter.simulation.families import FAMILIES
 
@@ -54,12 +54,11 @@ def write_logs(
     world = create_world(family, seed, firm_count, scale, dimension)
     logs_by_path = {}
     for index in firm_indices or range(firm_count):
-        if not 0 <= index < firm_count:
-            raise InvalidInputError(f"firm_index={index}, expected 0 to {firm_count - 1}")
+        log = world.get_log(index, row_count)
         path = output_directory / f"{world.firm_ids[index]}.{log_format}"
         if path.exists() and not overwrite:
             raise ConflictError(f"{path} exists; pass --overwrite to replace it")
-        logs_by_path[path] = world.get_log(index, row_count)
+        logs_by_path[path] = log
     output_directory.mkdir(parents=True, exist_ok=True)
     size = sum(log.row_count for log in logs_by_path.values()) * (dimension + 10) * _VALUE_SIZES[log_format]
     free_size = shutil.disk_usage(output_directory).free

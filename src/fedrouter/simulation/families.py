@@ -10,7 +10,6 @@ from fedrouter.errors import InvalidInputError
 class WorldSettings:
     """Parameters of a family. Effects on quality are in logits unless stated otherwise."""
 
-    description: str
     # Scale of the variation of quality and cost between the queries of one topic.
     query_effect: float = 0.6
     # If true, that variation follows other directions in each practice area, and two of its terms are not linear.
@@ -45,34 +44,26 @@ class WorldSettings:
 
 
 FAMILIES = {
-    "default": WorldSettings("Quality and cost vary between topics and within each topic."),
-    "flat": WorldSettings("Quality and cost are constant within each topic.", query_effect=0.0),
-    "nonlinear": WorldSettings("Variation within a topic is not linear and differs by area.", is_nonlinear=True),
-    "anisotropic": WorldSettings(
-        "Embeddings have a large shared mean, a decaying spectrum and repeated templates.",
-        shared_mean_norm=1.7,
-        spectrum_exponent=0.8,
-        template_share=0.3,
-    ),
-    "discrete": WorldSettings(
-        "Scores are binary or have five levels, and costs are heavy-tailed.",
-        score_type="discrete",
-        has_heavy_tailed_costs=True,
-    ),
-    "graders": WorldSettings(
-        "Firms that tried cheap models grade leniently, and the others strictly.", grader_price_effect=0.6
-    ),
-    "confounded": WorldSettings("Firms sent hard queries to expensive models.", selection_effect=1.0),
-    "rare-topics": WorldSettings(
-        "A quarter of the traffic is in 600 rare topics.", rare_topic_count=600, rare_topic_share=0.25
-    ),
-    "drift": WorldSettings(
-        "Topics and model skills drift over the log, and three prices change.",
-        topic_drift_share=0.5,
-        skill_drift_std=0.2,
-        price_change_factors=(0.25, 0.5, 2.0),
-    ),
-    "heterogeneous": WorldSettings("Firms differ in which model is best for the same query.", firm_preference_std=0.5),
+    # Quality and cost vary between topics and within each topic.
+    "default": WorldSettings(),
+    # Quality and cost are constant within each topic.
+    "flat": WorldSettings(query_effect=0.0),
+    # Variation within a topic is not linear and differs by area.
+    "nonlinear": WorldSettings(is_nonlinear=True),
+    # Embeddings have a large shared mean, a decaying spectrum and repeated templates.
+    "anisotropic": WorldSettings(shared_mean_norm=1.7, spectrum_exponent=0.8, template_share=0.3),
+    # Scores are binary or have five levels, and costs are heavy-tailed.
+    "discrete": WorldSettings(score_type="discrete", has_heavy_tailed_costs=True),
+    # Firms that tried cheap models grade leniently, and the others strictly.
+    "graders": WorldSettings(grader_price_effect=0.6),
+    # Firms sent hard queries to expensive models.
+    "confounded": WorldSettings(selection_effect=1.0),
+    # A quarter of the traffic is in 600 rare topics.
+    "rare-topics": WorldSettings(rare_topic_count=600, rare_topic_share=0.25),
+    # Topics and model skills drift over the log, and three prices change.
+    "drift": WorldSettings(topic_drift_share=0.5, skill_drift_std=0.2, price_change_factors=(0.25, 0.5, 2.0)),
+    # Firms differ in which model is best for the same query.
+    "heterogeneous": WorldSettings(firm_preference_std=0.5),
 }
 
 

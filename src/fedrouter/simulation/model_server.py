@@ -19,7 +19,7 @@ from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
 from fedrouter.router.http.application import Endpoint, HttpLimits, ServerState
 from fedrouter.router.http.connection import HttpConnection
 from fedrouter.router.http.listeners import Listener
-from fedrouter.router.http.messages import RequestHead, encode_reply
+from fedrouter.router.http.messages import RequestHead, encode_json_reply, encode_reply
 from fedrouter.router.http.server import serve_http
 from fedrouter.router.request_decoding import decode_json
 from fedrouter.simulation.world import Queries, World
@@ -106,7 +106,7 @@ def _create_embeddings(world: World, body: bytes) -> bytes:
         entries.append({"object": "embedding", "index": index, "embedding": embedding})
     usage = dict.fromkeys(("prompt_tokens", "total_tokens"), estimate_token_count(texts))
     reply = {"object": "list", "model": fields.model, "data": entries, "usage": usage}
-    return encode_reply(200, msgspec.json.encode(reply))
+    return encode_json_reply(reply)
 
 
 def _complete_chat(world: World, body: bytes) -> bytes:
@@ -134,7 +134,7 @@ def _complete_chat(world: World, body: bytes) -> bytes:
     if not fields.stream:
         choice = {"index": 0, "message": {"role": "assistant", "content": "".join(tokens)}, "finish_reason": "stop"}
         reply = {**header, "object": "chat.completion", "choices": [choice], "usage": usage, "simulation": outcome}
-        return encode_reply(200, msgspec.json.encode(reply))
+        return encode_json_reply(reply)
     deltas = [{"role": "assistant", "content": ""}, *({"content": token} for token in tokens)]
     chunks: list[dict[str, Any]] = [{"choices": [{"index": 0, "delta": delta}]} for delta in deltas]
     chunks.append({"choices": [{"index": 0, "delta": {}, "finish_reason": "stop"}], "simulation": outcome})

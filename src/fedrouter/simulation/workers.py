@@ -12,7 +12,7 @@ from threadpoolctl import threadpool_limits
 from fedrouter.cores import count_usable_cores
 from fedrouter.simulation.world import World
 
-Result = TypeVar("Result")
+ResultT = TypeVar("ResultT")
 
 
 def create_worker_pool(worker_count: int | None = None) -> ProcessPoolExecutor:
@@ -22,11 +22,11 @@ def create_worker_pool(worker_count: int | None = None) -> ProcessPoolExecutor:
     )
 
 
-def map_firms(function: Callable[[World, int], Result], world: World, executor: Executor | None) -> list[Result]:
+def map_firms(function: Callable[[World, int], ResultT], world: World, executor: Executor | None) -> list[ResultT]:
     """Return `function(world, firm_index)` for every firm. The largest logs start first, which balances the load."""
     order = np.argsort(world.row_counts, kind="stable")[::-1].tolist()
     worlds = [world] * len(order)
-    results: Iterator[Result] = executor.map(function, worlds, order) if executor else map(function, worlds, order)
+    results: Iterator[ResultT] = executor.map(function, worlds, order) if executor else map(function, worlds, order)
     results_by_index = dict(zip(order, results, strict=True))
     return [results_by_index[index] for index in range(world.firm_count)]
 

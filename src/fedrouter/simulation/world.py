@@ -89,10 +89,12 @@ class World:
 
     def get_log(self, firm_index: int, row_count: int | None = None) -> "SimulatedLog":
         """Return the first `row_count` rows of a firm's endless log; by default `row_counts[firm_index]`."""
+        self._check_firm_index(firm_index)
         return SimulatedLog(self, firm_index, self.row_counts[firm_index] if row_count is None else row_count)
 
     def sample_queries(self, firm_index: int, count: int, stream: int = TEST_STREAM) -> Queries:
         """Return queries that the firm asks after its log ends. Different streams are independent."""
+        self._check_firm_index(firm_index)
         firm = self.firms[firm_index]
         queries = firm.sample_queries(np.ones(count), self._create_generator(_QUERY_KEY, firm_index, stream))
         return self._add_ground_truth(queries, firm.preferences)
@@ -105,6 +107,7 @@ class World:
 
     def evaluate_models(self, firm_index: int, queries: Queries, model_indices: ArrayLike, stream: int) -> LogBatch:
         """Run one model on each query and grade it as the firm would. Indices are into `all_models`."""
+        self._check_firm_index(firm_index)
         rows = np.arange(len(queries.topics))
         indices = np.broadcast_to(model_indices, rows.shape).astype(np.int32)
         rng = self._create_generator(_EVALUATION_KEY, firm_index, stream)
@@ -124,6 +127,10 @@ class World:
             quality, cost = firm.sample_outcomes(quality[:, 0], cost[:, 0], rng)
             rows = slice(row_count - start)
             yield self._create_batch(queries.select_rows(rows), models[rows], quality[rows], cost[rows])
+
+    def _check_firm_index(self, firm_index: int) -> None:
+        if not 0 <= firm_index < self.firm_count:
+            raise InvalidInputError(f"firm_index={firm_index}, expected 0 to {self.firm_count - 1}")
 
     def _add_ground_truth(self, queries: LatentQueries, preferences: NDArray[np.float64]) -> Queries:
         quality, cost = self.simulated_models.compute_expectations(

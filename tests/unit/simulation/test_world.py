@@ -151,3 +151,16 @@ def test_log_refuses_another_dimension():
     world = create_world(firm_count=1, dimension=16)
     with pytest.raises(EmbeddingSpaceError, match="dimension=16"):
         next(world.get_log(0).read_batches(world.models, EmbeddingSpace(dimension=32)))
+
+
+@pytest.mark.parametrize("firm_index", [-1, 3])
+def test_firm_index_outside_the_world_is_refused(firm_index):
+    world = create_world(firm_count=3)
+    queries = world.sample_queries(0, 1)
+    for call in (
+        lambda: world.get_log(firm_index),
+        lambda: world.sample_queries(firm_index, 1),
+        lambda: world.evaluate_models(firm_index, queries, 0, stream=2),
+    ):
+        with pytest.raises(InvalidInputError, match=f"firm_index={firm_index}, expected 0 to 2"):
+            call()

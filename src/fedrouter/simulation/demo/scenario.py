@@ -95,7 +95,7 @@ class _Scenario:
             self._print_line("Scoring the node's replies against each firm's own router...")
             shared, local = self._score_node(traffic), score_local_routers(world, self._executor)
             comparison, spend_saved = compare_scores(shared, local), compute_spend_saved(shared, local)
-            self._observe(
+            self._record_observation(
                 f"The shared table beats {comparison.won_count} of {world.firm_count} firms' own routers: regret "
                 f"{shared.mean_regret:.4f} against {local.mean_regret:.4f}, and {abs(spend_saved):.0%} "
                 f"{'less' if spend_saved >= 0 else 'more'} spend at equal quality."
@@ -105,13 +105,15 @@ class _Scenario:
             self._add_model(traffic)
             self._crash_coordinator(traffic)
         report = traffic.check_replies(self._admin.download_table, self._admin.credentials.public_key)
-        self._observe(
+        self._record_observation(
             f"Live traffic: {report.decision_count:,} decisions from {report.version_count} table versions, "
             f"{report.failure_count} failed, {report.rollback_count} from an older version, "
             f"{report.mismatch_count} different from the reference."
         )
         if report.failure_count or report.rollback_count or report.mismatch_count:
-            raise FedRouterError(f"the routing node broke a promise: {report}", "demo_failed")
+            raise FedRouterError(
+                f"the routing node failed, rolled back or misrouted a request: {report}", "demo_failed"
+            )
         scores = {
             "Oracle": score_oracle(world),
             "Shared table": shared,
@@ -144,7 +146,7 @@ class _Scenario:
             self._close_round(f"{len(stalled_firms)} firms stall mid-upload", "published")
         indices = [firm.index for firm in stalled_firms]
         before, after = (score.select_firms(indices).mean_regret for score in (first_score, self._score_node(traffic)))
-        self._observe(f"The stalled firms' regret goes from {before:.4f} to {after:.4f}.")
+        self._record_observation(f"The stalled firms' regret goes from {before:.4f} to {after:.4f}.")
 
     def _run_refused_round(self) -> None:
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
@@ -154,21 +156,26 @@ class _Scenario:
     def _add_model(self, traffic: LiveTraffic) -> None:
         model = self._world.held_back_model
         self._version = self._admin.add_model(model).table_version or self._version
-        self._observe(f"{model} joins the pool and gets {self._measure_share(traffic, model):.0%} of live traffic.")
+        self._record_observation(
+            f"{model} joins the pool and gets {self._measure_share(traffic, model):.0%} of live traffic."
+        )
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
         self._upload_logs(self._firms, calibrate=True)
         self._close_round(f"firms try {model} on {CALIBRATION_SHARE:.0%} of their queries", "published")
-        self._observe(f"With that evidence, {model} gets {self._measure_share(traffic, model):.0%} of live traffic.")
+        self._record_observation(
+            f"With that evidence, {model} gets {self._measure_share(traffic, model):.0%} of live traffic."
+        )
 
     def _crash_coordinator(self, traffic: LiveTraffic) -> None:
         for process in self._cluster.get_processes("coordinator"):
             kill_group(process)
         earlier_failure_count = traffic.failure_count
         decision_count = len(traffic.collect_models(_SAMPLE_DECISION_COUNT, self._version))
-        self._observe(
+        self._record_observation(
             f"The coordinator is killed. The node answers {decision_count} more requests and fails "
             f"{traffic.failure_count - earlier_failure_count}."
         )
+        # The check of the recorded decisions downloads their tables.
         start_cluster(self._cluster.directory)
 
     def _measure_share(self, traffic: LiveTraffic, model: str) -> float:
@@ -190,7 +197,7 @@ class _Scenario:
         report = self._admin.close_round()
         self._rounds.append(RoundResult(name, report.state, report.upload_count, report.coverage, report.table_version))
         self._version = report.table_version or self._version
-        self._observe(
+        self._record_observation(
             f"Round {len(self._rounds)}, {name}: {report.upload_count} uploads cover {report.coverage:.0%} of the "
             f"weight, {report.state}; table {self._version} is in force."
         )
@@ -199,7 +206,7 @@ class _Scenario:
                 f"round_id={report.round_id} is {report.state}, expected {expected_state}", "demo_failed"
             )
 
-    def _observe(self, observation: str) -> None:
+    def _record_observation(self, observation: str) -> None:
         self._observations.append(observation)
         self._print_line(observation)
 
