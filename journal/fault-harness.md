@@ -175,11 +175,61 @@ the first run, and 32 s and 34 s in the others. In between, the store's wait bef
 
 Four further runs with 494 faults, seed 232 of the first and the last report among them, made none.
 
+## A fourth review: the optional features
+
+The promises were listed once more. Everything that is off by default had been left out of the campaign, and so had two
+commands that change a running node.
+
+| Promise | How a history shows it | Rejected, and why |
+|---|---|---|
+| An erased query is in no later upload | Each of three matters owns one coordinate of the embeddings, which is 0 in all other rows, and adds 1/512 to qualities that are otherwise multiples of 1/16. So a centroid or a sum that holds one of its rows shows that. | Reading the ledger, which takes the client's word. Totals, which an erasure changes by any number. |
+| An erasure reaches a running node's files, and nothing else | The first `client erase` is killed. Afterwards each earlier record of those queries must lack its query and keep its decision, and no other record may change. | Excusing the replay's `erased` gaps. A whole segment can be one, which would hide lost records. |
+| Blends and exploration replay | Replies carry the blend and the flags. The reference explores by choosing with negated margins. | Trusting `audit replay`, which runs the same kernel as the node. |
+| Exploration stays within its rate | The draws in the audit log, on every prefix of each stream | Counting `is_exploration`. It was set in under 0.3% of the decisions at a rate of 2%, so a planted excess passed. |
+| A block outlasts a restore | The replay omits the model between the two commands, and accepts either choice while one of them runs. | |
+| A stream is whole or visibly incomplete, and comes from the named model | The query index decides what each model sends, refuses or breaks off, in parts that end inside an event. | One event per reply. Only the first of equal ones is kept. |
+| A price or context size applies from its version on | The operator changes both during builds, and a quarter of the embedding calls take up to 0.3 s. | |
+
+Uploads on both sides of an erasure can no longer be compared by their totals, so one client never erases.
+
+### Planted bugs
+
+| Planted bug | Reported |
+|---|---|
+| An erasure retires groups but not cells | 9 and 30 uploads with an erased matter |
+| An erasure skips the last audit segment | 6 records |
+| A worker that finds its packed table damaged does not blend | 19,189 decisions |
+| The block list has no second copy | `router unblock` failed after the restore |
+| A broken stream ends without an error event | 463 replies |
+| The first block of queries explores | Nothing from the flags; 45 streams from the draws |
+| The gateway takes the eligible models from the table before the embedding call. This was [a real bug](gateway.md#the-table-can-change-during-the-embedding-call), found by chance on 2 cores. | Nothing with a slow embedder alone, because a new model has no evidence and is not chosen. With changes of the context size, 1 decision in 4 minutes. |
+
+### The earlier corrections, reviewed
+
+| Correction | Verdict |
+|---|---|
+| A recovery may add or retire the operator's one model | **Strictness was lost.** No other model ever changes, so no recovery could fail the check. It now needs a recorded request of the same direction between the restore and the recovery. |
+| The admin client waits 150 s | It is the limit of every other wait, and no promise bounds an outage under stacked faults. |
+| The packet filter matches both ports | It drops the same connections of the target, and no others. |
+| The lagging standby is paused | Every assertion stays, and the test now has the premise that it needs. |
+| A disk fills without a pause ([the stall on a full disk](full-disk-stall.md)) | Stricter: the harness no longer stops the node without a record. |
+
+### Mistakes
+
+- **Exploration "exceeded its rate"** because a restored disk repeats the records of the lost one.
+- **A fallback was "missing".** With one model blocked, only a model without evidence was left, and the kernel does not
+  list one behind a model with evidence. The manual had not said so. The reference now follows the kernel here.
+- **A short campaign erased nothing**: with 1% of 1,000 rows in three matters, one had no row. The minimum of activity
+  caught that. The oldest rows now include each matter.
+
 ## Not covered
 
 - Two disks of the store lost at once, or a restored store together with a reboot on an old disk. No promise covers them.
-- Exploration, blends, blocked models, erasure, streamed completions and the LiteLLM plug-in under the campaign. Each has
-  its own tests.
+- The LiteLLM plug-in, raised floors, revoked and removed firms, `min_quality` and `--on-audit-failure block` under the
+  campaign. Each has its own tests.
+- Blocks and a node's erasure on separate machines. The simulated power loss only shortens files, so nothing tests that
+  an overwrite in place is synced.
+- That a blend is a good correction. The checker calls `apply_blend` too, so it shows only that every process agrees.
 - Leaks in the campaign are checked on totals. The search over all linear combinations runs without process faults, in
   `tests/unit/client/test_release_privacy.py`.
 - That each region draws on 3 firms. A table does not show it, so only the builder's tests do.
