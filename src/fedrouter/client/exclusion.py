@@ -9,6 +9,7 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.cells import compute_current_values
 from fedrouter.client.encoding import compute_signatures
 from fedrouter.client.ledger import NO_INDEX, Array, Ledger
 from fedrouter.client.missing_queries import MissingQueries
@@ -16,6 +17,7 @@ from fedrouter.client.retirement import erase_frozen_sums
 
 _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 _VALUE_BIT_COUNT = np.uint64(32)
+_PART_KEY_COUNT = 1 << 16
 
 
 def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
@@ -45,13 +47,15 @@ def retire_excluded_queries(
 def _find_queries_with_lost_rows(ledger: Ledger, old_row_keys: Array) -> NDArray[np.bool_]:
     """A row is lost if the pass before had it, or if its evaluation has none, or fewer than when it was frozen."""
     evaluations, keys = ledger.evaluations.values, compute_row_keys(ledger)
-    row_counts = np.bincount(ledger.rows.values["evaluation"], minlength=len(evaluations))
-    has_lost_row = row_counts < np.maximum(evaluations["row_count"], 1)
-    # The nth occurrence of an old key is lost unless the key still occurs n times.
-    positions = np.arange(len(old_row_keys)) - np.searchsorted(old_row_keys, old_row_keys)
-    positions += np.searchsorted(keys, old_row_keys)
-    lost_keys = old_row_keys[positions >= np.searchsorted(keys, old_row_keys, side="right")]
-    has_lost_row[lost_keys >> _VALUE_BIT_COUNT] = True
+    has_lost_row = compute_current_values(ledger).row_counts < np.maximum(evaluations["row_count"], 1)
+    for start in range(0, len(old_row_keys), _PART_KEY_COUNT):
+        part = old_row_keys[start : start + _PART_KEY_COUNT]
+        lost_keys = part[_count_keys(keys, part) < _count_keys(old_row_keys, part)]
+        has_lost_row[lost_keys >> _VALUE_BIT_COUNT] = True
     is_candidate = np.zeros(ledger.queries.count, np.bool_)
     is_candidate[evaluations["query"][has_lost_row]] = True
     return is_candidate
+
+
+def _count_keys(sorted_keys: Array, keys: Array) -> Array:
+    return np.searchsorted(sorted_keys, keys, side="right") - np.searchsorted(sorted_keys, keys)

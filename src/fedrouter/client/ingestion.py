@@ -26,6 +26,7 @@ from fedrouter.client.windows import Window, get_window_row_count, read_windows
 from fedrouter.formats.federation import ModelSpec
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_PART_RECORD_COUNT = 1 << 19
 _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
 # glibc keeps the freed arrays of a fit in each thread's arena. Returning them lowers the peak by about 35 MiB.
 _trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
@@ -163,6 +164,8 @@ class _Ingestion:
 
     def finish_pass(self) -> None:
         ledger = self._ledger
+        # Its table is the largest array that the rest of the pass does not need.
+        del self._index
         if self._erased_queries:
             erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
         self._clusters.save_clusters()
@@ -211,10 +214,18 @@ class _Ingestion:
 
 
 def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:
+    """Keep the first of equal records. A log that is read again repeats all, so this works in place and in parts."""
     records = identifiers.values
-    candidates = np.flatnonzero(is_repeated[records["query"]])
-    keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * _HASH_MULTIPLIER)
-    is_kept = np.ones(len(records), np.bool_)
-    is_kept[np.delete(candidates, np.unique(keys, return_index=True)[1])] = False
-    if not is_kept.all():
-        identifiers.replace(records[is_kept])
+    is_candidate, is_kept = is_repeated[records["query"]], np.ones(len(records), np.bool_)
+    # A power of two, so that the low byte of a query's index selects its part.
+    part_count = min(1 << (int(np.count_nonzero(is_candidate)) // _PART_RECORD_COUNT).bit_length(), 256)
+    parts = records["query"].astype(np.uint8) & np.uint8(part_count - 1)
+    for part in range(part_count):
+        candidates = np.flatnonzero(is_candidate & (parts == part))
+        keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * _HASH_MULTIPLIER)
+        is_kept[np.delete(candidates, np.unique(keys, return_index=True)[1])] = False
+    # Records before the first duplicate stay, so their mapped blocks are not copied.
+    identifiers.count = len(records) if is_kept.all() else int(is_kept.argmin())
+    for start in range(identifiers.count, len(records), _PART_RECORD_COUNT):
+        kept_records = records[start:][:_PART_RECORD_COUNT][is_kept[start:][:_PART_RECORD_COUNT]]
+        identifiers.extend(len(kept_records))[:] = kept_records

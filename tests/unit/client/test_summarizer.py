@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fedrouter import FedRouterError, summarize_log
+from fedrouter.client import ingestion
 from fedrouter.client.ledger import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
@@ -170,3 +171,14 @@ def test_pipeline_matches_one_thread_with_repeats_across_windows_and_merges():
     assert summaries[0].sizes.sum() == 150_000
     for field in ("cluster", "group"):
         np.testing.assert_array_equal(*(ledger.queries.values[field] for ledger in ledgers))
+
+
+def test_reading_a_log_again_keeps_each_identifier_once(monkeypatch):
+    monkeypatch.setattr(ingestion, "_PART_RECORD_COUNT", 64)
+    rows, ledger = create_rows(600), Ledger()
+    summarize_rows(rows[:400], ledger)
+    first_records = ledger.clients_and_matters.values.copy()
+    summarize_rows(rows + rows[:50].replace_columns(client="other"), ledger)
+    records = ledger.clients_and_matters.values
+    assert (ledger.query_ids.count, len(records), len(set(records.tolist()))) == (600, 650, 650)
+    np.testing.assert_array_equal(records[:400], first_records)
