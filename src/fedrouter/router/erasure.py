@@ -1,6 +1,7 @@
 """Removes erased queries from a node's data directory and from blend files, also while the node runs.
 
-Logs are overwritten in place, so a running writer keeps its offsets. See journal/erasure-reach.md.
+Logs are overwritten in place, so a running writer keeps its offsets. Unchanged files are synced too, because a
+killed run may have changed them. See journal/erasure-reach.md.
 """
 
 import contextlib
@@ -14,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.files import sync_directory, write_file_atomically
 from fedrouter.policy.blend import Blend, load_blend
 from fedrouter.policy.kernels import QUERY_ZERO_POINT
 from fedrouter.router.audit.reader import get_queries, read_records
@@ -34,9 +35,13 @@ class FeedbackRow(msgspec.Struct, frozen=True):
     matter: str | None = None
 
 
+def _list_feedback_files(data_directory: Path) -> list[Path]:
+    return sorted((data_directory / "feedback").glob("*.jsonl"))
+
+
 def read_feedback_rows(data_directory: Path) -> Iterator[tuple[Path, int, int, FeedbackRow]]:
     """Yield each complete row with its file, offset and size."""
-    for path in sorted((data_directory / "feedback").glob("*.jsonl")):
+    for path in _list_feedback_files(data_directory):
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             offset = 0
             for line in file:
@@ -48,7 +53,7 @@ def read_feedback_rows(data_directory: Path) -> Iterator[tuple[Path, int, int, F
 
 def erase_feedback_rows(data_directory: Path, is_erased: Callable[[FeedbackRow], bool], dry_run: bool) -> int:
     """Turn the matching rows into blank lines, and return their count."""
-    spans: dict[Path, list[tuple[int, int]]] = {}
+    spans: dict[Path, list[tuple[int, int]]] = {path: [] for path in _list_feedback_files(data_directory)}
     for path, offset, size, row in read_feedback_rows(data_directory):
         if is_erased(row):
             spans.setdefault(path, []).append((offset, size))
@@ -88,6 +93,7 @@ def _erase_segment_queries(file: FileIO, is_erased: QueryFilter, dry_run: bool) 
     if erased_count and not dry_run:
         # The log deletes segments in the order of their modification times.
         os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+    if not dry_run:
         os.fsync(file.fileno())
     return erased_count
 
@@ -102,6 +108,8 @@ def erase_blend_rows(path: Path, is_erased: QueryFilter, dry_run: bool) -> int:
     elif not dry_run and not is_kept.all():
         columns = blend.queries[is_kept], blend.model_indices[is_kept], blend.quality[is_kept], blend.costs[is_kept]
         write_file_atomically(path, Blend(blend.header, *columns).to_bytes(), template=path)
+    if not dry_run:
+        sync_directory(path.parent)
     return int(np.count_nonzero(~is_kept))
 
 
@@ -111,4 +119,6 @@ def erase_served_blends(data_directory: Path, is_erased: QueryFilter, dry_run: b
     paths = [path for path in paths if erase_blend_rows(path, is_erased, dry_run=True)]
     for path in () if dry_run else paths:
         write_file_atomically(path, b"", template=path)
+    if not dry_run and (data_directory / "blends").is_dir():
+        sync_directory(data_directory / "blends")
     return len(paths)

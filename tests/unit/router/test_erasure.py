@@ -14,6 +14,8 @@ from fedrouter.policy.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.erasure import erase_audit_queries, erase_feedback_rows
 from fedrouter.router.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
@@ -81,6 +83,18 @@ def test_erasure_rewrites_a_blend_and_empties_its_stored_copy(erase_client, open
         router.route(NEW_EMBEDDINGS[0])
     assert not any(queries[0].tobytes() in entry.read_bytes() for entry in (tmp_path / "data/blends").iterdir())
     assert replay_directory(publisher, tmp_path / "data") == (True, 1, [(0, 2, "erased")])
+
+
+def test_repeated_erasure_syncs_what_a_killed_run_has_written(open_router, publisher, tmp_path, monkeypatch):
+    publisher.publish_table(5)
+    directory, synced_inodes = tmp_path / "data", set()
+    with open_router() as router:
+        router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
+    assert erase_audit_queries(directory, lambda queries: np.zeros(len(queries), bool), dry_run=False) == 0
+    assert erase_feedback_rows(directory, lambda row: False, dry_run=False) == 0
+    (feedback_path,), (segment,) = (directory / "feedback").glob("*.jsonl"), list_segments(directory)
+    assert synced_inodes >= {feedback_path.stat().st_ino, segment.get_path(directory).stat().st_ino}
 
 
 def test_label_of_only_a_feedback_row_is_not_reported_as_unmatched(erase_client, open_router):
