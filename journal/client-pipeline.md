@@ -164,3 +164,27 @@ had kept each encoder's buffers in a reference cycle, so every call faulted in n
 
 A weakness that both designs have: ten firms' logs in sequence end at an inertia of 0.54 to 0.58, against 0.49 for one
 firm's shuffled log, because rows cannot leave their clusters.
+
+## Hadamard signatures, reconsidered after the release
+
+Three more runs on Zen 5 gave 0.41 to 0.49 CPU seconds for the transforms and 0.61 to 0.75 for the dense product. That is 4% of
+a pass with VNNI, and about 17% without. Released ledgers hold dense signatures and no embeddings, so both schemes would stay
+for good, and only new ledgers would gain. Neither this nor pruning by a projection reaches the target, so both stay out.
+
+# Memory with identifiers
+
+A log of 2 million rows with a UUID, a time, a client and a matter in each row peaked at 975 to 995 MiB on Zen 5, against 830
+without them. The identifiers take 72 MB and their keys 23 MB.
+
+| Change, by itself | Peak MiB | Seconds, from 4.1 to 4.5 |
+|---|---|---|
+| **`malloc_trim` every 16 windows** | 950 to 958 | 4.2 to 4.5 |
+| One malloc arena | 919 | 4.3. It is a setting of the whole process, which a library should not change. |
+| A fixed `mmap` threshold of 256 KiB | 902 | 6.4 |
+| Arrow's allocator returns memory at once | 955 | 5.6 |
+| The system's allocator for Arrow | 1,018 | 4.0 |
+| Convert the identifiers on two reader threads | 1,040 | 5.0. They are hashed under the GIL. |
+
+The worse case was one that no benchmark ran. A change of the pool or the log config makes the client read the whole log
+again, which appends every identifier a second time. Removing the duplicates sorted them all at once, beside the hash table:
+1,303 MiB. It now frees the table first and works in parts and in place: 1,005 MiB.

@@ -76,6 +76,22 @@ and its docstring claimed that LLVM makes a popcount of it. The assembly had non
 parallel bit count does compile to popcount and takes 1.2 ns, and the search takes 11 to 15 s. It remains quadratic, which
 extrapolates to over an hour for 2 million queries without a `query_id`.
 
+## How much noise a real embedder has
+
+The limits above came from synthetic noise. These are cosines between two embeddings of one text by all-MiniLM-L6-v2, over
+194 paragraphs:
+
+| Difference | Minimum | Median |
+|---|---|---|
+| Float32 model, other batches | 1.0 | 1.0 |
+| Stored as float16, or with three decimals | 0.99998 | 0.99998 or more |
+| Int8 model, other batches | 0.984 | 0.993 |
+| Int8 model against float32 | 0.982 | 0.991 |
+
+The guess was that a real embedder never comes near the limits. The int8 model does, because it scales its activations per
+batch. So 24 texts were each embedded in 100 different batches and logged without a `query_id`, as the only evaluations of
+one model. With 20 copies and with 100, none of the 48 trials released a group or a cell.
+
 ## Searching a whole log
 
 The missing queries are now partitioned by the nearest of about sqrt(n) of their own signatures. A row scans the partitions
