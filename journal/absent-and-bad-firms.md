@@ -23,6 +23,24 @@ regions were rebuilt without the firms that used them.
 Carried regions keep their slopes, projected onto the new features. The price of carrying is that slow drift and
 erased rows can stay in a table for up to 3 rounds.
 
+### False contradictions
+
+In one world the smallest firms still lost 3.6 points more than the largest, or 0.2 with another clustering seed. The firms
+that stay upload the same summaries in this test, so every contradiction is false, yet a build found up to 5. We printed
+them all. Most compared a previous region with a new one that had other borders and up to 100 times more or fewer samples.
+In the others, one firm was left of two. A dropped region's queries then went to a neighbor.
+
+| Test for a contradiction, six worlds of 36 firms | False contradictions per build | Worst rise for the absent firms |
+|---|---|---|
+| Previous estimate against the nearest new region's (three clustering seeds) | 0 to 5 | +10.6% |
+| Against this round's cells at their own centroids, from 3 firms or as many as before (three seeds) | 0 to 6 | +1.6% |
+| ... if this round's fit at those centroids differs too (two seeds) | 0 to 2 | +0.6% |
+
+Cells alone raise false alarms, most often with heavy-tailed costs, because the previous table had shrunk the same outliers.
+
+In `rare-topics`, a second build finds about 25 topics that the first missed, which lowers regret by up to 4%. That can
+open a gap between small and large firms although nobody loses. We did not suppress those regions.
+
 ## Bad firms
 
 | Version | Inverted scores | 100x costs |

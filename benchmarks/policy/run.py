@@ -11,7 +11,17 @@ import sys
 import time
 from pathlib import Path
 
-from benchmarks.policy import blend, cache, incremental, pool_changes, regret, results, robustness, thin_regions
+from benchmarks.policy import (
+    blend,
+    cache,
+    feedback,
+    incremental,
+    pool_changes,
+    regret,
+    results,
+    robustness,
+    thin_regions,
+)
 from benchmarks.policy.cases import REPORTED_SEEDS, SIZES, TUNING_SEEDS, Case, parse_seeds
 from benchmarks.policy.context import Context
 from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
@@ -27,6 +37,7 @@ EXPERIMENTS = {
     "thin-regions": thin_regions.measure_thin_regions,
     "pool-changes": pool_changes.measure_pool_changes,
     "new-model": pool_changes.measure_new_model,
+    "feedback": feedback.measure_feedback,
     "incremental": incremental.measure_incremental_rounds,
 }
 
