@@ -41,3 +41,47 @@ recovered up to a third of the gap on `flat`, which did not carry over to 400. W
 A row must be frozen or wait, before the later rows that would complete its topic are known. Sending it now and again
 later in another sum is what the ledger exists to prevent. Not tried: pooling the waiting evaluations of neighboring
 clusters into one cell, which could recover at most the first 30%.
+
+## A second attempt: waiting clusters for minor topics
+
+The variants above also doubled the number of clusters, and so the evaluations that wait. To separate the two effects, we
+simulated an ideal client that knows each row's topic and each topic's final size, under the same floors. Figures in this
+section score every fourth or fifth firm, so compare only within a table.
+
+| Client | `flat`: one round | Ten rounds | `default`: one round | Ten rounds |
+|---|---|---|---|---|
+| Real, two clustering seeds | 1.27 | 1.63 | 3.14 | 3.33 |
+| Ideal, 40 queries per centroid | 1.24 | 1.37 | 3.13 | 3.21 |
+| Ideal, 120 queries per centroid | 1.19 | 1.19 | 3.06 | 3.15 |
+
+So the floors by themselves cost at most 10%, and the rest is the price of assigning rows before their topic is known. We
+then built a client that gives every row far from all clusters its own waiting cluster, outside the budget, and merges
+clusters by the mean distance of their members (`benchmarks.alternatives.minor_topic_clusters`).
+
+| Client | `flat` | `default` | RouterBench, 16 seeds | Rows of topics with 20 to 50 rows that end in a pure, released cluster |
+|---|---|---|---|---|
+| One round | 1.25 | 3.59 | 0.7279 | 82% |
+| Ten rounds | 1.58 | 3.85 | 0.7283 | 23% |
+| Ten rounds, minor topics apart | 1.46 | 3.84 | 0.7269 | 64% |
+| ... and only clusters below 6 rows merge into their topic | | 3.89 | 0.7260 to 0.7281 for limits of 4 to 8 | 58% to 64% |
+
+The committed, simplified version scores all firms of `flat`: 1.43, 1.83 and 1.64 for the first three rows.
+
+It gains 8% to 10% where quality is constant within a topic, nothing on `default`, and loses on the only real data, where ten
+rounds cost nothing to begin with. One row identifies its topic poorly: the squared distance between two rows of one topic
+is about 1.0, and between neighboring topics only 0.33 more. A lower threshold makes more rows wait, and a higher one mixes
+topics. The first round's clusters are also mixed for good. We kept the client as it is.
+
+## With 36 firms, the cause was another
+
+We had blamed the floors for every miss. But with 36 firms, a cold build from the tenth summaries is as good as one round.
+Eight worlds with three clustering seeds each, as geometric means:
+
+| One round | Tenth summaries, cold | Ten chained builds | ... without carry-over | ... with the new rule |
+|---|---|---|---|---|
+| 6.75 | 6.68 | 6.89 | 6.76 | 6.71 |
+
+Although no firm was absent, each build carried over 4 to 17 regions whose centroids had moved to a neighbor, and kept their
+estimates from fewer rows. If no fewer firms take part, a region is now carried only when it has lost half of its evidence.
+The clustering seed alone moves one build by up to 12% in these worlds, so a single pair of builds can still differ by more
+than the target allows.
