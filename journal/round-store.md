@@ -48,3 +48,21 @@ seal fell to 0.02 to 0.04 s when the seal came 5 s after the last upload, and to
 all uploads at once. The price is that every coordinator reads each upload and holds it in memory while the round is open.
 On one idle machine it gains little (3.4 to 3.7 s against 3.6 to 3.7 s, with the curvature test added in between), and a burst
 of uploads ran at 358 to 405 per second against 412 to 457.
+
+### Keeping up with a burst
+
+A seal right after 400 uploads still left reading to do. Two suspects were switched on and off from round to round, on
+three 8-core store machines with a coordinator each and an 80 ms round trip to the firms. The table has the rounds that a
+coordinator away from the primary built. The primary's own coordinator had at most 18 uploads left in 16 rounds.
+
+| Prefetch | Uploads left at the seal | Seconds of reading them |
+|---|---|---|
+| A pause of 1 s after each pass, text results | 209 | 4.5 |
+| No pause after a pass that found an upload | 202, 100 | 3.5, 2.0 |
+| Binary results | 102, 92, 216 | 1.0, 1.0, 1.7 |
+| **Both** | 0, 0, 0 | 0.05 to 0.08 |
+
+Text results gave 47 to 58 uploads per second, which is below their arrival rate of 60 to 94, and binary ones 89 to 130. So
+neither change is enough alone. The earlier comparison above had found no gain from binary results on one connection;
+why it differs was not examined. These are few rounds, because the lease decides which coordinator builds. What remains
+is the build, which took 3.0 to 5.8 s on these machines.

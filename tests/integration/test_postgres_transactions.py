@@ -10,6 +10,7 @@ import psutil
 import psycopg
 import pytest
 import sqlalchemy
+from psycopg.pq import Format
 
 from fedrouter.cluster.processes import poll_until, send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
@@ -183,6 +184,19 @@ def test_closed_pooled_connection_is_replaced_without_an_error(server, database)
     [backend_pid] = run_statement(database, "SELECT pg_backend_pid()")
     server.execute_statement(f"SELECT pg_terminate_backend({backend_pid}, 30000)")
     assert run_statement(database, "SELECT pg_backend_pid()") != [backend_pid]
+
+
+def test_only_results_with_bytes_are_transferred_in_binary(database):
+    columns = (
+        sqlalchemy.column("record_id", sqlalchemy.BigInteger),
+        sqlalchemy.column("content", sqlalchemy.LargeBinary),
+    )
+    records, content = sqlalchemy.table("records", *columns), bytes(range(256))
+    with database.begin_transaction("shared", 60) as connection:
+        connection.execute(records.insert().values(record_id=1, content=content))
+        results = [connection.execute(sqlalchemy.select(*columns[:count])) for count in (2, 1)]
+        assert [result.cursor.pgresult.fformat(0) for result in results] == [Format.BINARY, Format.TEXT]
+        assert [result.all() for result in results] == [[(1, content)], [(1,)]]
 
 
 def test_error_in_the_body_rolls_back_and_passes_through(database):

@@ -72,13 +72,16 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
 
 def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], stop_event: threading.Event) -> None:
     """Keep adding the latest round's uploads. From a database on another machine, 400 take about as long as a build."""
-    while not stop_event.wait(PREFETCH_INTERVAL_SECONDS):
+    has_found_upload = False
+    # Without a pause during a burst, which the seal may follow at once.
+    while not stop_event.wait(0 if has_found_upload else PREFETCH_INTERVAL_SECONDS):
+        has_found_upload = False
         # `finish_round` reads whatever is missing, and reports any error that persists.
         with suppress(FedRouterError):
             for digest, summary in _read_summaries(
                 store, store.run(get_manifest, RoundSelector()), summaries_by_digest
             ):
-                summaries_by_digest[digest] = summary
+                summaries_by_digest[digest], has_found_upload = summary, True
                 if stop_event.is_set():
                     return
 

@@ -12,6 +12,7 @@ from typing import Any, cast
 
 import psycopg
 import sqlalchemy
+from sqlalchemy.engine import ExecutionContext
 from sqlalchemy.exc import DBAPIError, InterfaceError, InternalError, OperationalError
 from sqlalchemy.pool import ConnectionPoolEntry
 
@@ -56,6 +57,14 @@ def _get_driver_connection(connection: sqlalchemy.Connection) -> psycopg.Connect
     return cast(psycopg.Connection[Any], connection.connection.driver_connection)
 
 
+def _select_result_format(cursor: psycopg.Cursor[Any], context: ExecutionContext, **_: object) -> None:
+    """Request uploads and tables in binary. As text they are hexadecimal, which halves the rate of reading them."""
+    statement = context.compiled and context.compiled.statement
+    columns = statement.selected_columns if isinstance(statement, sqlalchemy.Select) else ()
+    if any(isinstance(column.type, sqlalchemy.LargeBinary) for column in columns):
+        cursor.format = psycopg.pq.Format.BINARY
+
+
 def _write_barrier(connection: sqlalchemy.Connection) -> None:
     """Make COMMIT wait for a standby. Without a write it would not, although it may have read unreplicated rows."""
     slot = random.randrange(BARRIER_SLOT_COUNT)
@@ -95,6 +104,7 @@ class PostgresDatabase:
             use_native_hstore=False,
         )
         sqlalchemy.event.listen(self._engine, "do_connect", self._open_connection)
+        sqlalchemy.event.listen(self._engine, "before_cursor_execute", _select_result_format, named=True)
 
     @contextlib.contextmanager
     def begin_transaction(self, lock: LockMode, timeout_seconds: float) -> Iterator[sqlalchemy.Connection]:
