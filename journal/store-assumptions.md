@@ -72,3 +72,10 @@ same 2 cores. In one old trial, commits resumed after 3.8 s; its log was not exa
 
 With both versions sharing the cores, the first schedule gave the old code gaps of 48 and 52 s, including the partition.
 What remains is an election: Patroni and PostgreSQL start on the winner, and then on a standby.
+
+## A peer's source address
+
+etcd also requires the *source* address of a peer's connection to be in its certificate. With nodes named 127.0.0.11 to
+127.0.0.13, whose packets leave from 127.0.0.1, no quorum formed, and etcd's warning was below its log level. NAT, a
+floating address or a second interface do the same. The check is now off: the CA is private, and only the three nodes have
+certificates for client authentication.

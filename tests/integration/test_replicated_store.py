@@ -3,16 +3,20 @@
 import contextlib
 import functools
 import re
+import shutil
 import signal
 import ssl
 from pathlib import Path
 
 import httpx
+import msgspec
 import psycopg
 import pytest
 
+from fedrouter.cluster.layout import get_store_directory
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.cluster.processes import kill_group, poll_until, send_signal, spawn_process, stop_groups
+from fedrouter.cluster.store.configuration import load_node_configuration, write_store_configuration
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.service import create_unprivileged_command
@@ -219,6 +223,21 @@ def test_every_link_requires_authentication(store):
             assert node_client.get(url, timeout=30).status_code == 200
             with pytest.raises((httpx.TransportError, ssl.SSLError)):
                 httpx.get(url, verify=anonymous_context, trust_env=False)
+
+
+def test_nodes_may_send_from_other_addresses_than_those_in_their_certificates(tmp_path):
+    """As behind NAT: a connection to any loopback address has the source 127.0.0.1."""
+
+    def assign_addresses(cluster):
+        directory = get_store_directory(tmp_path)
+        nodes = load_node_configuration(directory / "store-0").nodes
+        shutil.rmtree(directory)
+        nodes = [msgspec.structs.replace(node, host=f"127.0.0.{11 + index}") for index, node in enumerate(nodes)]
+        write_store_configuration(directory, nodes)
+
+    with run_replicated_store(tmp_path, assign_addresses) as store:
+        store.write_records(1)
+        assert store.find_lost_ids() == set()
 
 
 def test_metrics_report_a_lost_node_and_hold_the_series_of_the_alerts(store):

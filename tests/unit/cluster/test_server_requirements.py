@@ -1,10 +1,14 @@
 """What fedrouter requires of a database server: a supported version, and verified TLS off loopback."""
 
+import socket
+from unittest import mock
+
 import psycopg
 import pytest
 
 from fedrouter.cluster.info import ClusterError
 from fedrouter.cluster.store.programs import SERVER_PATH_VARIABLE, check_program
+from fedrouter.cluster.store.service import resolve_listen_host
 from fedrouter.coordinator.store.postgres_connections import PrimaryConnector
 
 
@@ -24,6 +28,18 @@ def test_outdated_server_is_refused(tmp_path, monkeypatch, name, template, old_v
     path.write_text(f"#!/bin/sh\necho '{template.format(old_version)}'\n")
     with pytest.raises(ClusterError, match=f"version={old_version}, expected"):
         check_program(name)
+
+
+def test_own_name_on_loopback_is_refused_only_with_a_remote_peer(monkeypatch):
+    addresses = {"own": "127.0.1.1", "local": "127.0.0.1", "remote": "192.0.2.1"}
+    monkeypatch.setattr(socket, "gethostbyname", addresses.get)
+
+    def resolve_for(host, peer_host):
+        return resolve_listen_host(mock.Mock(address=mock.Mock(host=host), peers=[mock.Mock(host=peer_host)]))
+
+    assert (resolve_for("own", "local"), resolve_for("remote", "remote")) == ("127.0.1.1", "192.0.2.1")
+    with pytest.raises(ClusterError, match="--listen-host"):
+        resolve_for("own", "remote")
 
 
 @pytest.mark.parametrize(

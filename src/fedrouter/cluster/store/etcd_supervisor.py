@@ -23,7 +23,7 @@ import httpx
 
 from fedrouter.cluster.store.configuration import NodeAddress, NodeConfiguration
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client, create_tls_context
-from fedrouter.cluster.store.programs import find_program, run_child
+from fedrouter.cluster.store.programs import find_program, read_program_version, run_child
 from fedrouter.errors import RetryLaterError
 
 _NONCE_PATH = "/fedrouter/nonce"
@@ -141,6 +141,8 @@ class EtcdSupervisor:
 
     def _create_command(self, membership: Membership) -> list[object]:
         configuration, address = self._configuration, self._configuration.address
+        program = find_program("etcd")
+        experimental_prefix = "experimental-" if read_program_version(program) < (3, 6) else ""
         options: dict[str, object] = {
             "name": configuration.name,
             "data-dir": self._data_directory,
@@ -156,6 +158,8 @@ class EtcdSupervisor:
             # The check delays a replacement until the peers have been connected for 5 s. The supervisor has just
             # seen both of them in a quorum.
             "strict-reconfig-check": "false",
+            # Behind NAT, a peer's source address is not in its certificate. Only the nodes have client certificates.
+            f"{experimental_prefix}peer-skip-client-san-verification": "true",
             "logger": "zap",
             "log-level": "error",
         }
@@ -164,4 +168,4 @@ class EtcdSupervisor:
             options[f"{prefix}key-file"] = configuration.key_path
             options[f"{prefix}trusted-ca-file"] = configuration.ca_path
             options[f"{prefix}client-cert-auth"] = "true"
-        return [find_program("etcd"), *(f"--{name}={value}" for name, value in options.items())]
+        return [program, *(f"--{name}={value}" for name, value in options.items())]

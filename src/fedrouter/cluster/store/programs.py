@@ -30,11 +30,15 @@ def find_program(name: str) -> Path:
     return Path(path).resolve()
 
 
+def read_program_version(path: Path) -> tuple[int, ...]:
+    output = subprocess.run([path, "--version"], capture_output=True, text=True).stdout
+    return tuple(map(int, re.findall(r"\d+", output)[:2]))
+
+
 def check_program(name: str) -> None:
     """Raise ClusterError unless `postgres` or `etcd` is installed in a supported version."""
     path = find_program(name)
-    output = subprocess.run([path, "--version"], capture_output=True, text=True).stdout
-    version = tuple(map(int, re.findall(r"\d+", output)[:2]))
+    version = read_program_version(path)
     if version < _MIN_VERSIONS[name]:
         found, expected = (".".join(map(str, numbers)) for numbers in (version, _MIN_VERSIONS[name]))
         raise ClusterError(

@@ -1,7 +1,9 @@
 """Runs one role of a store node as a foreground service."""
 
+import contextlib
 import fcntl
 import importlib.util
+import ipaddress
 import logging
 import math
 import os
@@ -14,7 +16,7 @@ from pathlib import Path
 from types import FrameType
 
 from fedrouter.cluster.info import ClusterError
-from fedrouter.cluster.store.configuration import load_node_configuration
+from fedrouter.cluster.store.configuration import NodeConfiguration, load_node_configuration
 from fedrouter.cluster.store.programs import check_program, find_program
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_private_directory
@@ -52,6 +54,20 @@ def check_installation() -> None:
         raise ClusterError("the replicated store needs Patroni: pip install 'fedrouter[replicated]'")
 
 
+def resolve_listen_host(configuration: NodeConfiguration) -> str:
+    """Return the address of this node's name. Debian's /etc/hosts maps a machine's own name to 127.0.1.1."""
+    host = configuration.address.host
+    address = socket.gethostbyname(host)
+    for peer in configuration.peers if ipaddress.ip_address(address).is_loopback else ():
+        with contextlib.suppress(socket.gaierror):
+            if not ipaddress.ip_address(socket.gethostbyname(peer.host)).is_loopback:
+                raise ClusterError(
+                    f"host={host!r} resolves to the loopback address {address}, which the node on {peer.host!r} "
+                    "cannot reach; pass --listen-host with this machine's address, or 0.0.0.0"
+                )
+    return address
+
+
 def _interrupt_service(signal_number: int, frame: FrameType | None) -> None:
     # A second signal must not interrupt the shutdown. SIG_IGN would be inherited by children.
     for number in (signal.SIGINT, signal.SIGTERM):
@@ -85,7 +101,7 @@ def run_service(
     from fedrouter.cluster.store.postgres_supervisor import PostgresSupervisor
 
     configure_logging()
-    listen_host = listen_host or socket.gethostbyname(configuration.address.host)
+    listen_host = listen_host or resolve_listen_host(configuration)
     if metrics_port is not None:
         start_metrics_server(configuration, data_directory, listen_host, metrics_port)
     supervisor = (EtcdSupervisor if role == "etcd" else PostgresSupervisor)(
