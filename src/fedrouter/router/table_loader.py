@@ -30,13 +30,15 @@ class TableLoader:
         self._blend = None if settings.blend_path is None else load_blend(settings.blend_path)
         self._prepared_directory = settings.data_directory / "prepared"
         self._prepared_prefix = f"{self._prepared_directory}/{self._blend.digest if self._blend else 'shared'}-"
-        if self._blend and not (path := _get_blend_path(settings.data_directory, self._blend.digest)).exists():
-            # A replay needs the blend that was served, also after the firm has replaced its file.
-            create_private_directory(path.parent)
-            self._blend.save(path)
+        self._data_directory = settings.data_directory
+        if self._blend and not _get_blend_path(self._data_directory, self._blend.digest).exists():
+            self._store_blend()
 
     def prepare_table(self, table: RoutingTable) -> None:
         """Make `load_table` fast for a verified table. Raises InvalidInputError if the blend does not fit it."""
+        # A full disk must not stop routing. The next table repeats the attempt.
+        with contextlib.suppress(OSError):
+            self._store_blend()
         # Blending takes about half a second, which a restart must not wait for.
         if self._blend and self._read_prepared_table(table.version):
             return
@@ -50,6 +52,14 @@ class TableLoader:
 
     def load_table(self, version: int) -> RoutingTable:
         return self._read_prepared_table(version) or self._blend_table(self._store.load_table(version)[0])
+
+    def _store_blend(self) -> None:
+        """Create or repair the copy that a replay needs after the firm has replaced its file. Keep an erased one."""
+        if self._blend:
+            path = _get_blend_path(self._data_directory, self._blend.digest)
+            if not path.exists() or path.read_bytes() not in (b"", self._blend.to_bytes()):
+                create_private_directory(path.parent)
+                self._blend.save(path)
 
     def _blend_table(self, table: RoutingTable) -> RoutingTable:
         return RoutingTable(apply_blend(table.data, self._blend)) if self._blend else table

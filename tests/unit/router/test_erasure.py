@@ -18,7 +18,7 @@ from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.erasure import erase_audit_queries, erase_feedback_rows
 from fedrouter.router.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
-from tests.support.cluster import run_command
+from tests.support.cluster import run_command, wait_until
 
 ROWS = create_rows(200)
 ROWS.client[:3] = "Acme"
@@ -44,6 +44,19 @@ def replay_directory(publisher, directory):
     report = replay_log(directory, lambda *key: load_served_table(directory, publisher.credentials, *key))
     gaps = [(gap.first_sequence, gap.count, gap.cause) for gap in report.gaps]
     return report.is_verified, report.replayed_count, gaps
+
+
+@pytest.mark.parametrize(("content", "is_repaired"), [(None, True), (b"damaged", True), (b"", False)])
+def test_new_table_repairs_a_stored_blend_unless_it_was_erased(open_router, publisher, tmp_path, content, is_repaired):
+    publisher.publish_table(5, models=MODELS)
+    save_blend(publisher, tmp_path / "firm.blend")
+    router = open_router(blend_path=tmp_path / "firm.blend")
+    (path,) = (tmp_path / "data/blends").iterdir()
+    stored_content = path.read_bytes()
+    path.unlink() if content is None else path.write_bytes(content)
+    publisher.publish_table(6, models=MODELS)
+    wait_until(lambda: router.table.version == 6)
+    assert path.read_bytes() == (stored_content if is_repaired else b"")
 
 
 def test_erasure_removes_feedback_rows_and_audited_queries(erase_client, open_router, publisher, tmp_path):
