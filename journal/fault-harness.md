@@ -185,7 +185,7 @@ commands that change a running node.
 | An erased query is in no later upload | Each of three matters owns one coordinate of the embeddings, which is 0 in all other rows, and adds 1/512 to qualities that are otherwise multiples of 1/16. So a centroid or a sum that holds one of its rows shows that. | Reading the ledger, which takes the client's word. Totals, which an erasure changes by any number. |
 | An erasure reaches a running node's files, and nothing else | The first `client erase` is killed. Afterwards each earlier record of those queries must lack its query and keep its decision, and no other record may change. | Excusing the replay's `erased` gaps. A whole segment can be one, which would hide lost records. |
 | Blends and exploration replay | Replies carry the blend and the flags. The reference explores by choosing with negated margins. | Trusting `audit replay`, which runs the same kernel as the node. |
-| Exploration stays within its rate | The draws in the audit log, on every prefix of each stream | Counting `is_exploration`. It was set in under 0.3% of the decisions at a rate of 2%, so a planted excess passed. |
+| Exploration stays within its rate | The draws in the audit log, on every prefix of each stream | Counting `is_exploration`. It is set only if the draw changes the choice, so a planted excess passed. |
 | A block outlasts a restore | The replay omits the model between the two commands, and accepts either choice while one of them runs. | |
 | A stream is whole or visibly incomplete, and comes from the named model | The query index decides what each model sends, refuses or breaks off, in parts that end inside an event. | One event per reply. Only the first of equal ones is kept. |
 | A price or context size applies from its version on | The operator changes both during builds, and a quarter of the embedding calls take up to 0.3 s. | |

@@ -116,6 +116,10 @@ class RouterFaults(FaultInjector):
             directory = self._get_settings(name).data_directory
             for path in [max(directory.glob("tables/*.table")), directory / "floor.json"][: self.rng.randint(1, 2)]:
                 self._flip_bit(path)
+            # An erasure has emptied the copies of earlier blends.
+            for path in directory.glob("blends/*.blend"):
+                if path.stat().st_size:
+                    self._flip_bit(path)
 
         self._lose_disk(names[0], seconds, corrupt_files)
 
