@@ -17,6 +17,7 @@ etcd (`lessor.go`, the transaction and membership code) and the installed Patron
 | `strict-reconfig-check` only delays a replacement | `mayRemoveMember` | Holds. |
 | Patroni writes no WAL on a node that has not been promoted | `Ha.recover`, `Rewind.ensure_clean_shutdown` | **False**; see below. |
 | `pre_promote` ends with Patroni | `Postgresql._pre_promote` | **False**; see below. |
+| PostgreSQL ends the sessions of a machine that lost its power | `tcp_keepalives_idle` defaults to the kernel's 7,200 s | **Only after two hours**, and each coordinator pools up to 16 of the 200 connections. It is now 30 s. The exhaustion was not reproduced. |
 | Coordinators' clocks are roughly right | | **False after a step.** A lease, deadline or schedule from the future stopped the rounds, and a restore reused versions that were ahead of the clock. |
 
 ## Two commit losses that had only been documented

@@ -225,6 +225,14 @@ def test_every_link_requires_authentication(store):
                 httpx.get(url, verify=anonymous_context, trust_env=False)
 
 
+def test_server_detects_a_vanished_client_within_two_minutes(store):
+    names = "idle", "interval", "count"
+    # On a TCP connection, these settings report the socket's options.
+    query = "SELECT " + ", ".join(f"current_setting('tcp_keepalives_{name}')::int" for name in names)
+    [(idle_seconds, interval_seconds, probe_count)] = store.execute_statement(store.wait_until_healthy()[0], query)
+    assert 0 < idle_seconds + interval_seconds * probe_count <= 120
+
+
 def test_nodes_may_send_from_other_addresses_than_those_in_their_certificates(tmp_path):
     """As behind NAT: a connection to any loopback address has the source 127.0.0.1."""
 

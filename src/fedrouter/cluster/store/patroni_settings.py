@@ -117,6 +117,9 @@ def create_patroni_settings(
                 "ssl_cert_file": certificate_path,
                 "ssl_key_file": key_path,
                 "unix_socket_directories": "",
+                # By default, the idle sessions of a machine that lost its power hold their slots for two hours.
+                "tcp_keepalives_idle": 30,
+                "tcp_keepalives_interval": 5,
                 # A killed server leaves no POSIX shared memory behind.
                 "dynamic_shared_memory_type": "mmap",
             },
