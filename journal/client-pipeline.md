@@ -188,3 +188,7 @@ without them. The identifiers take 72 MB and their keys 23 MB.
 The worse case was one that no benchmark ran. A change of the pool or the log config makes the client read the whole log
 again, which appends every identifier a second time. Removing the duplicates sorted them all at once, beside the hash table:
 1,303 MiB. It now frees the table first and works in parts and in place: 1,005 MiB.
+
+On Zen 3 the single binding and the trimming lowered the peak from 951 to 892 MiB, and from 1,077 to 1,016 with identifiers.
+One series seemed to show that they cost 8% against faiss. An alternating series did not: the medians were 2.19 s before
+(20 runs), 2.20 s without the trimming and 2.19 s with it (10 runs each).
