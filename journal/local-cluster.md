@@ -40,3 +40,23 @@ PostgreSQL refuses to run as root, and CI is root. A plain change of user fails 
 Patroni starts PostgreSQL in a session of its own, so killing the `postgres` role's group would leave a primary running
 without a supervisor. A helper in a third session holds a pipe from the supervisor and stops the server when the pipe
 closes. `PR_SET_PDEATHSIG` cannot do this, because the server's parent exits at once.
+
+## The replicated tests on 2 cores
+
+With 8 test workers on 2 loaded cores, 9 of 91 replicated tests failed. A store costs 23 CPU-seconds to start and 0.22
+cores when idle, 0.14 of them in etcd, so eight idle stores alone fill both cores. A repeat of 28 of the tests with 8
+workers failed 22 times, always by a timeout: 19 times a store was not healthy after 120 s, and its logs showed the normal
+steps at about a tenth of their speed. No test found a lost commit or a wrong answer.
+
+| First failures | Cause |
+|---|---|
+| 4 errors: two stores not healthy after 120 s | One was still starting. The other was idle and logged an abandoned TLS handshake: each status opened six new connections with timeouts of 1 and 2 s. That cost 0.14 CPU-seconds, every 0.3 s. Waiting now keeps its connections. |
+| `cluster up` exceeded 300 s | In the repeat, scanning 700 processes before each of the six starts took 2 minutes of the starved launcher. |
+| A transaction exceeded 3 s | It reported an unknown outcome, as it should. |
+| Ten crashes and builds exceeded 600 s | The test takes 130 s with 2 workers. |
+| The campaign's load processes missed their start barrier | No fault had been injected yet. |
+| Another node than expected won an election | The lagging standby had caught up. The check for lost commits had passed. |
+
+With 2 workers all tests but the campaign passed in 13.7 minutes before the change, and in 11.8 after it (one run each).
+They also pass with 4 workers. Not changed: the scans, which cost 0.1 s each on a machine with 700 processes, and one new store for each
+forced interleaving.
