@@ -107,8 +107,15 @@ it (2.44 on a contended host), and 1.74, 1.54 and 1.92 without.
 The prototype also counted a hedged attempt's 20 ms as a sample of its node's latency. A unit test showed that a node
 then came back from a pause with 1/32 of its turns, so only replies count now. Suspension covers the rest.
 
-On the final code and fresh machines, three runs had p99 of 9.0, 8.0 and 8.7 ms beside a probe's 7.8, 7.5 and 7.8, and
+On version 0.2.0 and fresh machines, three runs had p99 of 9.0, 8.0 and 8.7 ms beside a probe's 7.8, 7.5 and 7.8, and
 p99.9 of at most 24 ms through a pause, a partition and a power loss. nginx alone at a tenth of the load had p99 6.0 ms.
+
+A repetition at e64ecce, with the same client code on other machines, had p99 of 11.3, 10.2 and 9.1 ms beside the probe's
+8.4, 8.4 and 7.6. Its third run had p99.9 of 52 and 53 ms in the partition and the power loss, which looked like slow
+failover. The histograms of each load machine showed otherwise: one machine had 5,606 of the 5,798 requests over 50 ms in
+those 18 s, and was as slow while all nodes were up between the faults. Its steal time was 0.61 vCPUs, against 0.01 and
+0.12 in its earlier runs, and its probe to nginx slowed with it. Weighted turns avoid a slow node, but cannot help a slow
+caller.
 
 ## Handshakes at a cold start
 
