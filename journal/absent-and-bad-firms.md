@@ -38,8 +38,11 @@ In the others, one firm was left of two. A dropped region's queries then went to
 
 Cells alone raise false alarms, most often with heavy-tailed costs, because the previous table had shrunk the same outliers.
 
-In `rare-topics`, a second build finds about 25 topics that the first missed, which lowers regret by up to 4%. That can
-open a gap between small and large firms although nobody loses. We did not suppress those regions.
+The reported run then had a new gap of 2.5 points, in `rare-topics` with 36 firms, where the large firms gained 2.1%. We
+guessed that the 25 regions which a second build adds there were the cause. But the gain stayed without them, without any
+contradiction, and with the previous region vectors. What remains is the projection of the carried slopes from 13 features
+onto this round's 19, which moves regret by -2.3% to +0.8% in three such worlds. Carrying the previous features too would
+make it exact, at the price of more features per decision. That was not tried.
 
 ## Bad firms
 

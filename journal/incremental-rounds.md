@@ -72,9 +72,9 @@ rounds cost nothing to begin with. One row identifies its topic poorly: the squa
 is about 1.0, and between neighboring topics only 0.33 more. A lower threshold makes more rows wait, and a higher one mixes
 topics. The first round's clusters are also mixed for good. We kept the client as it is.
 
-## With 36 firms, the cause was another
+## With 36 firms, carry-over added to it
 
-We had blamed the floors for every miss. But with 36 firms, a cold build from the tenth summaries is as good as one round.
+We had blamed the floors for every miss. But in tuning worlds of 36 firms, a cold build from the tenth summaries is as good as one round.
 Eight worlds with three clustering seeds each, as geometric means:
 
 | One round | Tenth summaries, cold | Ten chained builds | ... without carry-over | ... with the new rule |
@@ -85,3 +85,7 @@ Although no firm was absent, each build carried over 4 to 17 regions whose centr
 estimates from fewer rows. If no fewer firms take part, a region is now carried only when it has lost half of its evidence.
 The clustering seed alone moves one build by up to 12% in these worlds, so a single pair of builds can still differ by more
 than the target allows.
+
+The reported run had +18.9% on `flat` at a twentieth (before: +30.4%), and +12% to +15% in three worlds of 36 firms. Rebuilt
+with six clustering seeds, those three average +6%, +4% and +9%, and +2%, +4% and +10% from a cold build. They end with 11 to
+13 fewer regions, whose topics no longer have a centroid from 3 firms. Nothing was changed after that.

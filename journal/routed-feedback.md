@@ -78,3 +78,17 @@ round as follows. The correction is partial, and it costs a little where selecti
 |---|---|---|---|---|
 | No correction | +92% | +147% | +11% | -12% |
 | Corrected | -19% | +11% | +4% | -7% |
+
+## The reported run
+
+Exploration now captures at least 97% in all 30 worlds. We had tuned on small worlds only, and the fault was far larger at
+full size: routed feedback on 10% more rows raised the regret of `default` by 747% uncorrected, and by 37% corrected.
+Two costs showed only there, and nothing was changed after them.
+
+- **`confounded` pays in the first round**: +8.7% at full size, -1.0% at a twentieth and +4.1% with 36 firms. The other 27
+  worlds moved by under 0.5%. Its logs choose models by difficulty, which looks like routing although the selection term
+  already explains it. With two clustering seeds, the wider prior alone costs 4% and the covariates alone 3%. Subtracting
+  the shares that the selection term predicts, instead of a constant share, is the obvious next step.
+- **`flat` loses 20% to 60% after routed feedback** in two sizes, with or without the correction, although selection has no
+  effect there. With 36 firms and three clustering seeds, the change is +20%, +17% and +3%, and +14%, -1% and -9% without the
+  older selection term. That term takes routed rows for a preference by difficulty.
