@@ -41,6 +41,8 @@ services:
   router:
     <<: *fedrouter
     command: [router, serve, --credentials, /credentials/node.json, --data-directory, /data, --floor-directory, /floor]
+    # Lets the node prepare tables and flush its audit log in idle time only.
+    ulimits: {nice: 10}
     # Never restore the volume `floor` from a backup: it detects a restored data directory.
     volumes: ["router:/data", "credentials:/credentials:ro", "floor:/floor", "cache:/cache"]
     depends_on:
