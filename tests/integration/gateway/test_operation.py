@@ -1,5 +1,6 @@
 """Start-up, TLS, outages, shutdown and logs of the gateway."""
 
+import fcntl
 import re
 import socket
 import ssl
@@ -170,6 +171,18 @@ def test_tls_private_ca_and_proxy(start_gateway, services, tmp_path):
         assert gateway.url.startswith("https://") and response.status_code == 200 and proxy.tunneled_bytes
         # The first upstream's certificate is not trusted, so it receives nothing.
         assert upstream.requested_models == [services.models[1]]
+
+
+def test_replaced_worker_serves_before_a_follower_has_run(start_gateway, upstream, services):
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:
+        supervisor = psutil.Process(gateway.process.pid)
+        with (gateway.data_directory / "sync.lock").open() as follower_lock:
+            supervisor.suspend()
+            for worker in supervisor.children():
+                worker.kill()
+            fcntl.flock(follower_lock, fcntl.LOCK_EX)
+            supervisor.resume()
+            assert create_completion(gateway).fedrouter["model"] == services.models[0]
 
 
 def test_killed_workers_are_replaced_and_sigterm_finishes_streams(start_gateway, upstream, services):

@@ -25,6 +25,7 @@ from fedrouter.router.http.server import serve_http
 from fedrouter.router.http.supervisor import Heartbeat, supervise_workers
 from fedrouter.router.in_process import Router
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_state import SharedState
 from fedrouter.router.table_loader import TableLoader
 from fedrouter.router.warm_up import warm_up_kernels
 
@@ -52,6 +53,8 @@ class GatewayServer:
             credentials=credentials, data_directory=self._data_directory, **self._node_keywords
         )
         TableLoader(self._settings)
+        # This keeps the active version while no worker lives, so that a replacement serves at once.
+        self._state = SharedState(self._settings)
         self.embedder = create_embedder(config.embedder)
         self.token_path = token_path or self._data_directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
