@@ -101,7 +101,7 @@ class Workload:
         self.writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
 
     def start(self):
-        """Return once every node serves a table, and every client has uploaded."""
+        """Return once every node serves a table, every client has uploaded, and one has uploaded after an erasure."""
         self._start_loop(self._run_round)
         for firm in self.client_firms:
             self._start_loop(lambda firm=firm: self._run_client(firm))
@@ -110,7 +110,9 @@ class Workload:
             self._start_loop(observer.read_latest_state, interval_seconds=0.2)
         wait_for_uploads(self.client_firms, _START_TIMEOUT_SECONDS)
         # The other client never erases, so that any two of its uploads can be compared.
-        self.erasing_firm.request_erasure()
+        wait_until(self.erasing_firm.erase_matter, RECOVERY_TIMEOUT_SECONDS, 1)
+        # Otherwise the first fault could take the ledger before any upload shows the erasure.
+        wait_for_uploads([self.erasing_firm], RECOVERY_TIMEOUT_SECONDS)
         self.wait_for_progress()
 
     def get_served_version(self, node):
