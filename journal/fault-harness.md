@@ -222,6 +222,22 @@ Uploads on both sides of an erasure can no longer be compared by their totals, s
 - **A short campaign erased nothing**: with 1% of 1,000 rows in three matters, one had no row. The minimum of activity
   caught that. The oldest rows now include each matter.
 
+### The repeat on the final code
+
+The check ran twice, because a fix to the gateway's supervisor came between.
+
+| Commit | 25 machines, 34 faults | Campaigns |
+|---|---|---|
+| e64ecce | 115.1 million decisions, a mean of 361,000 per second and at least 306,000; no violation. Uploads waited up to 41 s. | 24 runs, 1,951 faults, 22.4 million decisions. One run failed its minimum of activity: its first client fault took the ledger before an upload showed the erasure. The faults now start after that upload. |
+| 2a37204 | 110.7 million, a mean of 346,000 and at least 287,000; no violation. Uploads waited up to 25 s. | 22 runs, 1,679 faults, 14.7 million decisions. **One violation of P2.** |
+
+With seed 941, one version had two contents. Versions were ahead of the clock, so each was its predecessor plus 1. A
+republish took the next one between a disk snapshot and its restore. The restored store then gave that version to a change
+of a context size, before any node's poll raised the alarm. Nodes served only the first content, so no decision was wrong.
+The third review had fixed the same cause for `admin recover` alone. The campaign most likely reached it now because the
+operator publishes more often. Advancing by the time since the previous version, instead of by 1, should close it;
+that was not tried.
+
 ## Not covered
 
 - Two disks of the store lost at once, or a restored store together with a reboot on an old disk. No promise covers them.
