@@ -126,3 +126,7 @@ hundred times longer, and a fallback reused the list even later.
 | **Compute the eligible models inside the router's lock, from the table that decides** | One pass over the pool per decision. |
 
 The early check stays, so that a request without an eligible model does not wait for the embedder.
+
+In three short runs the new gateway seemed 0.2 ms slower than 7daed95's, in 9 of 12 measurements. Seven turns with a
+copy of the new source as a control did not confirm that: for small prompts it added 0.61 and 0.63 ms against 0.68, at
+equal throughput. For streams it added 0.55 and 0.36 ms against 0.23, with overlapping ranges.
