@@ -23,6 +23,9 @@ Name = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f]{1,128}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 # Exact in JSON readers that use float64, and within a SQL BIGINT.
 NonNegativeInteger = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+# A prime, so that a schedule's period is no multiple of it.
+MAX_IDENTIFIER_STEP = 1_000_003
+_MAX_CLOCK_SKEW_MS = 1000
 
 
 class EmbeddingSpace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -88,5 +91,10 @@ def get_time_ms() -> int:
 
 
 def compute_next_identifier(previous: int, now_ms: int) -> int:
-    """Return the next table version or round ID. The clock term keeps a restored store from reusing one."""
-    return max(previous + 1, now_ms)
+    """Return the next table version or round ID. The clock term keeps a restored store from reusing one.
+
+    Far ahead of the clock, as after a clock step, it is the next integer that is congruent to `now_ms`.
+    """
+    if previous < now_ms + _MAX_CLOCK_SKEW_MS:
+        return max(previous + 1, now_ms)
+    return previous + 1 + (now_ms - previous - 1) % MAX_IDENTIFIER_STEP

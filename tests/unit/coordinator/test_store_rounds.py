@@ -95,7 +95,7 @@ def test_identifiers_increase_when_the_clock_goes_back(driver):
     first = driver.publish_round()
     driver.now_ms -= 60_000
     second = driver.publish_round()
-    assert (second.version, second.round_id) == (first.version + 1, first.round_id + 1)
+    assert second.version > first.version and second.round_id > first.round_id
     assert driver.read_table(second.version)[0].header.parent_digest == driver.read_table(first.version)[1].digest
 
 

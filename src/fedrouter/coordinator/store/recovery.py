@@ -15,11 +15,12 @@ from fedrouter.coordinator.store.transactions import (
     procedure,
 )
 from fedrouter.formats.admin_messages import Recovery, Request
+from fedrouter.formats.federation import MAX_IDENTIFIER_STEP
 from fedrouter.formats.proofs import Receipt, TableProof
 
 Proof = Receipt | TableProof
-# While identifiers are ahead of the clock, each is one above the last, so this many more may have been lost.
-_MAX_LOST_IDENTIFIER_COUNT = 1_000_000
+# While identifiers are ahead of the clock, a recovery skips the range of this many that may have been lost.
+_MAX_LOST_IDENTIFIER_COUNT = 1000
 
 logger = logging.getLogger(__name__)
 
@@ -86,7 +87,8 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
         0 if latest_table is None else latest_table.version,
     )
     is_ahead_of_clock = highest_identifier > transaction.now_ms
-    floor = highest_identifier + _MAX_LOST_IDENTIFIER_COUNT if is_ahead_of_clock else transaction.now_ms
+    lost_range = _MAX_LOST_IDENTIFIER_COUNT * MAX_IDENTIFIER_STEP
+    floor = highest_identifier + lost_range if is_ahead_of_clock else transaction.now_ms
     transaction.update_state(restore_alarm=None, identifier_floor=floor, recovered_identifier=floor)
     # Each firm may once advance from a ledger that is ahead of the restored sequence number.
     transaction.execute(update(members).values(is_ledger_restored=True))
