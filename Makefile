@@ -3,7 +3,8 @@ BIN := .venv/bin
 UV_VERSION := 0.14.1
 INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints requirements.lock
 # "auto" would count cores that this process may not use.
-PYTEST := $(BIN)/pytest --numprocesses $(shell env -u OMP_NUM_THREADS nproc) --maxprocesses 8 --dist worksteal
+CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc)
+PYTEST := $(BIN)/pytest --maxprocesses 8 --dist worksteal
 
 .PHONY: demo install lint lock test test-replicated
 
@@ -19,11 +20,12 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(PYTEST) -m "not replicated"
+	$(PYTEST) --numprocesses $(CORE_COUNT) -m "not replicated"
 
+# A test runs three store machines, so it gets two cores.
 test-replicated: install
 	scripts/install-servers.sh
-	$(PYTEST) -m replicated
+	$(PYTEST) --numprocesses $$((($(CORE_COUNT) + 1) / 2)) -m replicated
 
 lock: $(BIN)/uv
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
