@@ -235,8 +235,17 @@ With seed 941, one version had two contents. Versions were ahead of the clock, s
 republish took the next one between a disk snapshot and its restore. The restored store then gave that version to a change
 of a context size, before any node's poll raised the alarm. Nodes served only the first content, so no decision was wrong.
 The third review had fixed the same cause for `admin recover` alone. The campaign most likely reached it now because the
-operator publishes more often. Advancing by the time since the previous version, instead of by 1, should close it;
-that was not tried.
+operator publishes more often. `tests/faults/test_version_reuse.py` reproduces it.
+
+| Option | Verdict |
+|---|---|
+| Advance by the time since the previous version | That time is negative after the clock steps back, which is the failing case. |
+| Store the clock's offset | A snapshot from before the step back lacks it, and both histories then compute the same first version. |
+| **The next integer that is congruent to the clock, modulo the prime 1,000,003** | It needs no state. Two versions are equal only if their times differ by a multiple of that many milliseconds. |
+
+Within 1 s of the clock, versions stay consecutive. Otherwise two tables in one millisecond, or a small skew between
+coordinators, would put versions 17 minutes ahead. A recovery while versions are ahead now skips 1,000 of the largest
+steps, which is 11.6 days.
 
 ## Not covered
 

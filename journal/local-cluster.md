@@ -60,3 +60,10 @@ steps at about a tenth of their speed. No test found a lost commit or a wrong an
 With 2 workers all tests but the campaign passed in 13.7 minutes before the change, and in 11.8 after it (one run each).
 They also pass with 4 workers. Not changed: the scans, which cost 0.1 s each on a machine with 700 processes, and one new store for each
 forced interleaving.
+
+## Two cores for each replicated test
+
+With 2 workers on 2 cores, the replicated tests passed once in 25 minutes. After the campaign had gained blends, erasure
+and streams, it failed beside the other worker's store: a client's attempt took 15 to 40 s, longer than a round stayed
+open, so one client had no acknowledged upload for 150 s. No other check made a report. The same campaign alone on
+2 cores passes in 387 s. We changed no limit of the test. `make test-replicated` now starts one worker per two cores.
