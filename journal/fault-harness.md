@@ -241,11 +241,14 @@ operator publishes more often. `tests/faults/test_version_reuse.py` reproduces i
 |---|---|
 | Advance by the time since the previous version | That time is negative after the clock steps back, which is the failing case. |
 | Store the clock's offset | A snapshot from before the step back lacks it, and both histories then compute the same first version. |
-| **The next integer that is congruent to the clock, modulo the prime 1,000,003** | It needs no state. Two versions are equal only if their times differ by a multiple of that many milliseconds. |
+| **The next integer that is congruent to the clock, modulo a prime** | It needs no state. Two versions are equal only if their times differ by a multiple of that many milliseconds. |
 
 Within 1 s of the clock, versions stay consecutive. Otherwise two tables in one millisecond, or a small skew between
-coordinators, would put versions 17 minutes ahead. A recovery while versions are ahead now skips 1,000 of the largest
-steps, which is 11.6 days.
+coordinators, would put versions further ahead. A recovery while versions are ahead skips 1,000 of the largest steps.
+
+Our first prime was 1,000,003, for the fewest collisions. A review showed that versions then advance as fast as the clock
+while publications are under 17 minutes apart, so the clock never caught up, and `admin recover` landed 940 s and
+3,940 s below a lost version in two examples. The prime is now 10,007.
 
 ## Not covered
 

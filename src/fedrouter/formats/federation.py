@@ -23,8 +23,8 @@ Name = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f]{1,128}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 # Exact in JSON readers that use float64, and within a SQL BIGINT.
 NonNegativeInteger = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
-# A prime, so that a schedule's period is no multiple of it.
-MAX_IDENTIFIER_STEP = 1_000_003
+# A prime, and far below the milliseconds between two rounds, so that the clock catches up with the identifiers.
+MAX_IDENTIFIER_STEP = 10_007
 _MAX_CLOCK_SKEW_MS = 1000
 
 

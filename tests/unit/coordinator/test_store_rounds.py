@@ -14,6 +14,7 @@ from fedrouter.coordinator.round_logic import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_F
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
+from fedrouter.formats.federation import MAX_IDENTIFIER_STEP, compute_next_identifier
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller
@@ -95,8 +96,16 @@ def test_identifiers_increase_when_the_clock_goes_back(driver):
     first = driver.publish_round()
     driver.now_ms -= 60_000
     second = driver.publish_round()
-    assert second.version > first.version and second.round_id > first.round_id
+    assert 0 < second.version - first.version <= MAX_IDENTIFIER_STEP
+    assert 0 < second.round_id - first.round_id <= MAX_IDENTIFIER_STEP
     assert driver.read_table(second.version)[0].header.parent_digest == driver.read_table(first.version)[1].digest
+
+
+def test_clock_catches_up_with_identifiers_that_were_an_hour_ahead():
+    identifier = 3_600_000
+    for now_ms in range(0, 4_200_001, 600_000):
+        identifier = compute_next_identifier(identifier, now_ms)
+    assert identifier == now_ms
 
 
 def test_racing_builders_publish_one_table(driver, open_driver):
