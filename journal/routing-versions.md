@@ -42,3 +42,14 @@ A block must work without the coordinator, on every process of the node. A share
 both directories. Instead each process reads `blocked-models.json` again if its copy is older than 0.1 s, and the
 command waits that long before it returns. An unreadable file gives 503, because ignoring it would lift the block.
 The fault check pointed out that a restore would lift it too, so the follower keeps a copy beside the second floor.
+
+## Two gaps in the state that a node's processes share
+
+`router block` read only the data directory's list. On a stopped node with a restored directory, its new timestamp then
+overrode the later copy beside the second floor. Merging per model would need a new file format, which a running older
+node refuses with 503. A symbolic link to the copy would dangle until the first block, which breaks backup tools that
+follow links. So the follower writes the copy's path into a plain file, and the command starts from the later list.
+
+The gateway's supervisor did not hold the shared words. With all workers dead they were reset, and a replacement answered
+503 until its follower had loaded the stored table; a test on 2 cores hit that window. The supervisor now holds them, as
+the routing server's does. Neither change was timed.
