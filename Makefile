@@ -40,7 +40,7 @@ $(BIN)/uv:
 	touch $@
 
 .venv/development.stamp: pyproject.toml requirements.lock | $(BIN)/uv
-	$(INSTALL) --editable ".[embedder,litellm,replicated]" --group test --group benchmark
+	$(INSTALL) --editable ".[litellm,replicated]" --group test --group benchmark
 	touch $@
 
 # Numba's cache does not notice a change to a function that a kernel imports from another file.

@@ -10,9 +10,9 @@ import numpy as np
 
 from benchmarks.logs.quality import summarize_firm
 from fedrouter.client.evaluation.sampling import create_blend
-from fedrouter.policy import blend
 from fedrouter.policy.builder import build_table
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table import blend
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.scoring import score_table
 from fedrouter.simulation.workers import create_worker_pool, map_firms
 from fedrouter.simulation.world import create_world

@@ -18,11 +18,11 @@ import numpy as np
 import onnxruntime
 from numba import njit
 
-from fedrouter.client import encoding_kernels as kernels
-from fedrouter.client.encoding import CenterAssigner, RowEncoder, compute_origin
-from fedrouter.client.int8_product import multiply_rows
-from fedrouter.policy.clustering import fit_clusters
-from fedrouter.policy.product_session import ProductSession, encode_product_model
+from fedrouter.client.identity import encoding_kernels as kernels
+from fedrouter.client.identity.encoding import CenterAssigner, RowEncoder, compute_origin
+from fedrouter.client.identity.int8_product import multiply_rows
+from fedrouter.numerics.clustering import fit_clusters
+from fedrouter.numerics.product_session import ProductSession, encode_product_model
 from fedrouter.simulation.world import create_world
 
 DIMENSION, WINDOW_ROW_COUNT, HADAMARD_ROW_COUNT = 256, 32768, 16

@@ -14,8 +14,8 @@ from benchmarks.policy.cache import summarize_firm
 from benchmarks.policy.cases import SIZES, TUNING_SEEDS, Case
 from benchmarks.policy.incremental import summarize_rounds
 from fedrouter import build_table
-from fedrouter.client import clusters
-from fedrouter.client.ledger import FIXED_POINT_SCALE
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE
+from fedrouter.client.summarize import clusters
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
 from fedrouter.simulation.scoring import score_table
 from fedrouter.simulation.workers import create_worker_pool, map_firms
@@ -108,7 +108,7 @@ def summarize_last_round(world: World, firm_index: int):
 
 
 def summarize_with_minor_topics(world: World, firm_index: int):
-    with mock.patch("fedrouter.client.ingestion.ClusterSet", MinorTopicClusterSet):
+    with mock.patch("fedrouter.client.summarize.ingestion.ClusterSet", MinorTopicClusterSet):
         return summarize_last_round(world, firm_index)
 
 

@@ -16,7 +16,7 @@ POLLING_SECONDS = 0.0004
 
 
 def use_reuse_port():
-    from fedrouter.router.http import listeners
+    from fedrouter.http.server import listeners
 
     def bind_listeners(host, port, count):
         result = []
@@ -29,7 +29,7 @@ def use_reuse_port():
 
 
 def use_polling():
-    from fedrouter.router.query_queue import QueryQueue
+    from fedrouter.router.serving.query_queue import QueryQueue
 
     end_iteration = QueryQueue._end_iteration
 

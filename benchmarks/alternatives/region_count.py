@@ -13,8 +13,8 @@ from pathlib import Path
 from benchmarks.policy.cases import TUNING_SEEDS, Case
 from benchmarks.policy.context import Context
 from benchmarks.routing.traffic import sample_embeddings
-from fedrouter.policy.settings import DEFAULT_SETTINGS
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.workers import create_worker_pool
 
 CASES = [Case(family, "twentieth", TUNING_SEEDS[0]) for family in ("default", "rare-topics")]

@@ -17,13 +17,13 @@ import numpy as np
 from benchmarks.policy import routerbench_protocol as protocol
 from fedrouter import build_table
 from fedrouter.client.evaluation.shrinkage import sum_cells
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarizer import summarize_with_ledger
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE, EmbeddingSpace
 from fedrouter.formats.summary import Summary
-from fedrouter.policy.clustering import fit_clusters
+from fedrouter.numerics.clustering import fit_clusters
 from fedrouter.simulation.scoring import get_model_indices, score_table
 from fedrouter.simulation.workers import create_worker_pool, map_firms
 from fedrouter.simulation.world import create_world

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
 from fedrouter.formats.federation import MAX_CENTROID_COUNT
-from fedrouter.policy.clustering import create_membership_matrix
+from fedrouter.numerics.clustering import create_membership_matrix
 
 COLUMNS = ["embedding", "model", "quality", "cost"]
 BATCH_ROW_COUNT = 8192

@@ -13,11 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedrouter.cli.output import format_value
-from fedrouter.client.encoding import compute_origin, compute_signatures
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.query_index import QueryIndex
-from fedrouter.client.windows import get_window_row_count
-from fedrouter.cores import count_usable_cores
+from fedrouter.client.identity.encoding import compute_origin, compute_signatures
+from fedrouter.client.identity.query_index import QueryIndex
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.summarize.windows import get_window_row_count
+from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.simulation.world import create_world
 
 COSINES = (0.99999, 0.9999, 0.999, 0.997, 0.99, 0.9)

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import Federation
 from tests.faults.processes import is_ready
 from tests.support.cluster import run_cluster, wait_until

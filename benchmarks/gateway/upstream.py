@@ -8,8 +8,8 @@ import msgspec
 import uvloop
 from aiohttp import web
 
-from fedrouter.router.http.listeners import bind_listeners
-from fedrouter.router.http.supervisor import supervise_workers
+from fedrouter.http.server.listeners import bind_listeners
+from fedrouter.http.server.supervisor import supervise_workers
 from fedrouter.simulation.world import create_world
 from tests.support.mock_upstream import DONE_EVENT, USAGE, encode_chunk
 

@@ -12,14 +12,14 @@ import xxhash
 
 from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
 from fedrouter.client.evaluation.sampling import create_blend
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarizer import summarize_with_ledger
-from fedrouter.policy.blend import apply_blend
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.policy.builder import build_table
-from fedrouter.policy.reference import quantize_embeddings
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.blend import apply_blend
+from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.baselines.local import score_local_router
 from fedrouter.simulation.scoring import score_table
 from fedrouter.simulation.workers import create_worker_pool, map_firms

@@ -16,7 +16,7 @@ from benchmarks.policy import routerbench_protocol
 from benchmarks.policy.cases import TUNING_SEEDS, Case
 from benchmarks.policy.context import Context
 from benchmarks.policy.routerbench import score_shared_table
-from fedrouter.policy.settings import DEFAULT_SETTINGS
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
 from fedrouter.simulation.workers import create_worker_pool
 
 CASES = [

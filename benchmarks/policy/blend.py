@@ -8,8 +8,8 @@ from scipy.special import expit, logit
 from benchmarks.policy.context import Context
 from benchmarks.policy.results import check_target
 from fedrouter.client.evaluation.sampling import create_blend
-from fedrouter.policy.blend import apply_blend
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.blend import apply_blend
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation import scoring
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.workers import map_firms

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.summarizer import summarize_with_ledger
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.summary import Summary
 from fedrouter.simulation import baselines

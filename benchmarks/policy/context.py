@@ -11,8 +11,8 @@ from benchmarks.policy import cache
 from benchmarks.policy.cases import Case
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.scoring import Score, score_table
 from fedrouter.simulation.world import World
 

@@ -6,9 +6,9 @@ from functools import partial
 from benchmarks.policy.cache import summarize_firm
 from benchmarks.policy.context import Context
 from benchmarks.policy.results import describe_value
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.formats.summary import Summary
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.scoring import get_model_indices
 from fedrouter.simulation.workers import map_firms
 from fedrouter.simulation.world import World

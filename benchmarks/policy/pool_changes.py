@@ -9,12 +9,12 @@ import numpy as np
 from benchmarks.policy.cache import summarize_firm
 from benchmarks.policy.context import Context
 from benchmarks.policy.results import check_target, describe_value
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.summary import Summary
-from fedrouter.policy import kernels
 from fedrouter.policy.derivation import derive_table_data
-from fedrouter.policy.table import ALL_MODELS_MASK, DEFAULT_COST_WEIGHT, RoutingTable
+from fedrouter.policy.table import kernels
+from fedrouter.policy.table.routing_table import ALL_MODELS_MASK, DEFAULT_COST_WEIGHT, RoutingTable
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.scoring import COST_WEIGHTS, choose_models, choose_table_models
 from fedrouter.simulation.workers import map_firms

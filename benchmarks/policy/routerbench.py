@@ -11,13 +11,13 @@ from benchmarks.policy import routerbench_protocol as protocol
 from benchmarks.policy.routerbench_protocol import COST_WEIGHTS, DataSet, FirmLog, compute_score
 from benchmarks.policy.run import add_settings_option, parse_settings
 from fedrouter.client.evaluation.shrinkage import sum_cells
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.summarizer import summarize_with_ledger
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.numerics.clustering import assign_clusters, fit_clusters
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.clustering import assign_clusters, fit_clusters
-from fedrouter.policy.settings import PolicySettings
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.baselines.pooled import estimate_pooled_means
 from fedrouter.simulation.scoring import choose_models, get_model_indices
 

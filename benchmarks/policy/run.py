@@ -24,7 +24,7 @@ from benchmarks.policy import (
 )
 from benchmarks.policy.cases import REPORTED_SEEDS, SIZES, TUNING_SEEDS, Case, parse_seeds
 from benchmarks.policy.context import Context
-from fedrouter.policy.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.simulation.families import FAMILIES
 from fedrouter.simulation.workers import create_worker_pool
 

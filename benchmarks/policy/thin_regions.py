@@ -14,7 +14,7 @@ from benchmarks.policy.results import check_target
 from fedrouter.client.evaluation.shrinkage import compute_means, sum_cells
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE
 from fedrouter.formats.summary import Summary
-from fedrouter.policy.table import DEFAULT_COST_WEIGHT
+from fedrouter.policy.table.routing_table import DEFAULT_COST_WEIGHT
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.topics import COMMON_TOPIC_COUNT
 from fedrouter.simulation.world import Queries, World

@@ -18,7 +18,7 @@ from fedrouter.cluster.launcher import start_cluster
 from fedrouter.cluster.processes import find_group_members, kill_group, send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.coordinator.settings import load_settings
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 
 FIRM_COUNT = 16
 UPLOAD_INTERVAL_SECONDS = 0.05

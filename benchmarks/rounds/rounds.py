@@ -22,7 +22,7 @@ import httpx
 from benchmarks.rounds import workload
 from fedrouter.formats.messages import FederationStatus, TablePoll
 from fedrouter.formats.table import decode_table
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 
 SENDER_PROCESS_COUNT = 4
 PROBE_THREAD_COUNT = 16

@@ -18,8 +18,8 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
+from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.simulation.world import create_world
-from fedrouter.transport import CoordinatorConnection
 
 BUILD_DIRECTORY = Path("build/rounds-benchmark")
 SEED = 211
@@ -35,9 +35,9 @@ def create_process_pool(process_count=None):
 def _summarize_firm(world, firm_index):
     from threadpoolctl import threadpool_limits
 
-    from fedrouter.client.ledger import Ledger
+    from fedrouter.client.ledger.state import Ledger
     from fedrouter.client.settings import ReleaseSettings
-    from fedrouter.client.summarizer import summarize_with_ledger
+    from fedrouter.client.summarize.summarizer import summarize_with_ledger
 
     path = BUILD_DIRECTORY / f"summaries-{len(world.firm_ids)}" / f"{firm_index}.summary"
     if not path.exists():

@@ -22,11 +22,11 @@ from benchmarks.routing.batch_tables import create_workload, load_default_table
 from benchmarks.routing.federation import Federation
 from benchmarks.routing.load import BUILD_DIRECTORY, pin_command, run_load, split_cpus
 from benchmarks.routing.traffic import Traffic
-from fedrouter.policy import kernels, region_products
-from fedrouter.policy.packing import pack_table
-from fedrouter.policy.quantization import load_quantization
-from fedrouter.policy.region_search import bind_region_search
-from fedrouter.policy.table import ALL_MODELS_MASK, RoutingTable
+from fedrouter.policy.table import kernels, region_products
+from fedrouter.policy.table.packing import pack_table
+from fedrouter.policy.table.quantization import load_quantization
+from fedrouter.policy.table.region_search import bind_region_search
+from fedrouter.policy.table.routing_table import ALL_MODELS_MASK, RoutingTable
 from fedrouter.router.audit.writer import AuditWriter
 from fedrouter.router.settings import NodeSettings
 from tests.support.routing import TablePublisher

@@ -11,7 +11,7 @@ import uvicorn
 from fastapi import FastAPI, HTTPException, Request
 from pydantic import BaseModel
 
-from fedrouter.policy.table import load_table
+from fedrouter.policy.table.routing_table import load_table
 
 
 class Query(BaseModel):

@@ -6,7 +6,7 @@ import json
 import msgspec
 import numpy as np
 
-from fedrouter.policy import reference
+from fedrouter.policy.table import reference
 
 COST_WEIGHTS = (2.0, 10.0, 10.0, 50.0)
 _FRESH_QUERY_STREAM = 7

@@ -10,11 +10,12 @@ from typing import TYPE_CHECKING, Any
 from fedrouter.errors import FedRouterError
 
 if TYPE_CHECKING:
-    from fedrouter.client.summarizer import summarize_log
+    from fedrouter.client.summarize.summarizer import summarize_log
+    from fedrouter.formats.federation import ModelSpec
     from fedrouter.formats.summary import Summary
     from fedrouter.policy.builder import build_table
     from fedrouter.policy.decision import BatchDecision, Decision
-    from fedrouter.policy.table import RoutingTable, load_table
+    from fedrouter.policy.table.routing_table import RoutingTable, load_table
     from fedrouter.router.client import AsyncRouterClient, RouterClient
     from fedrouter.router.in_process import Router
 
@@ -26,6 +27,7 @@ __all__ = [
     "BatchDecision",
     "Decision",
     "FedRouterError",
+    "ModelSpec",
     "Router",
     "RouterClient",
     "RoutingTable",
@@ -39,13 +41,14 @@ _MODULES_BY_NAME = {
     "AsyncRouterClient": "router.client",
     "BatchDecision": "policy.decision",
     "Decision": "policy.decision",
+    "ModelSpec": "formats.federation",
     "Router": "router.in_process",
     "RouterClient": "router.client",
-    "RoutingTable": "policy.table",
+    "RoutingTable": "policy.table.routing_table",
     "Summary": "formats.summary",
     "build_table": "policy.builder",
-    "load_table": "policy.table",
-    "summarize_log": "client.summarizer",
+    "load_table": "policy.table.routing_table",
+    "summarize_log": "client.summarize.summarizer",
 }
 
 

@@ -9,9 +9,9 @@ from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, decode_table
-from fedrouter.policy.blend import Blend, BlendHeader, apply_blend
-from fedrouter.policy.reference import quantize_embeddings
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend
+from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.faults.completions import get_contents
 from tests.faults.firms import EXTRA_MODEL, MATTER_COUNT, QUALITY_STEP
 from tests.faults.history import (

@@ -10,7 +10,7 @@ import numpy as np
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.proofs import Receipt
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.node_requests import get_served_version
 from tests.faults.processes import ProcessControl
 from tests.support.cluster import wait_until

@@ -16,12 +16,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.client.checkpoint import get_checkpoint_path
+from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.policy.reference import quantize_embeddings
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.policy.table.reference import quantize_embeddings
 from tests.faults.history import Anomaly, ClientRun, ClientState, LedgerErasure, LedgerReset
 from tests.faults.routing_load import PROCESS_TABLE_LOCK
 from tests.support.cluster import wait_until

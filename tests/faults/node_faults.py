@@ -12,7 +12,7 @@ from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.processes import is_alive, send_signal
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.version_floor import open_floors
+from fedrouter.router.state.version_floor import open_floors
 from tests.faults.history import ModelBlock, NodeErasure
 from tests.faults.injector import CLOCK_OFFSETS_SECONDS, FIRM_FAULT_KINDS, FaultInjector
 from tests.faults.node_files import create_query_ledger

@@ -5,8 +5,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import fedrouter
-from fedrouter.policy.blend import Blend, BlendHeader
-from fedrouter.policy.reference import quantize_embeddings
+from fedrouter.policy.table.blend import Blend, BlendHeader
+from fedrouter.policy.table.reference import quantize_embeddings
 from tests.faults.firms import BASE_MODELS
 
 # Per model. The tables expect about 0.55 of each, so the blend changes many decisions.

@@ -8,14 +8,14 @@ from io import FileIO
 import numpy as np
 
 from fedrouter.errors import FedRouterError, NotFoundError
-from fedrouter.policy.blend import apply_blend, load_blend
-from fedrouter.policy.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
-from fedrouter.policy.reference import quantize_embeddings
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.blend import apply_blend, load_blend
+from fedrouter.policy.table.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
+from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import find_erased_records, get_queries, read_records
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments, read_header
-from fedrouter.router.table_loader import ErasedBlendError
+from fedrouter.router.state.table_loader import ErasedBlendError
 from tests.faults.decision_checks import decode_tables
 from tests.faults.history import (
     AUDIT_DTYPE,

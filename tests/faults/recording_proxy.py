@@ -13,7 +13,7 @@ from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEXT_SIZE, SET_PRICE
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
-from fedrouter.transport import decode_error_reply
+from fedrouter.http.transport import decode_error_reply
 from tests.faults.history import Anomaly, PoolChange, TableRead, Upload
 from tests.faults.json_server import QuietHandler, ThreadedServer
 from tests.faults.node_requests import create_tls_context

@@ -8,8 +8,8 @@ from pathlib import Path
 import numpy as np
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
-from fedrouter.policy import reference
-from fedrouter.policy.blend import apply_blend, load_blend
+from fedrouter.policy.table import reference
+from fedrouter.policy.table.blend import apply_blend, load_blend
 from tests.faults.decision_checks import decode_tables, get_answered_decisions
 from tests.faults.history import (
     BATCH_REGION,

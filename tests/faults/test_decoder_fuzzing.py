@@ -12,7 +12,7 @@ from fedrouter.formats.signatures import SIGNATURE_SIZE, derive_public_key, gene
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import decode_table
 from fedrouter.policy.builder import build_table
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.faults.mutations import FUZZ_SETTINGS, mutate_bytes, mutate_container
 from tests.support.samples import create_summary, create_table_data
 

@@ -9,7 +9,7 @@ import pytest
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.messages import TablePoll
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.faults import decision_checks, replay_checks
 from tests.faults.checker import check_history
 from tests.faults.federation import DIMENSION, Federation

@@ -14,11 +14,13 @@ import httpx
 import msgspec
 import pytest
 
-from fedrouter.client import ledger_store, session, uploader
-from fedrouter.client.erasure import erase_rows, reset_ledger
-from fedrouter.client.ledger_store import LedgerStore
-from fedrouter.client.preview import preview_upload
+from fedrouter.client import uploader
+from fedrouter.client.erasure.erase import erase_rows, reset_ledger
+from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.upload import session
+from fedrouter.client.upload.preview import preview_upload
 from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
 from fedrouter.cluster.launcher import start_cluster
 from fedrouter.cluster.processes import kill_group
@@ -27,7 +29,7 @@ from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, Retr
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
 from fedrouter.formats.summary import Summary
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_cluster, run_command
 from tests.support.leak_checker import TRACEABLE_MODELS, TraceableRows

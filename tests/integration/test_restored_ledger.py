@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from fedrouter.client.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
-from fedrouter.client.erasure import reset_ledger
+from fedrouter.client.erasure.erase import reset_ledger
+from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.errors import LedgerError

@@ -6,10 +6,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.log_source import LogBatch, hash_identifier
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarizer import summarize_with_ledger
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
 
 MODELS = ("small", "medium", "large")

@@ -17,7 +17,7 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.table import decode_table
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
 from tests.support.samples import create_summary, create_table_data
 

@@ -16,7 +16,7 @@ import psutil
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.signatures import derive_public_key, generate_private_key
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cluster import wait_until
 from tests.support.samples import create_table_data
 

@@ -9,7 +9,7 @@ from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_table
 from fedrouter.cli.admin_context import create_admin_client, print_reply
 from fedrouter.cli.output import JsonOption
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
-from fedrouter.transport import DEFAULT_RETRY_SECONDS
+from fedrouter.http.transport import DEFAULT_RETRY_SECONDS
 
 app = typer.Typer(no_args_is_help=True)
 app.add_typer(admin_members.firm_app, name="firm")

@@ -12,7 +12,7 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
-from fedrouter.router.table_loader import load_served_table
+from fedrouter.router.state.table_loader import load_served_table
 
 app = typer.Typer(no_args_is_help=True, help="Explain and replay recorded decisions.")
 

@@ -20,8 +20,8 @@ from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.logging_setup import configure_logging
 
 if TYPE_CHECKING:
-    from fedrouter.client.erasure import ReleaseRecord
-    from fedrouter.client.preview import Preview
+    from fedrouter.client.erasure.erase import ReleaseRecord
+    from fedrouter.client.upload.preview import Preview
 
 app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)
 
@@ -112,7 +112,7 @@ def preview_summary(
     as_json: JsonOption = False,
 ) -> None:
     """Show exactly what an upload would send. Nothing is sent or recorded."""
-    from fedrouter.client.preview import preview_offline, preview_upload
+    from fedrouter.client.upload.preview import preview_offline, preview_upload
 
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days)
     if models is not None:
@@ -158,7 +158,7 @@ def run_client(
     as_json: JsonOption = False,
 ) -> None:
     """Upload the log in every round until stopped. HTTPS_PROXY, NO_PROXY and SSL_CERT_FILE are honored."""
-    from fedrouter.client.participant import join_rounds
+    from fedrouter.client.upload.participant import join_rounds
     from fedrouter.client.uploader import UploadResult, upload_log
 
     configure_logging()
@@ -202,7 +202,7 @@ def erase_queries(
 ) -> None:
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
     from fedrouter.cli.client_erasure import CopyReport, check_data_directories, erase_copies
-    from fedrouter.client.erasure import Identifiers, erase_rows
+    from fedrouter.client.erasure.erase import Identifiers, erase_rows
 
     try:
         lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
@@ -236,8 +236,8 @@ def erase_queries(
 @app.command("history")
 def list_releases(state_directory: StateOption, as_json: JsonOption = False) -> None:
     """List every upload, erasure and reset in the ledger."""
-    from fedrouter.client.erasure import describe_release
-    from fedrouter.client.ledger_store import LedgerStore
+    from fedrouter.client.erasure.erase import describe_release
+    from fedrouter.client.ledger.store import LedgerStore
 
     if not state_directory.is_dir():
         raise NotFoundError(f"state_directory={str(state_directory)!r} does not exist")
@@ -256,8 +256,8 @@ def confirm_release_ledger(
     credentials: CredentialsOption, state_directory: StateOption, as_json: JsonOption = False
 ) -> None:
     """After a restore of the coordinator, state that the state directory was neither restored nor lost."""
-    from fedrouter.client.session import open_session
-    from fedrouter.transport import CoordinatorConnection
+    from fedrouter.client.upload.session import open_session
+    from fedrouter.http.transport import CoordinatorConnection
 
     with (
         CoordinatorConnection(load_credentials(credentials)) as connection,
@@ -278,7 +278,7 @@ def reset_release_ledger(
     as_json: JsonOption = False,
 ) -> None:
     """Start again after losing the ledger. No query that is now in LOG will ever be released again."""
-    from fedrouter.client.erasure import reset_ledger
+    from fedrouter.client.erasure.erase import reset_ledger
 
     settings = ReleaseSettings(report_progress=_ProgressPrinter())
     member = load_credentials(credentials)

@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.erased_queries import ErasedQueries
-from fedrouter.client.erasure import Identifiers, hash_identifiers
-from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.erasure.erase import Identifiers, hash_identifiers
+from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.ledger.retirement import find_unknown_hashes
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import IdentifierKind, hash_identifier
-from fedrouter.client.retirement import find_unknown_hashes
 from fedrouter.errors import NotFoundError
 from fedrouter.router import erasure
 

@@ -15,7 +15,7 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 
 if TYPE_CHECKING:
     from fedrouter.client.evaluation.comparison import EvaluationReport
@@ -88,7 +88,7 @@ def run_evaluation(
     """Compare the shared table with the firm's own router and its best single model on held-out rows."""
     from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
     from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
-    from fedrouter.policy.table import DEFAULT_COST_WEIGHT
+    from fedrouter.policy.table.routing_table import DEFAULT_COST_WEIGHT
 
     has_target, names, recommendation = (
         budget is not None or min_quality is not None,
@@ -140,7 +140,7 @@ def write_blend(
 
 
 def _open_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":
-    from fedrouter.client.ledger_store import LedgerStore
+    from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.logs import open_log
 
     erased_hashes = LedgerStore(state_directory).load_header().erased_hashes if state_directory else []

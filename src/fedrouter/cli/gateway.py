@@ -33,9 +33,9 @@ def serve_gateway(
 ) -> None:
     """Answer chat completions with the model that the table chooses, until SIGTERM."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from fedrouter.http.server.listeners import create_tls_context
     from fedrouter.integrations.gateway.server import GatewayServer
     from fedrouter.integrations.gateway.settings import load_gateway_config
-    from fedrouter.router.http.listeners import create_tls_context
 
     configure_logging()
     tls_context = create_tls_context(host, tls_certificate, tls_key)
@@ -64,7 +64,7 @@ def serve_simulated_models(
     import uvloop
 
     from fedrouter.embedders import create_embedder
-    from fedrouter.router.http.listeners import bind_listeners
+    from fedrouter.http.server.listeners import bind_listeners
     from fedrouter.simulation.model_server import create_embedder_settings, format_gateway_config, serve_models
     from fedrouter.simulation.world import create_world
 

@@ -12,7 +12,6 @@ from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
-from fedrouter.router.block_list import change_blocked_models
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -20,6 +19,7 @@ from fedrouter.router.settings import (
     NodeSettings,
     get_default_name,
 )
+from fedrouter.router.state.block_list import change_blocked_models
 
 app = typer.Typer(no_args_is_help=True)
 
@@ -73,8 +73,8 @@ def serve_router(
     # HTTPX imports its command line and HTTP/2 support if their packages are installed. A node uses neither.
     for module_name in ("httpx._main", "h2"):
         sys.modules.setdefault(module_name, None)  # type: ignore[arg-type]
-    from fedrouter.router.http.listeners import create_tls_context
-    from fedrouter.router.server import RouterServer
+    from fedrouter.http.server.listeners import create_tls_context
+    from fedrouter.router.serving.server import RouterServer
 
     configure_logging()
     settings = NodeSettings(
@@ -99,7 +99,7 @@ def serve_router(
 @app.command("block")
 def block_models(models: ModelsArgument, data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
     """Stop a node from choosing these models, at once and until they are unblocked."""
-    from fedrouter.router.table_store import read_model_pool
+    from fedrouter.router.state.table_store import read_model_pool
 
     pool = read_model_pool(data_directory)
     if unknown_models := sorted(set(models) - set(pool)):

@@ -9,9 +9,9 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli.output import JsonOption, print_progress, print_result
-from fedrouter.cores import count_usable_cores
 from fedrouter.errors import ConflictError, InputTooLargeError
 from fedrouter.formats.federation import DEFAULT_DIMENSION
+from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.simulation.families import FAMILIES
 
 app = typer.Typer()

@@ -14,6 +14,9 @@ from numpy.typing import NDArray
 from fedrouter.formats.federation import EmbeddingSpace
 
 UNKNOWN_TIMESTAMP = -1
+UNKNOWN_TOKEN_COUNT = -1
+# The `table_versions` entry of a row that no table routed.
+NOT_ROUTED = -1
 
 IdentifierKind = Literal["query_id", "client", "matter"]
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
@@ -78,6 +81,13 @@ class LogBatch:
     matter_hashes: NDArray[np.uint64] | None = None  # [n]
     # Only from `read_segments`. It replaces `embeddings`, which then has no columns.
     deferred_embeddings: DeferredEmbeddings | None = None
+    input_tokens: NDArray[np.int64] | None = None  # [n]; or UNKNOWN_TOKEN_COUNT.
+    output_tokens: NDArray[np.int64] | None = None  # [n]; or UNKNOWN_TOKEN_COUNT.
+    # The remaining fields are those of the decision that routed the row.
+    table_versions: NDArray[np.int64] | None = None  # [n]; or NOT_ROUTED.
+    is_exploration: NDArray[np.bool_] | None = None  # [n]
+    expected_quality: NDArray[np.float64] | None = None  # [n]; NaN if unknown.
+    expected_cost: NDArray[np.float64] | None = None  # [n]; USD, NaN if unknown.
 
 
 class LogSource(Protocol):

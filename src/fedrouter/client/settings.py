@@ -4,9 +4,9 @@ import os
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from fedrouter.cores import count_usable_cores
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE
+from fedrouter.numerics.cores import count_usable_cores
 
 _MAX_DEFAULT_THREAD_COUNT = 8
 _DAY_MS = 86_400_000

@@ -8,12 +8,11 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from fedrouter.client.ledger import Ledger, LedgerHeader, Release
-from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource
-from fedrouter.client.session import LedgerSession, fetch_status, open_session
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarizer import (
+from fedrouter.client.summarize.summarizer import (
     DEFAULT_SETTINGS,
     ReleaseStatistics,
     create_summary,
@@ -21,13 +20,14 @@ from fedrouter.client.summarizer import (
     open_source,
     update_ledger,
 )
+from fedrouter.client.upload.session import LedgerSession, fetch_status, open_session
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
-from fedrouter.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
+from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
 
 # A round that closed, or an earlier attempt that arrived after all, makes the client look at the status again.
 _STALE_STATUS_CODES = ("round_closed", "upload_conflict")

@@ -13,7 +13,7 @@ from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, Requ
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
+from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
 
 CLOSE_TIMEOUT_SECONDS = 3600.0
 MAX_POLL_INTERVAL_SECONDS = 1.0

@@ -16,11 +16,11 @@ from fedrouter.coordinator.api.application import create_application
 from fedrouter.coordinator.api.protocol import LimitedHttpProtocol
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.group_commit import UploadCommitter
-from fedrouter.coordinator.scheduler import RoundScheduler, enforce_retention
+from fedrouter.coordinator.rounds.group_commit import UploadCommitter
+from fedrouter.coordinator.rounds.scheduler import RoundScheduler, enforce_retention
 from fedrouter.coordinator.settings import load_settings, open_store
 from fedrouter.errors import InvalidInputError
-from fedrouter.transport import is_loopback_host
+from fedrouter.http.transport import is_loopback_host
 
 LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_SECONDS = 2

@@ -18,7 +18,7 @@ from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike, create_private_directory, write_file_atomically
 from fedrouter.formats.signatures import derive_public_key, generate_private_key
-from fedrouter.transport import parse_coordinator_url
+from fedrouter.http.transport import parse_coordinator_url
 
 ResultT = TypeVar("ResultT")
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=3600)]

@@ -19,8 +19,8 @@ from fedrouter.embedders.length_errors import is_length_error
 from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.errors import RetryLaterError
-from fedrouter.http_client import HttpClient, HttpReply, TransferError, encode_headers
-from fedrouter.transport import create_client_tls_context, is_loopback_host
+from fedrouter.http.client import HttpClient, HttpReply, TransferError, encode_headers
+from fedrouter.http.transport import create_client_tls_context, is_loopback_host
 
 # The OpenAI API takes 2,048 inputs and 300,000 tokens per call, and self-hosted servers often only 32 inputs.
 MAX_INPUT_COUNT = 32

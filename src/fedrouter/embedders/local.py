@@ -8,9 +8,9 @@ import numpy as np
 import onnxruntime
 from numpy.typing import NDArray
 
-from fedrouter.cores import count_usable_cores
 from fedrouter.embedders.base import Embedder, EmbedderError
 from fedrouter.embedders.settings import EmbedderSettings
+from fedrouter.numerics.cores import count_usable_cores
 
 _MODEL_FILES = ("onnx/model.onnx", "tokenizer.json")
 # The activations of a batch of this many tokens stay in the L2 cache.

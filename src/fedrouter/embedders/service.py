@@ -5,7 +5,7 @@ import os
 from yarl import URL
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.transport import is_loopback_host
+from fedrouter.http.transport import is_loopback_host
 
 
 def parse_http_url(text: str, setting_name: str) -> URL:

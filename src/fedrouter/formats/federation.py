@@ -23,6 +23,8 @@ Name = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f]{1,128}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 # Exact in JSON readers that use float64, and within a SQL BIGINT.
 NonNegativeInteger = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+# USD per million tokens.
+TokenPrice = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 # A prime, and far below the milliseconds between two rounds, so that the clock catches up with the identifiers.
 MAX_IDENTIFIER_STEP = 10_007
 _MAX_CLOCK_SKEW_MS = 1000
@@ -55,11 +57,14 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
     Summaries state costs at the price at registration: clients divide each cost by the factor in force at the
     row's time, and tables multiply by the latest factor. `price_changes` is in ascending time order.
+    `input_price` and `output_price` are the list prices at registration, in USD per million tokens.
     """
 
     name: ModelName
     context_tokens: Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)] | None = None
     price_changes: tuple[PriceChange, ...] = ()
+    input_price: TokenPrice | None = None
+    output_price: TokenPrice | None = None
 
     @property
     def price_factor(self) -> float:

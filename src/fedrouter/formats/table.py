@@ -39,7 +39,7 @@ class TableArrays:
     """Numeric content, for K regions, M models, F features, G slope groups, R curvatures and dimension D.
 
     Row K of the [K + 1, ...] arrays holds the cooperative-wide estimates, used for a query far from every region.
-    `fedrouter.policy.reference` defines how a decision follows from these arrays.
+    `fedrouter.policy.table.reference` defines how a decision follows from these arrays.
     """
 
     region_vectors: NDArray[np.int8]  # [K, D]; the region with the largest dot product wins.

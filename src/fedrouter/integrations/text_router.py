@@ -12,7 +12,7 @@ from fedrouter.embedders.base import INVALID_VECTOR_MESSAGE, EmbedderError, Pend
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.integrations.context_size import estimate_token_count, select_fitting_models
 from fedrouter.policy.decision import Decision, check_parameters
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
 

@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy import reference
+from fedrouter.policy.builder.evidence import is_evidence_thin
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, check_parameters
-from fedrouter.policy.evidence import is_evidence_thin
+from fedrouter.policy.table import reference
 
 FRONTIER_COST_WEIGHTS = (0.0, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1000.0)
 

@@ -10,17 +10,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, RetryLaterError
+from fedrouter.numerics.arrays import Array
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
-from fedrouter.policy.table import DecisionBuffers, RoutingTable, create_parameters
+from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, create_parameters
 from fedrouter.router.audit.writer import AuditWriter
-from fedrouter.router.block_list import BlockList
-from fedrouter.router.counters import AUDIT_FAILURE_COUNT, Array, assign_model_counters, load_decision_counting
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.messages import TableInfo
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.shared_state import ACTIVE_VERSION, SharedState
-from fedrouter.router.table_loader import TableLoader
+from fedrouter.router.state.block_list import BlockList
+from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, assign_model_counters, load_decision_counting
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
+from fedrouter.router.state.table_loader import TableLoader
 
 _INITIAL_BUFFER_ROW_COUNT = 128
 _LOAD_RETRY_SECONDS = 0.25

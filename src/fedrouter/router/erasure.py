@@ -16,8 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.files import sync_directory, write_file_atomically
-from fedrouter.policy.blend import Blend, load_blend
-from fedrouter.policy.kernels import QUERY_ZERO_POINT
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT
+from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.router.audit.reader import get_queries, read_records
 from fedrouter.router.audit.records import load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segments, read_header

@@ -5,7 +5,7 @@ import random
 
 import numpy as np
 
-from fedrouter.policy.compilation import Array
+from fedrouter.numerics.arrays import Array
 
 
 class ExplorationSchedule:

@@ -22,13 +22,14 @@ from fedrouter.errors import (
 )
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.files import PathLike, create_private_directory, parse_path
+from fedrouter.numerics.arrays import Array
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
-from fedrouter.policy.table import RoutingTable
-from fedrouter.router.counters import Array, create_counters
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.feedback import FeedbackLog
+from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, create_feedback
 from fedrouter.router.options import RouteKeywords, RouteOptions, create_options
+from fedrouter.router.serving.warm_up import warm_up_kernels
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -36,10 +37,10 @@ from fedrouter.router.settings import (
     NodeSettings,
     get_default_name,
 )
-from fedrouter.router.shared_state import SharedState
-from fedrouter.router.table_loader import TableLoader
-from fedrouter.router.table_sync import TableFollower
-from fedrouter.router.warm_up import warm_up_kernels
+from fedrouter.router.state.counters import create_counters
+from fedrouter.router.state.shared_state import SharedState
+from fedrouter.router.state.table_loader import TableLoader
+from fedrouter.router.state.table_sync import TableFollower
 
 
 class _NodeMember:

@@ -12,16 +12,16 @@ import xxhash
 
 from fedrouter.embedders import EmbedderSettings, extract_query_text
 from fedrouter.errors import NotFoundError
+from fedrouter.http.server.application import Endpoint, HttpLimits, ServerState
+from fedrouter.http.server.connection import HttpConnection
+from fedrouter.http.server.listeners import Listener
+from fedrouter.http.server.messages import RequestHead, encode_json_reply, encode_reply
+from fedrouter.http.server.worker import serve_http
 from fedrouter.integrations.context_size import estimate_token_count
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
 from fedrouter.integrations.gateway.errors import encode_openai_error_reply
 from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
-from fedrouter.router.http.application import Endpoint, HttpLimits, ServerState
-from fedrouter.router.http.connection import HttpConnection
-from fedrouter.router.http.listeners import Listener
-from fedrouter.router.http.messages import RequestHead, encode_json_reply, encode_reply
-from fedrouter.router.http.server import serve_http
-from fedrouter.router.request_decoding import decode_json
+from fedrouter.router.serving.request_decoding import decode_json
 from fedrouter.simulation.world import Queries, World
 
 # Only this prefix identifies a query, so that the embedder's truncation does not change it.

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from scipy import stats
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.policy.table import DEFAULT_COST_WEIGHT, RoutingTable
+from fedrouter.policy.table.routing_table import DEFAULT_COST_WEIGHT, RoutingTable
 from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE
 from fedrouter.simulation.world import Queries, World
 

@@ -9,7 +9,7 @@ from typing import TypeVar
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fedrouter.cores import count_usable_cores
+from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.simulation.world import World
 
 ResultT = TypeVar("ResultT")

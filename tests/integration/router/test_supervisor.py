@@ -14,7 +14,7 @@ HEARTBEAT_TIMEOUT_SECONDS = 3
 # SIGUSR1 blocks a worker's event loop, and leaves its other threads running.
 PROGRAM = f"""
 import asyncio, os, signal, time
-from fedrouter.router.http.supervisor import supervise_workers
+from fedrouter.http.server.supervisor import supervise_workers
 
 async def run_worker(heartbeat):
     heartbeat.start_in_event_loop()

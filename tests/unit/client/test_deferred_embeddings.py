@@ -9,19 +9,20 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client import ledger_store, windows
-from fedrouter.client.file_reads import read_rows
-from fedrouter.client.int8_product import multiply_rows
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.identity.file_reads import read_rows
+from fedrouter.client.identity.int8_product import multiply_rows
+from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.logs import parquet_pages
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.logs.parquet_reader import list_row_groups
-from fedrouter.client.ordered_tasks import map_ordered_tasks
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarizer import summarize_with_ledger
+from fedrouter.client.summarize import windows
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.policy.product_session import ProductSession
+from fedrouter.numerics.ordered_tasks import map_ordered_tasks
+from fedrouter.numerics.product_session import ProductSession
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
 
 ROWS = create_rows(6000, dimension=32)

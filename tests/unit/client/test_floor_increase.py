@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure import erase_rows
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from tests.support.client_logs import assert_same_content, create_rows, summarize_rows
 from tests.support.leak_checker import TRACEABLE_MODELS, TraceableRows

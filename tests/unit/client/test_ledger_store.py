@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client import ledger_store
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import LedgerError, RetryLaterError
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
 

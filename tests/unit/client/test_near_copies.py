@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
 
 COSINES = [0.995, 0.999, 0.9999]

@@ -12,9 +12,9 @@ from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure import bar_existing_queries, erase_rows
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.ledger_store import LedgerStore
+from fedrouter.client.erasure.erase import bar_existing_queries, erase_rows
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure import bar_existing_queries, erase_rows
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.preview import preview_offline
+from fedrouter.client.erasure.erase import bar_existing_queries, erase_rows
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.upload.preview import preview_offline
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms, parse_model_pool
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, get_topic_centers, summarize_rows

@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from fedrouter.client.ledger import Ledger
-from fedrouter.client.query_index import QueryIndex
-from fedrouter.client.signature_search import PartitionedSignatures
+from fedrouter.client.identity.query_index import QueryIndex
+from fedrouter.client.identity.signature_search import PartitionedSignatures
+from fedrouter.client.ledger.state import Ledger
 
 
 def flip_bits(signatures, probability, rng):

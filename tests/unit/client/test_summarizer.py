@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from fedrouter import FedRouterError, summarize_log
-from fedrouter.client import ingestion
-from fedrouter.client.ledger import Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize import ingestion
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, PriceChange
 from fedrouter.formats.summary import Summary

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from fedrouter.formats.messages import TablePoll
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
 from tests.support.coordinator import run_coordinator
 

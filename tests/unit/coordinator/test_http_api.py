@@ -15,7 +15,7 @@ from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
 from fedrouter.formats.table import decode_table
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
 from tests.support.coordinator import run_coordinator
 from tests.support.samples import create_summary

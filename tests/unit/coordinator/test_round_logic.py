@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedrouter.coordinator import round_logic
-from fedrouter.coordinator.round_logic import RoundAction, RoundProgress
+from fedrouter.coordinator.rounds import rules as round_logic
+from fedrouter.coordinator.rounds.rules import RoundAction, RoundProgress
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import Participant, Schedule, SizeCoverage
 

@@ -13,12 +13,12 @@ import trustme
 import uvloop
 
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.coordinator.scheduler import RoundScheduler
+from fedrouter.coordinator.rounds.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
 from fedrouter.errors import AuthenticationError, RetryLaterError
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
 from fedrouter.formats.table import decode_table
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
 

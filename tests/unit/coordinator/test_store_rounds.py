@@ -9,8 +9,8 @@ from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from sqlalchemy import update
 
-from fedrouter.coordinator.build_worker import finish_round, prefetch_summaries
-from fedrouter.coordinator.round_logic import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT
+from fedrouter.coordinator.rounds.build_worker import finish_round, prefetch_summaries
+from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
@@ -121,7 +121,7 @@ def test_racing_builders_publish_one_table(driver, open_driver):
 
 
 def test_build_uses_prefetched_uploads_and_reads_the_later_ones(driver, monkeypatch):
-    monkeypatch.setattr("fedrouter.coordinator.build_worker.PREFETCH_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("fedrouter.coordinator.rounds.build_worker.PREFETCH_INTERVAL_SECONDS", 0.01)
     driver.add_firms(x=100, y=100)
     round_id = driver.open_round()
     driver.upload("x", round_id)

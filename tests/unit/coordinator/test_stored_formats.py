@@ -5,7 +5,7 @@ import lzma
 import shutil
 from pathlib import Path
 
-from fedrouter.coordinator.build_worker import finish_round
+from fedrouter.coordinator.rounds.build_worker import finish_round
 from fedrouter.coordinator.store import federation, uploads
 from tests.support.coordinator import get_caller
 

@@ -6,11 +6,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from fedrouter import transport
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
-from fedrouter.transport import CoordinatorConnection
+from fedrouter.http import transport
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
 from tests.support.coordinator import find_free_port
 

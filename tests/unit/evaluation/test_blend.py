@@ -6,8 +6,8 @@ import pytest
 
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.policy.blend import Blend, BlendHeader, apply_blend, load_blend
-from fedrouter.policy.reference import compute_estimates, quantize_embeddings
+from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend, load_blend
+from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings
 from tests.support.samples import create_table_data
 
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/blend-v1.blend"

@@ -9,7 +9,7 @@ from fedrouter.client.evaluation.estimator import OutcomeEstimator
 from fedrouter.client.evaluation.sampling import create_blend
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, InvalidLogError
-from fedrouter.policy.reference import choose_models, compute_estimates
+from fedrouter.policy.table.reference import choose_models, compute_estimates
 from tests.support.samples import create_table_data
 
 VERSION = 1_800_000_000_000

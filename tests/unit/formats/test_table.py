@@ -7,7 +7,7 @@ import pytest
 from fedrouter.errors import InvalidTableError, SignatureError
 from fedrouter.formats.signatures import SIGNATURE_SIZE, derive_public_key, generate_private_key
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.table import load_table
+from fedrouter.policy.table.routing_table import load_table
 from tests.support.samples import create_table_data
 
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures" / "table-v1.table"

@@ -10,7 +10,7 @@ import trustme
 import uvloop
 from yarl import URL
 
-from fedrouter.http_client import ConnectError, HttpClient, TransferError, connection
+from fedrouter.http.client import ConnectError, HttpClient, TransferError, connection
 from tests.support.connect_proxy import run_connect_proxy
 from tests.support.mock_upstream import run_mock_upstream
 

@@ -7,9 +7,9 @@ import pandas as pd
 import pytest
 
 import fedrouter
-from fedrouter.client.erasure import erase_rows
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.logs import open_log
-from fedrouter.client.preview import preview_offline
+from fedrouter.client.upload.preview import preview_offline
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.errors import InvalidLogError
 from tests.support.cluster import run_command

@@ -8,10 +8,10 @@ from scipy.special import expit
 from fedrouter import build_table
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidSummaryError
 from fedrouter.formats.table import decode_table
-from fedrouter.policy import reference
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.settings import PolicySettings
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.table import reference
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cooperative import MODELS, PRICES, create_cooperative, invert_scores
 from tests.support.samples import create_summary
 

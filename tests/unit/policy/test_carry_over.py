@@ -5,10 +5,10 @@ import pytest
 from numpy.testing import assert_allclose
 
 from fedrouter import build_table
-from fedrouter.policy import reference
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.settings import DEFAULT_SETTINGS
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
+from fedrouter.policy.table import reference
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cooperative import MODELS, create_cooperative
 
 

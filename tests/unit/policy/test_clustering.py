@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from numpy.testing import assert_allclose, assert_array_equal
 
-from fedrouter.policy.clustering import compute_cluster_means, find_nearest_centers, fit_clusters
+from fedrouter.numerics.clustering import compute_cluster_means, find_nearest_centers, fit_clusters
 
 
 def test_center_is_the_weighted_mean():

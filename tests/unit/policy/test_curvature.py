@@ -6,7 +6,7 @@ from numpy.testing import assert_allclose
 from scipy.special import expit
 
 from fedrouter import build_table
-from fedrouter.policy import reference
+from fedrouter.policy.table import reference
 from tests.support.cooperative import MODELS, create_cooperative
 
 TOPIC_COUNT, LATENT_COUNT, LATENT_NORM, CLUSTER_COUNT = 6, 5, 0.05, 12

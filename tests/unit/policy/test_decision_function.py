@@ -7,9 +7,9 @@ from scipy.special import expit
 
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy import reference
 from fedrouter.policy.derivation import derive_table_data
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table import reference
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.samples import create_table_data
 
 

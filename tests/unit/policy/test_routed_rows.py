@@ -5,9 +5,9 @@ import pytest
 from numpy.testing import assert_allclose
 from scipy.special import expit
 
-from fedrouter.policy import reference
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.settings import DEFAULT_SETTINGS
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
+from fedrouter.policy.table import reference
 from tests.support.cooperative import MODELS, PRICES, create_cooperative
 
 TOPIC_COUNT, FIRM_COUNT, QUERY_COUNT = 40, 15, 600

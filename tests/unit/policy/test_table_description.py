@@ -5,9 +5,9 @@ import pytest
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import TableData
-from fedrouter.policy import reference
 from fedrouter.policy.comparison import compare_tables, describe_table
 from fedrouter.policy.derivation import derive_table_data
+from fedrouter.policy.table import reference
 from tests.support.samples import create_table_data
 
 

@@ -9,10 +9,10 @@ import msgspec
 import pytest
 
 from fedrouter.errors import InvalidInputError, RetryLaterError
+from fedrouter.http.server.messages import encode_error_reply, encode_reply
 from fedrouter.policy.decision import Decision
 from fedrouter.router.client import AsyncRouterClient
 from fedrouter.router.client.async_connections import GROWTH_INTERVAL_SECONDS
-from fedrouter.router.http.messages import encode_error_reply, encode_reply
 
 INVALID_COST_WEIGHT = 13
 NO_HEDGE_SECONDS = 60

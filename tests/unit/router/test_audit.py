@@ -10,20 +10,20 @@ import pytest
 
 from fedrouter.client.logs import open_log
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.policy import kernels, reference
-from fedrouter.policy.blend import Blend, BlendHeader, apply_blend
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table import kernels, reference
+from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit import durability, writer
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
-from fedrouter.router.feedback import FeedbackLog
+from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.table_loader import load_served_table
-from fedrouter.router.table_store import TableStore
+from fedrouter.router.state.table_loader import load_served_table
+from fedrouter.router.state.table_store import TableStore
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from fedrouter.router.http.background import BackgroundScheduler
+from fedrouter.http.server.background import BackgroundScheduler
 from tests.support.cluster import wait_until
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs SCHED_IDLE")

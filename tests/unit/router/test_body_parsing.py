@@ -7,8 +7,8 @@ import numba
 import numpy as np
 import pytest
 
-from fedrouter.router import body_parsing
-from fedrouter.router.body_parsing import NOT_PARSED, PADDING
+from fedrouter.router.serving import body_parsing
+from fedrouter.router.serving.body_parsing import NOT_PARSED, PADDING
 
 parse_floats = numba.njit(body_parsing.parse_floats.py_func)
 

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
-from fedrouter.router.block_list import change_blocked_models
 from fedrouter.router.exploration import ExplorationSchedule
+from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 

@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedrouter.policy import kernels
 from fedrouter.policy.decision import Decision
-from fedrouter.policy.table import RoutingTable
-from fedrouter.router.decision_encoding import DecisionEncoder
+from fedrouter.policy.table import kernels
+from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.serving.decision_encoding import DecisionEncoder
 from tests.support.samples import create_table_data
 
 

@@ -10,13 +10,13 @@ import pytest
 import fedrouter
 from fedrouter.client.logs import open_log
 from fedrouter.errors import NotFoundError
-from fedrouter.policy.blend import Blend, BlendHeader, load_blend
-from fedrouter.policy.reference import quantize_embeddings
+from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
+from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.erasure import erase_audit_queries, erase_feedback_rows
-from fedrouter.router.table_loader import load_served_table
+from fedrouter.router.state.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command, wait_until
 

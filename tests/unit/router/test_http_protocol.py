@@ -9,10 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.errors import AuthenticationError
-from fedrouter.router.http import bodies
-from fedrouter.router.http.application import Endpoint, HttpLimits, ServerState
-from fedrouter.router.http.connection import HttpConnection
-from fedrouter.router.http.messages import encode_reply
+from fedrouter.http.server import bodies
+from fedrouter.http.server.application import Endpoint, HttpLimits, ServerState
+from fedrouter.http.server.connection import HttpConnection
+from fedrouter.http.server.messages import encode_reply
 
 
 class EchoApplication:

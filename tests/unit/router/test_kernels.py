@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy import kernels, matrix_product, packing, reference
-from fedrouter.policy import table as table_module
-from fedrouter.policy.table import RoutingTable
+from fedrouter.numerics import matrix_product
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT
+from fedrouter.policy.table import kernels, packing, reference
+from fedrouter.policy.table import routing_table as table_module
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 from tests.support.samples import create_table_data
 
@@ -172,5 +174,5 @@ def test_every_fallback_product_is_exact(monkeypatch, saturating_kinds):
     matrix = create_difficult_table(3, 256, 4).arrays.region_vectors
     queries = np.random.default_rng(0).choice(np.uint8([1, 2, 128, 255]), (50, 256))
     queries[0] = 255
-    expected = (queries.astype(np.int64) - kernels.QUERY_ZERO_POINT) @ matrix.T.astype(np.int64)
+    expected = (queries.astype(np.int64) - QUERY_ZERO_POINT) @ matrix.T.astype(np.int64)
     assert np.array_equal(matrix_product.create_matrix_product(matrix)(queries), expected)

@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedrouter.router import load_shedding
-from fedrouter.router.load_shedding import MAX_ITERATION_LOAD, LoadShedder
+from fedrouter.router.serving import load_shedding
+from fedrouter.router.serving.load_shedding import MAX_ITERATION_LOAD, LoadShedder
 
 SERVING_SECONDS, SHEDDING_SECONDS = 1.0, 0.1
 

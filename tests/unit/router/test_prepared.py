@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from fedrouter.errors import InvalidTableError
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v2.table"

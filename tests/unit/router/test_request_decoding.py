@@ -13,8 +13,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.policy.kernels import PARAMETER_DTYPE
-from fedrouter.router.request_decoding import QueryDecoder, decode_json_batch, decode_query_options
+from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.router.serving.request_decoding import QueryDecoder, decode_json_batch, decode_query_options
 
 pytestmark = pytest.mark.filterwarnings("ignore:overflow encountered")
 

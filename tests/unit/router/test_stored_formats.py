@@ -7,9 +7,9 @@ from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.router.audit.replay import replay_log
-from fedrouter.router.block_list import change_blocked_models
-from fedrouter.router.table_loader import load_served_table
-from fedrouter.router.version_floor import VersionFloor
+from fedrouter.router.state.block_list import change_blocked_models
+from fedrouter.router.state.table_loader import load_served_table
+from fedrouter.router.state.version_floor import VersionFloor
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures/router"
 DATA_DIRECTORY = FIXTURE_DIRECTORY / "data"

@@ -8,7 +8,7 @@ import pytest
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.signatures import generate_private_key
-from fedrouter.router import table_store, table_sync, version_floor
+from fedrouter.router.state import table_store, table_sync, version_floor
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 from tests.support.samples import create_table_data

@@ -3,14 +3,14 @@
 import subprocess
 import sys
 
-from fedrouter.router.warm_up import warm_up_kernels
+from fedrouter.router.serving.warm_up import warm_up_kernels
 
 SCRIPT = """
 import sys
 import numba
 import numpy as np
 from fedrouter.router.audit.records import load_record_check
-from fedrouter.router.warm_up import warm_up_kernels
+from fedrouter.router.serving.warm_up import warm_up_kernels
 
 warm_up_kernels()
 load_record_check()  # Feedback needs this kernel.

@@ -3,7 +3,7 @@ import pytest
 from numpy.testing import assert_allclose
 
 from fedrouter.client.evaluation.shrinkage import estimate_prices, shrink_means
-from fedrouter.policy.clustering import assign_clusters
+from fedrouter.numerics.clustering import assign_clusters
 from fedrouter.simulation import baselines
 from fedrouter.simulation.baselines.pooled import estimate_pooled_means
 from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows

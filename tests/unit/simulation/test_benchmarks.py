@@ -4,7 +4,7 @@ import pytest
 from benchmarks.policy import cases, results, robustness, routerbench_protocol, thin_regions
 from benchmarks.policy.context import Context
 from benchmarks.policy.regret import measure_firm_gains
-from fedrouter.policy.table import DEFAULT_COST_WEIGHT
+from fedrouter.policy.table.routing_table import DEFAULT_COST_WEIGHT
 from fedrouter.simulation.world import create_world
 
 

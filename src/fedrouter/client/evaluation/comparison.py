@@ -16,9 +16,9 @@ from fedrouter.client.evaluation.shrinkage import Floats
 from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.errors import InvalidLogError, NoEligibleModelError
 from fedrouter.formats.table import TableData
-from fedrouter.policy.clustering import assign_clusters, fit_clusters
-from fedrouter.policy.reference import Estimates, choose_models, compute_estimates
-from fedrouter.policy.table import check_parameters
+from fedrouter.numerics.clustering import assign_clusters, fit_clusters
+from fedrouter.policy.table.reference import Estimates, choose_models, compute_estimates
+from fedrouter.policy.table.routing_table import check_parameters
 
 ROUTER_NAMES = ("shared_table", "own_router", "best_single_model")
 FRONTIER_COST_WEIGHTS = (0.0, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 3000.0)

@@ -9,7 +9,7 @@ import numpy as np
 from fedrouter.client.evaluation.sampling import Rows
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy.reference import choose_models, compute_estimates
+from fedrouter.policy.table.reference import choose_models, compute_estimates
 
 _MAX_ROW_COUNT = 20_000
 # Every value with two significant digits, so that the printed value is the one that was checked.

@@ -17,7 +17,7 @@ from fedrouter.client.evaluation.shrinkage import (
     sum_cells,
 )
 from fedrouter.client.log_source import LogBatch
-from fedrouter.policy.clustering import create_membership_matrix
+from fedrouter.numerics.clustering import create_membership_matrix
 
 MAX_LOCAL_CLUSTER_COUNT = 256
 MIN_ROWS_PER_CLUSTER = 40

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.policy.blend import Blend, BlendHeader
-from fedrouter.policy.reference import quantize_embeddings
+from fedrouter.policy.table.blend import Blend, BlendHeader
+from fedrouter.policy.table.reference import quantize_embeddings
 
 BLEND_ROW_COUNT = 32768
 _CHUNK_ROW_COUNT = 512

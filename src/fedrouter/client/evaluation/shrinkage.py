@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.clustering import create_membership_matrix, fit_clusters
+from fedrouter.numerics.clustering import create_membership_matrix, fit_clusters
 
 Floats = NDArray[np.float64]
 Levels = Sequence[NDArray[np.intp]]

@@ -21,7 +21,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.file_reads import has_bytes_at
+from fedrouter.client.identity.file_reads import has_bytes_at
 from fedrouter.client.log_source import FileRows
 from fedrouter.client.logs.columns import Segment
 from fedrouter.client.logs.file_errors import translate_errors

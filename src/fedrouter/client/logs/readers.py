@@ -18,8 +18,8 @@ from fedrouter.client.logs.csv_reader import read_csv
 from fedrouter.client.logs.file_errors import get_format_suffix, is_parquet_file, translate_errors
 from fedrouter.client.logs.json_reader import read_json
 from fedrouter.client.logs.parquet_reader import describe_row_group, list_row_groups, read_parquet
-from fedrouter.cores import count_usable_cores
 from fedrouter.errors import InvalidLogError
+from fedrouter.numerics.cores import count_usable_cores
 
 ResultT = TypeVar("ResultT")
 

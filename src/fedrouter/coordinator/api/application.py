@@ -17,8 +17,8 @@ from fedrouter.coordinator.api.member_api import MemberApi
 from fedrouter.coordinator.api.requests import authenticate_token, create_json_response, get_bearer_token
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.group_commit import UploadCommitter
 from fedrouter.coordinator.metrics import CoordinatorMetrics
+from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.messages import ErrorDetail, ErrorReply
 

@@ -15,7 +15,7 @@ from fedrouter.coordinator.api.requests import (
 )
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.group_commit import UploadCommitter
+from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.store import uploads
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import check_proof

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from sqlalchemy import update
 
-from fedrouter.coordinator.round_logic import (
+from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
     MAX_BUILD_CLAIM_COUNT,
     MAX_BUILD_FAILURE_COUNT,

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import msgspec
 from sqlalchemy import insert, select
 
-from fedrouter.coordinator.round_logic import RoundProgress
+from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.members import Caller, list_callers, set_admin_token
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds

@@ -7,7 +7,7 @@ from typing import Any
 
 from sqlalchemy import ColumnElement, delete, func, insert, select, update
 
-from fedrouter.coordinator.round_logic import is_unfinished
+from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.rounds import find_round
 from fedrouter.coordinator.store.schema import members, nodes, participants, upload_contents
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure

@@ -12,7 +12,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.transport import is_loopback_host
+from fedrouter.http.transport import is_loopback_host
 
 Endpoint = tuple[str, str]
 

@@ -5,8 +5,8 @@ from typing import Any
 import msgspec
 from sqlalchemy import Row, func, insert, literal, select, update
 
-from fedrouter.coordinator import round_logic
-from fedrouter.coordinator.round_logic import RoundAction, RoundProgress
+from fedrouter.coordinator.rounds import rules as round_logic
+from fedrouter.coordinator.rounds.rules import RoundAction, RoundProgress
 from fedrouter.coordinator.store.schema import members, participants, rounds
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError

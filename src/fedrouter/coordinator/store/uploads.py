@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from sqlalchemy import Row, bindparam, delete, insert, select, tuple_, update
 from sqlalchemy.exc import IntegrityError
 
-from fedrouter.coordinator.round_logic import compute_credit
+from fedrouter.coordinator.rounds.rules import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names

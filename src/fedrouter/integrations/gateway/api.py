@@ -6,20 +6,20 @@ from urllib.parse import unquote
 import msgspec
 
 from fedrouter.errors import NotFoundError, RetryLaterError
+from fedrouter.http.server.application import Endpoint, find_endpoint
+from fedrouter.http.server.connection import HttpConnection
+from fedrouter.http.server.listeners import check_token
+from fedrouter.http.server.messages import RequestHead, encode_json_reply, encode_reply
 from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.openapi import Model, ModelList, create_openapi_document
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.router.api import MAX_FEEDBACK_BODY_SIZE
-from fedrouter.router.http.application import Endpoint, find_endpoint
-from fedrouter.router.http.connection import HttpConnection
-from fedrouter.router.http.listeners import check_token
-from fedrouter.router.http.messages import RequestHead, encode_json_reply, encode_reply
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback
-from fedrouter.router.metrics import CONTENT_TYPE
-from fedrouter.router.request_decoding import decode_json
+from fedrouter.router.serving.api import MAX_FEEDBACK_BODY_SIZE
+from fedrouter.router.serving.metrics import CONTENT_TYPE
+from fedrouter.router.serving.request_decoding import decode_json
 
 MAX_BODY_SIZE = 64 << 20
 _MODEL_PATH_PREFIX = b"/v1/models/"

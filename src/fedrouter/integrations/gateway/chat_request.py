@@ -10,7 +10,7 @@ from fedrouter.integrations.context_size import estimate_extra_token_count
 from fedrouter.integrations.gateway.upstream import JsonObject
 from fedrouter.integrations.text_router import FIELD_NAME, check_option_location
 from fedrouter.router.options import RouteOptions
-from fedrouter.router.request_decoding import decode_json
+from fedrouter.router.serving.request_decoding import decode_json
 
 _DEFAULT_OPTIONS = RouteOptions()
 _NULL = msgspec.Raw(b"null")

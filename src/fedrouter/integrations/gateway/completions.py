@@ -9,7 +9,9 @@ import msgspec
 
 from fedrouter.embedders.base import PendingVectors
 from fedrouter.errors import FedRouterError, NoEligibleModelError, NotFoundError
-from fedrouter.http_client import TransferError, encode_headers
+from fedrouter.http.client import TransferError, encode_headers
+from fedrouter.http.server.connection import HttpConnection
+from fedrouter.http.server.messages import RequestHead, convert_exception, encode_head, encode_reply
 from fedrouter.integrations.gateway.chat_request import ChatRequest, decode_chat_request, decode_messages
 from fedrouter.integrations.gateway.errors import encode_error
 from fedrouter.integrations.gateway.event_stream import EventReader, encode_event, has_done_event
@@ -17,8 +19,6 @@ from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
 from fedrouter.integrations.text_router import FIELD_NAME, DecisionReport, PreparedQuery, TextRouter
-from fedrouter.router.http.connection import HttpConnection
-from fedrouter.router.http.messages import RequestHead, convert_exception, encode_head, encode_reply
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
 _STREAM_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"

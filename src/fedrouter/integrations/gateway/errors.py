@@ -3,7 +3,7 @@
 import msgspec
 
 from fedrouter.errors import FedRouterError
-from fedrouter.router.http.messages import HttpError, encode_reply
+from fedrouter.http.server.messages import HttpError, encode_reply
 
 _HEADER_LINES_BY_STATUS = {401: b"www-authenticate: Bearer\r\n", 503: b"retry-after: 1\r\n"}
 

@@ -2,7 +2,7 @@
 
 import re
 
-from fedrouter.http_client import HttpReply, TransferError
+from fedrouter.http.client import HttpReply, TransferError
 
 MAX_EVENT_SIZE = 64 << 20
 DONE_DATA = b"[DONE]"

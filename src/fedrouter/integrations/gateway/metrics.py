@@ -9,11 +9,12 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedrouter.policy.table import RoutingTable
-from fedrouter.router.counters import START_COUNT, Array, RequestCounters, create_counters
-from fedrouter.router.metrics import render_metrics
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.serving.metrics import render_metrics
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.shared_state import SharedState
+from fedrouter.router.state.counters import START_COUNT, RequestCounters, create_counters
+from fedrouter.router.state.shared_state import SharedState
 
 _PREFIX = "fedrouter_gateway_"
 

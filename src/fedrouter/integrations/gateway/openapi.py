@@ -7,10 +7,10 @@ import msgspec
 
 from fedrouter.integrations.gateway.errors import OpenAiErrorReply
 from fedrouter.integrations.text_router import DecisionReport
-from fedrouter.router import openapi
 from fedrouter.router.messages import Feedback, FeedbackReceipt
-from fedrouter.router.openapi import Schema
 from fedrouter.router.options import RouteOptions
+from fedrouter.router.serving import openapi
+from fedrouter.router.serving.openapi import Schema
 
 _SHARED_PATHS = ("/v1/feedback", "/healthz", "/readyz", "/metrics", "/openapi.json")
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"

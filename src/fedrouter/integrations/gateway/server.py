@@ -12,6 +12,10 @@ from yarl import URL
 from fedrouter.embedders import create_embedder
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory
+from fedrouter.http.server.application import HttpLimits, ServerState
+from fedrouter.http.server.listeners import Listener, bind_listeners, load_token
+from fedrouter.http.server.supervisor import Heartbeat, supervise_workers
+from fedrouter.http.server.worker import serve_http
 from fedrouter.integrations.gateway.api import GatewayApi
 from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.errors import encode_openai_error_reply
@@ -19,15 +23,11 @@ from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.router.http.application import HttpLimits, ServerState
-from fedrouter.router.http.listeners import Listener, bind_listeners, load_token
-from fedrouter.router.http.server import serve_http
-from fedrouter.router.http.supervisor import Heartbeat, supervise_workers
 from fedrouter.router.in_process import Router
+from fedrouter.router.serving.warm_up import warm_up_kernels
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.shared_state import SharedState
-from fedrouter.router.table_loader import TableLoader
-from fedrouter.router.warm_up import warm_up_kernels
+from fedrouter.router.state.shared_state import SharedState
+from fedrouter.router.state.table_loader import TableLoader
 
 # After SIGTERM, answers in progress have this long to finish.
 STOP_TIMEOUT_SECONDS = 60.0

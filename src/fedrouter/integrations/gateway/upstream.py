@@ -11,11 +11,11 @@ from yarl import URL
 from fedrouter.embedders.length_errors import is_length_error
 from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.errors import InvalidInputError
-from fedrouter.http_client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
+from fedrouter.http.client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
+from fedrouter.http.transport import create_client_tls_context
 from fedrouter.integrations.gateway.errors import encode_error
 from fedrouter.integrations.gateway.event_stream import EventReader
 from fedrouter.integrations.gateway.settings import UpstreamSettings
-from fedrouter.transport import create_client_tls_context
 
 # For this long after a failed connection, other models are preferred, so that few requests wait for the timeout.
 COOLDOWN_SECONDS = 5.0

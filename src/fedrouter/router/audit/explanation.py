@@ -7,8 +7,8 @@ from typing import Any, Literal
 import msgspec
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
-from fedrouter.policy import kernels, reference
-from fedrouter.policy.table import RoutingTable
+from fedrouter.policy.table import kernels, reference
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import AuditRecord
 
 Outcome = Literal[

@@ -10,8 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidAuditLogError, InvalidInputError, NotFoundError
-from fedrouter.policy.compilation import Array
-from fedrouter.policy.kernels import QUERY_ZERO_POINT
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.router.audit.records import get_record_dtype, load_record_check
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, list_segments, read_header
 

@@ -5,8 +5,9 @@ from typing import Any
 
 import numpy as np
 
-from fedrouter.policy.compilation import Array, compile_inline, define_kernel
-from fedrouter.policy.kernels import DECISION_DTYPE, PARAMETER_DTYPE
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import compile_inline, define_kernel
+from fedrouter.policy.table.kernels import DECISION_DTYPE, PARAMETER_DTYPE
 
 # Offsets in 32-bit words.
 _TIME_OFFSET = 2

@@ -11,9 +11,9 @@ import msgspec
 import numpy as np
 
 from fedrouter.errors import FedRouterError
-from fedrouter.policy import kernels
-from fedrouter.policy.compilation import Array
-from fedrouter.policy.table import RoutingTable
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table import kernels
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import find_erased_records, find_unwritten_records, get_queries, read_records
 from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.segments import (
@@ -26,7 +26,7 @@ from fedrouter.router.audit.segments import (
     list_segments,
     read_header,
 )
-from fedrouter.router.table_loader import ErasedBlendError
+from fedrouter.router.state.table_loader import ErasedBlendError
 
 _CHUNK_RECORD_COUNT = 4096
 _MAX_LISTED_ID_COUNT = 20

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.federation import MAX_DIMENSION
-from fedrouter.router.locks import try_lock_file
+from fedrouter.router.state.locks import try_lock_file
 
 _MAGIC = b"FRAUDIT\0"
 _FORMAT_VERSION = 1

@@ -13,8 +13,8 @@ import numpy as np
 
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import sync_directory
-from fedrouter.policy.compilation import Array
-from fedrouter.policy.table import RoutingTable
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
 from fedrouter.router.settings import NodeSettings

@@ -5,9 +5,9 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from fedrouter.errors import AuthenticationError, FedRouterError, NotFoundError, RetryLaterError
+from fedrouter.http.transport import decode_error_reply
 from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.client.wire import Request
-from fedrouter.transport import decode_error_reply
 
 ReplyT = TypeVar("ReplyT")
 

@@ -10,8 +10,8 @@ from urllib.parse import urlsplit
 
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.files import PathLike
+from fedrouter.http.transport import is_loopback_host
 from fedrouter.router.client.wire import Request
-from fedrouter.transport import is_loopback_host
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_HEDGE_SECONDS = 0.02

@@ -21,8 +21,8 @@ from fedrouter.client.evaluation.shrinkage import (
     shrink_means,
     sum_cells,
 )
-from fedrouter.cores import count_usable_cores
-from fedrouter.policy.clustering import compute_cluster_means, create_membership_matrix, fit_clusters
+from fedrouter.numerics.clustering import compute_cluster_means, create_membership_matrix, fit_clusters
+from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows, sample_embeddings
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.scoring import (

@@ -14,9 +14,9 @@ from fedrouter.client.evaluation.local_router import (
     SAMPLE_ROWS_PER_CLUSTER,
 )
 from fedrouter.client.log_source import LogBatch
-from fedrouter.policy.clustering import Clustering, compute_squared_norms, fit_clusters
-from fedrouter.policy.kernels import QUERY_ZERO_POINT
-from fedrouter.policy.matrix_product import create_matrix_product
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT
+from fedrouter.numerics.clustering import Clustering, compute_squared_norms, fit_clusters
+from fedrouter.numerics.matrix_product import create_matrix_product
 from fedrouter.simulation.world import World
 
 _CHUNK_ROW_COUNT = 64

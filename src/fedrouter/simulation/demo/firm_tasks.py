@@ -7,6 +7,7 @@ import numpy as np
 
 from fedrouter.client.uploader import PreparedUpload, prepare_upload, upload_log
 from fedrouter.formats.credentials import Credentials
+from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.router.client import RouterClient
 from fedrouter.simulation.scoring import (
     FRONTIER_COST_WEIGHTS,
@@ -16,7 +17,6 @@ from fedrouter.simulation.scoring import (
     score_choices,
 )
 from fedrouter.simulation.world import SimulatedLog, World
-from fedrouter.transport import CoordinatorConnection
 
 # After the first round, each log grows by this share of its length per round.
 GROWTH_PER_ROUND = 0.01

@@ -16,9 +16,9 @@ from fedrouter.cluster.info import ClusterInfo
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.cluster.processes import kill_group
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.cores import count_usable_cores
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.simulation.baselines import score_best_single_model, score_local_routers, score_oracle
 from fedrouter.simulation.demo.firm_tasks import (
     CALIBRATION_SHARE,

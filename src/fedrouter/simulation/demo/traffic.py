@@ -12,8 +12,8 @@ import numpy as np
 from fedrouter.cluster.processes import poll_until
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.table import decode_table
-from fedrouter.policy import reference
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
+from fedrouter.policy.table import reference
 from fedrouter.router.client import RouterClient
 from fedrouter.simulation.world import World
 

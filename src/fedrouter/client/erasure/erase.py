@@ -1,0 +1,212 @@
+"""Erasure on request and the ledger reset. Both only ever remove evidence from later uploads."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fedrouter.client.identity.encoding import compute_signatures
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.ledger.retirement import erase_frozen_sums, find_tagged_queries, find_unknown_hashes
+from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import IdentifierKind, LogSource, hash_identifier
+from fedrouter.client.logs import FileLog
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.ingestion import ingest_log
+from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, open_source
+from fedrouter.client.upload.session import LedgerSession, open_session
+from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache_directory, read_cached_embeddings
+from fedrouter.errors import InvalidInputError, LedgerError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import ModelSpec, get_time_ms
+from fedrouter.formats.files import PathLike
+from fedrouter.http.transport import CoordinatorConnection
+
+Identifiers = Mapping[IdentifierKind, Sequence[str]]
+
+
+class ReleaseRecord(msgspec.Struct, frozen=True):
+    """One entry of the ledger's history. An upload without a receipt may still have reached the coordinator."""
+
+    sequence: int
+    kind: ReleaseKind
+    time_ms: int
+    round_id: int | None
+    upload_digest: str | None
+    is_acknowledged: bool
+
+
+class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
+    """`uploads` are the releases that held the erased rows. `unmatched` counts identifiers of no known row."""
+
+    query_count: int
+    unmatched_identifier_count: int
+    retired_group_count: int
+    retired_cell_count: int
+    uploads: list[ReleaseRecord]
+
+
+class ResetReport(msgspec.Struct, frozen=True):
+    ledger_sequence: int
+    barred_query_count: int
+
+
+def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
+    is_acknowledged = release.kind == "upload" and store.load_receipt(release.sequence) is not None
+    return ReleaseRecord(
+        release.sequence,
+        release.kind,
+        release.time_ms,
+        release.round_id or None,
+        release.upload_digest,
+        is_acknowledged,
+    )
+
+
+def hash_identifiers(identifiers: Identifiers) -> set[int]:
+    return {hash_identifier(kind, value) for kind, values in identifiers.items() for value in values}
+
+
+def erase_rows(
+    state_directory: PathLike,
+    identifiers: Identifiers,
+    credentials: Credentials | None = None,
+    *,
+    dry_run: bool = False,
+    cache_directory: Path | None = None,
+) -> ErasureReport:
+    """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
+
+    With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
+    of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
+    """
+    hashes = hash_identifiers(identifiers)
+    if not hashes:
+        raise InvalidInputError("no query ID, client or matter was given")
+    store = LedgerStore(state_directory)
+    if not store.ledger_path.exists():
+        raise LedgerError(
+            f"state_directory={str(store.directory)!r} holds no ledger; before the first upload, "
+            "exclude clients and matters in the log config instead"
+        )
+    with store.hold_lock():
+        ledger = store.load_ledger()
+        cache_directories = list(filter(None, (store.directory, get_default_cache_directory(), cache_directory)))
+        _tag_cached_queries(ledger, cache_directories, hashes)
+        report = _erase_hashes(ledger, store, sorted(hashes))
+        if dry_run:
+            return report
+        ledger.header.append_release("erasure")
+        # Saved before any request, so that the erasure holds even if the coordinator is down.
+        store.save_ledger(ledger)
+        for directory in cache_directories:
+            erase_cached_embeddings(directory, hashes)
+        if credentials:
+            with CoordinatorConnection(credentials) as connection:
+                session = LedgerSession(connection, store)
+                ledger.bind_identity(credentials.name, session.status.embedding_space)
+                session.check_ledger(ledger.header)
+                session.advance_ledger(ledger.header)
+    return report
+
+
+def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], hashes: set[int]) -> None:
+    """Record the identifiers that a preview or an evaluation has read for known queries, but the ledger has not.
+
+    Once their cached vectors are deleted, no later pass can link those rows to their sums.
+    """
+    if not ledger.queries.count:
+        return
+    origin, search = ledger.origin.values, None
+    is_tagged = np.zeros(ledger.queries.count, np.bool_)
+    is_tagged[find_tagged_queries(ledger, sorted(hashes))] = True
+    for directory in cache_directories:
+        for value, embeddings in read_cached_embeddings(directory, hashes, len(origin)):
+            search = search or MissingQueries(ledger.signatures.values, np.ones_like(is_tagged), None)
+            queries = search.find_nearest_queries(compute_signatures(embeddings, origin), MAX_DUPLICATE_DISTANCE)
+            queries = np.unique(queries[(queries != NO_INDEX) & ~is_tagged[queries]])
+            # Unlike `query_ids`, this table does not take part in identifying rows.
+            records = ledger.clients_and_matters.extend(len(queries))
+            records["hash"], records["query"] = value, queries
+
+
+def _erase_hashes(ledger: Ledger, store: LedgerStore, hashes: list[int]) -> ErasureReport:
+    header, query_indices = ledger.header, find_tagged_queries(ledger, hashes)
+    header.erased_hashes = sorted({*header.erased_hashes, *hashes})
+    ledger.queries.values["is_barred"][query_indices] = True
+    groups, cells = erase_frozen_sums(ledger, query_indices)
+    intervals: set[tuple[int, int]] = set()
+    for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
+        intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
+    uploads = [
+        describe_release(store, release)
+        for release in header.releases
+        if release.upload_digest
+        and any(0 < first <= release.sequence and (end == 0 or release.sequence < end) for first, end in intervals)
+    ]
+    return ErasureReport(
+        query_count=len(query_indices),
+        unmatched_identifier_count=len(find_unknown_hashes(ledger, hashes)),
+        retired_group_count=len(groups),
+        retired_cell_count=len(cells),
+        uploads=uploads,
+    )
+
+
+def reset_ledger(
+    log: PathLike | LogSource,
+    credentials: Credentials,
+    state_directory: PathLike,
+    *,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+    force: bool = False,
+) -> ResetReport:
+    """Start again after losing the ledger. No query now in `log`, or in a readable old ledger, is released again.
+
+    A current ledger is reset only with `force`.
+    """
+    with CoordinatorConnection(credentials) as connection, open_session(connection, state_directory) as session:
+        store, status = session.store, session.status
+        ledger, is_usable = Ledger(), False
+        with suppress(LedgerError):
+            # The erased identifiers and the history may be readable although a block is not.
+            old_header = store.load_header()
+            ledger = Ledger(LedgerHeader(releases=old_header.releases, erased_hashes=old_header.erased_hashes))
+            if old_header.embedding_space in (None, status.embedding_space):
+                ledger = store.load_ledger()
+                session.check_ledger(ledger.header)
+                is_usable = True
+        if is_usable and not force:
+            raise LedgerError(
+                "the ledger is current, and a reset would withhold every existing row forever; "
+                "pass --force to reset it anyway",
+                "ledger_current",
+            )
+        ledger.bind_identity(credentials.name, status.embedding_space)
+        source = open_source(log, log_config, store)
+        if isinstance(source, FileLog):
+            # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
+            source.accept_all_queries([model.name for model in status.models])
+        bar_existing_queries(ledger, source, status.models, settings)
+        last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
+        ledger.header.append_release("reset", sequence=last_sequence + 1)
+        store.save_ledger(ledger, rewrite_blocks=True)
+        session.advance_ledger(ledger.header)
+    return ResetReport(ledger.header.sequence, ledger.queries.count)
+
+
+def bar_existing_queries(
+    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings
+) -> None:
+    """Mark every query of `ledger` and of `source` as never to be released."""
+    ledger.queries.values["is_barred"] = True
+    erase_frozen_sums(ledger, np.arange(ledger.queries.count))
+    ledger.cluster_masses.values[:] = 1
+    ingest_log(ledger, source, pool, settings, get_time_ms(), bar_queries=True)
+    if not ledger.rows.count:
+        raise LedgerError("the log has no usable row; a reset needs every row that may have been released")

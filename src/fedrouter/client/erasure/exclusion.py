@@ -1,0 +1,62 @@
+"""Retires the sums that hold a row which got an excluded client or matter only after its release.
+
+The ledger never records an excluded row, so it finds such a row by its signature. Only the queries that lost a row
+are searched: another client may have asked the same query, and those sums must stay. See journal/erasure-reach.md.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.identity.encoding import compute_signatures
+from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.ledger.cells import compute_current_values
+from fedrouter.client.ledger.retirement import erase_frozen_sums
+from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.numerics.arrays import Array
+
+_HASH_MULTIPLIER = np.uint32(0x9E3779B1)
+_VALUE_BIT_COUNT = np.uint64(32)
+_PART_KEY_COUNT = 1 << 16
+
+
+def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
+    """Return the sorted keys of `ledger.rows`: the evaluation's index, then a hash of the quality and cost."""
+    rows = ledger.rows.values
+    keys = rows["evaluation"].astype(np.uint64)
+    keys <<= _VALUE_BIT_COUNT
+    keys |= (rows["quality"].view(np.uint32) * _HASH_MULTIPLIER) ^ rows["cost"].view(np.uint32)
+    keys.sort()
+    return keys
+
+
+def retire_excluded_queries(
+    ledger: Ledger, old_row_keys: NDArray[np.uint64], excluded_embeddings: Iterable[NDArray[np.float32]]
+) -> None:
+    """Call after a pass, with the `compute_row_keys` from before it. The embeddings are read only if a row was lost."""
+    is_candidate = _find_queries_with_lost_rows(ledger, old_row_keys)
+    if not is_candidate.any():
+        return
+    candidates, matches = MissingQueries(ledger.signatures.values, is_candidate, None), [np.empty(0, np.int32)]
+    for embeddings in filter(len, excluded_embeddings):
+        queries = candidates.match_rows(compute_signatures(embeddings, ledger.origin.values))
+        matches.append(queries[queries != NO_INDEX])
+    erase_frozen_sums(ledger, np.concatenate(matches))
+
+
+def _find_queries_with_lost_rows(ledger: Ledger, old_row_keys: Array) -> NDArray[np.bool_]:
+    """A row is lost if the pass before had it, or if its evaluation has none, or fewer than when it was frozen."""
+    evaluations, keys = ledger.evaluations.values, compute_row_keys(ledger)
+    has_lost_row = compute_current_values(ledger).row_counts < np.maximum(evaluations["row_count"], 1)
+    for start in range(0, len(old_row_keys), _PART_KEY_COUNT):
+        part = old_row_keys[start : start + _PART_KEY_COUNT]
+        lost_keys = part[_count_keys(keys, part) < _count_keys(old_row_keys, part)]
+        has_lost_row[lost_keys >> _VALUE_BIT_COUNT] = True
+    is_candidate = np.zeros(ledger.queries.count, np.bool_)
+    is_candidate[evaluations["query"][has_lost_row]] = True
+    return is_candidate
+
+
+def _count_keys(sorted_keys: Array, keys: Array) -> Array:
+    return np.searchsorted(sorted_keys, keys, side="right") - np.searchsorted(sorted_keys, keys)

@@ -1,0 +1,1 @@
+"""Recognizes the queries that a ledger already holds."""

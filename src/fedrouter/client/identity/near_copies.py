@@ -1,0 +1,95 @@
+"""Keeps noisy copies of one query from filling a group or a cell.
+
+The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries, but only
+members that are far from each other count toward a floor, and in a cell a member and its copies have at most two
+votes. See journal/query-identity.md.
+"""
+
+import numpy as np
+from numba import njit
+
+from fedrouter.client.identity.signature_search import compute_distance
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT
+from fedrouter.numerics.arrays import Array
+
+# Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
+MIN_COPY_COSINE = 0.985
+_BITS_PER_RADIAN = 64 * SIGNATURE_WORD_COUNT / np.pi
+_COPY_ANGLE = float(np.arccos(0.99))
+_STANDARD_DEVIATION_COUNT = 3
+# In a compact cluster, that margin would cover most pairs of distinct queries.
+_MAX_SHARE_OF_TYPICAL_DISTANCE = 0.7
+# The roles of an evaluation in its cell. Every other member is 0.
+CELL_START, CELL_COPY = 1, 2
+
+
+@njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
+def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
+    """Return the largest signature distance of two copies, among unit embeddings with the mean `mean / scale`.
+
+    Subtracting the origin divides an angle by the norm of what remains.
+    """
+    origin_squared_norm, mean_squared_norm, product = np.float32(0), np.float32(0), np.float32(0)
+    for column in range(len(origin)):
+        origin_squared_norm += np.float32(origin[column]) * np.float32(origin[column])
+        mean_squared_norm += mean[column] * mean[column]
+        product += np.float32(origin[column]) * mean[column]
+    squared_norm = 1 + (origin_squared_norm / FIXED_POINT_SCALE - 2 * product / scale) / FIXED_POINT_SCALE
+    bits_per_radian = _BITS_PER_RADIAN / np.sqrt(squared_norm)
+    copy_distance = _COPY_ANGLE * bits_per_radian
+    # The squared norm of a mean of unit vectors is their mean cosine to each other.
+    typical_distance = np.arccos(min(float(mean_squared_norm) / scale**2, 1.0)) * bits_per_radian
+    margin = _STANDARD_DEVIATION_COUNT * np.sqrt(copy_distance)
+    return int(max(copy_distance, min(copy_distance + margin, _MAX_SHARE_OF_TYPICAL_DISTANCE * typical_distance)))
+
+
+@njit(cache=True, nogil=True, fastmath=True)
+def find_group_copies(rows: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array) -> int:
+    """Mark the `rows` that copy an earlier one. Return their count, or 0 if `min_size` others remain."""
+    copy_count = 0
+    for member in range(len(rows)):
+        is_copy[member] = False
+        for other in range(member):
+            # The signatures only spare most products, so their limit is loose.
+            distance = compute_distance(signatures, other, signatures, member)
+            if distance <= 2 * max_distance and not is_copy[other]:
+                product = np.float32(0)
+                for column in range(rows.shape[1]):
+                    product += np.float32(rows[member, column]) * np.float32(rows[other, column])
+                if product >= MIN_COPY_COSINE * FIXED_POINT_SCALE**2:
+                    is_copy[member] = True
+                    copy_count += 1
+                    break
+    return 0 if len(rows) - copy_count >= min_size else copy_count
+
+
+@njit(cache=True, nogil=True)
+def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
+    """Mark the start of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
+
+    Also mark every copy of a member after the first. The ledger keeps no embedding of a grouped query, so the
+    signatures decide alone.
+    """
+    roles = np.zeros(len(queries), np.uint8)
+    counted_queries = np.empty((len(max_distances), min_size), np.int32)
+    has_copy = np.zeros((len(max_distances), min_size), np.bool_)
+    counts, starts = np.zeros(len(max_distances), np.int64), np.zeros(len(max_distances), np.int64)
+    for position in range(len(queries)):
+        query, bucket = queries[position], buckets[position]
+        count, original = counts[bucket], NO_INDEX
+        for index in range(count):
+            distance = compute_distance(signatures, counted_queries[bucket, index], signatures, query)
+            if distance <= max_distances[bucket]:
+                original = index
+                break
+        if original != NO_INDEX:
+            roles[position] = CELL_COPY * has_copy[bucket, original]
+            has_copy[bucket, original] = True
+        else:
+            has_copy[bucket, count] = False
+            if count == 0:
+                starts[bucket] = position
+            counted_queries[bucket, count], counts[bucket] = query, count + 1
+            if count + 1 == min_size:
+                roles[starts[bucket]], counts[bucket] = CELL_START, 0
+    return roles

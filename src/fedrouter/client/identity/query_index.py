@@ -1,0 +1,103 @@
+"""Recognizes a query that the ledger already knows, whatever the format, order or numeric noise of the log.
+
+A signature holds the signs of 256 random projections, so two signatures differ in a fraction angle / pi of their
+bits. Each of its four words is a key of one hash table, which finds every signature within 3 bits and most within 6.
+A row is the oldest query found. Older queries never change, so reading a row again gives the same answer.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import Executor
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.identity import key_table
+from fedrouter.client.identity.key_table import MAX_LOAD_FACTOR, MAX_QUERY_COUNT
+from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
+from fedrouter.errors import InputTooLargeError
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.ordered_tasks import map_row_ranges
+
+ResultT = TypeVar("ResultT")
+
+_MAX_FILTERED_WINDOW_COUNT = 8
+_TASK_ROW_COUNT = 1 << 17
+
+
+class QueryIndex:
+    """The hash table, rebuilt from the ledger in each pass that reads rows."""
+
+    def __init__(
+        self, ledger: Ledger, expected_row_count: int, is_missing: NDArray[np.bool_], executor: Executor | None = None
+    ) -> None:
+        """`is_missing` marks the known queries that have no row so far in this pass."""
+        self._ledger, self._expected_row_count, self._executor = ledger, expected_row_count, executor
+        self._table = np.zeros(0, np.uint64)
+        self._entry_count = self._filtered_window_count = 0
+        self._is_missing = is_missing
+        self._missing_queries: MissingQueries | None = None
+
+    def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64] | None) -> NDArray[np.int32]:
+        """Return each row's query index. A new query gets the next index, and its signature is appended."""
+        known = self._ledger.signatures
+        if known.count + len(signatures) > MAX_QUERY_COUNT:
+            raise InputTooLargeError(f"the ledger has query_count={known.count}, expected <= {MAX_QUERY_COUNT}")
+        keys_per_row = SIGNATURE_WORD_COUNT + (id_hashes is not None and bool(id_hashes.any()))
+        id_hashes = np.zeros(len(signatures), np.uint64) if id_hashes is None else id_hashes
+        table = self._prepare_table(signatures, id_hashes, keys_per_row)
+        known.reserve(len(signatures))
+        query_indices = np.full(len(signatures), NO_INDEX, np.int32)
+        arguments = (table, known.buffer, known.count, signatures, id_hashes, query_indices)
+        if self._is_missing.any():
+            key_table.identify_rows(*arguments, False)
+            self._match_missing_queries(signatures, query_indices)
+        known.count, added_count, _ = key_table.identify_rows(*arguments, True)
+        self._entry_count += added_count
+        return query_indices
+
+    def _prepare_table(self, signatures: Array, id_hashes: Array, keys_per_row: int) -> Array:
+        """Return a table that has every known key of the rows, and room for their new ones."""
+        known_count, key_count = self._ledger.signatures.count, keys_per_row * len(signatures)
+        is_small = known_count > 4 * len(signatures) and self._filtered_window_count < _MAX_FILTERED_WINDOW_COUNT
+        # For a few new rows, scanning the ledger for their keys is ten times faster than indexing all of it.
+        if is_small and not len(self._table):
+            self._filtered_window_count += 1
+            key_filter = key_table.create_filter(signatures, id_hashes)
+            entries = np.concatenate(self._map_entries(np.asarray, key_filter, self._executor))
+            table = key_table.allocate_table(len(entries) + key_count, None)
+            key_table.insert_entries(table, entries)
+            return table
+        if self._entry_count + key_count > MAX_LOAD_FACTOR * len(self._table):
+            stored_count = SIGNATURE_WORD_COUNT * known_count + self._ledger.query_ids.count
+            expected_count = max(keys_per_row * self._expected_row_count, stored_count + stored_count // 2)
+            del self._table
+            self._table = table = key_table.allocate_table(expected_count + key_count, self._executor)
+            counts = self._map_entries(lambda part: key_table.insert_entries(table, part)[0], key_table.NO_FILTER, None)
+            self._entry_count = sum(counts)
+        return self._table
+
+    def _map_entries(
+        self, function: Callable[[Array], ResultT], key_filter: Array, executor: Executor | None
+    ) -> list[ResultT]:
+        """Apply `function` to consecutive parts of the ledger's entries that pass `key_filter`."""
+        signatures, query_ids = self._ledger.signatures.values, self._ledger.query_ids.values
+
+        def map_signatures(rows: slice) -> ResultT:
+            queries = np.arange(rows.start, rows.stop, dtype=np.int32)
+            return function(key_table.list_entries(signatures[rows], 0, queries, key_filter))
+
+        def map_query_ids(rows: slice) -> ResultT:
+            hashes, queries = query_ids["hash"][rows, None].copy(), query_ids["query"][rows].copy()
+            return function(key_table.list_entries(hashes, SIGNATURE_WORD_COUNT, queries, key_filter))
+
+        results = map_row_ranges(map_signatures, len(signatures), _TASK_ROW_COUNT, executor)
+        return results + map_row_ranges(map_query_ids, len(query_ids), _TASK_ROW_COUNT, executor)
+
+    def _match_missing_queries(self, signatures: NDArray[np.uint64], query_indices: NDArray[np.int32]) -> None:
+        known, unmatched = self._ledger.signatures.values, np.flatnonzero(query_indices == NO_INDEX)
+        self._is_missing[query_indices[(query_indices >= 0) & (query_indices < len(self._is_missing))]] = False
+        if len(unmatched) and self._is_missing.any():
+            self._missing_queries = self._missing_queries or MissingQueries(known, self._is_missing, self._executor)
+            query_indices[unmatched] = self._missing_queries.match_rows(signatures[unmatched])

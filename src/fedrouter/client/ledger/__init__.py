@@ -1,0 +1,1 @@
+"""The release ledger: frozen groups and cells, and their storage."""

@@ -1,0 +1,82 @@
+"""Merges the groups and cells that were frozen under a lower floor, so that they enter and leave uploads together.
+
+Sums of the latest release merge only with each other, so the difference to that release also meets the new floor.
+A sum that stays below the floor is withheld until it can merge. See journal/privacy-defaults.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.ledger.state import GrowableArray, Ledger
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.numerics.arrays import Array
+
+
+def merge_released_sums(ledger: Ledger, settings: ReleaseSettings) -> None:
+    """Call before a pass changes the clusters. Erased sums take part, because they would otherwise leave alone."""
+    merge_small_sums(ledger, settings, _is_in_last_release(ledger.groups), _is_in_last_release(ledger.cells))
+
+
+def merge_small_sums(
+    ledger: Ledger, settings: ReleaseSettings, is_group_eligible: NDArray[np.bool_], is_cell_eligible: NDArray[np.bool_]
+) -> bool:
+    """Merge the eligible groups and cells below the floors within their clusters. Return whether any were merged."""
+    groups, cells = ledger.groups, ledger.cells
+    group_targets = _select_targets(ledger, groups, is_group_eligible, settings.min_centroid_size)
+    if group_targets is not None:
+        sums = np.zeros((group_targets.max() + 1, ledger.group_means.values.shape[1]))
+        np.add.at(sums, group_targets, ledger.group_means.values * groups.values["size"][:, None].astype(np.float32))
+        _merge_records(groups, group_targets, ledger.queries.values["group"])
+        sums[groups.values["is_erased"] > 0] = 0
+        ledger.group_means.replace(np.rint(sums / groups.values["size"][:, None]))
+    cell_targets = _select_targets(ledger, cells, is_cell_eligible, settings.min_cell_size)
+    if cell_targets is not None:
+        _merge_records(cells, cell_targets, ledger.evaluations.values["cell"])
+    return group_targets is not None or cell_targets is not None
+
+
+def _is_in_last_release(records: GrowableArray) -> NDArray[np.bool_]:
+    return np.asarray((records.values["first_sequence"] > 0) & (records.values["end_sequence"] == 0))
+
+
+def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, min_size: int) -> Array | None:
+    """Return each record's index after the merge, or None if nothing merges. Runs are cut in log order."""
+    values = records.values
+    if not (is_eligible & (values["size"] < min_size)).any():
+        return None
+    buckets = 2 * ledger.cluster_indices.values[values["cluster"]].astype(np.int64) + _is_in_last_release(records)
+    if records is ledger.cells:
+        buckets = buckets * len(ledger.header.models) + values["model"]
+    targets, sizes = np.arange(len(values)), values["size"].tolist()
+    open_runs: dict[int, int] = {}
+    complete_runs: dict[int, int] = {}
+    for index, bucket in zip(np.flatnonzero(is_eligible).tolist(), buckets[is_eligible].tolist(), strict=True):
+        target = index
+        if sizes[index] < min_size and (target := open_runs.setdefault(bucket, index)) != index:
+            targets[index] = target
+            sizes[target] += sizes[index]
+            if sizes[target] >= min_size:
+                del open_runs[bucket]
+        if sizes[target] >= min_size:
+            complete_runs[bucket] = target
+    # The last complete run of a bucket takes the remainder.
+    for bucket, target in open_runs.items():
+        targets[target] = complete_runs.get(bucket, target)
+    kept_indices, new_indices = np.unique(targets[targets], return_inverse=True)
+    return new_indices if len(kept_indices) < len(values) else None
+
+
+def _merge_records(records: GrowableArray, targets: Array, memberships: Array) -> None:
+    """`memberships` holds the record of each query or evaluation, or a negative value, and is updated in place."""
+    values = records.values
+    merged = values[np.unique(targets, return_index=True)[1]]
+    merged["size"] = np.bincount(targets, values["size"])
+    np.maximum.at(merged["end_sequence"], targets, values["end_sequence"])
+    np.maximum.at(merged["first_sequence"], targets, values["first_sequence"])
+    was_released = values["first_sequence"] > 0
+    np.minimum.at(merged["first_sequence"], targets[was_released], values["first_sequence"][was_released])
+    for name in {"is_erased", "corrected_fields"}.intersection(values.dtype.names or ()):
+        np.bitwise_or.at(merged[name], targets, values[name])
+    records.replace(merged)
+    is_member = memberships >= 0
+    memberships[is_member] = targets[memberships[is_member]]

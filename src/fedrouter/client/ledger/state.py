@@ -1,0 +1,196 @@
+"""The release ledger in memory: which queries and evaluations a firm has frozen, and in which sums.
+
+Invariants:
+- A query is in at most one group, and an evaluation in at most one cell. Groups and cells never split.
+- Every transmitted value is a sum of whole groups or whole cells.
+- Queries and evaluations are only appended. So are groups and cells, until a floor increase merges them.
+
+An evaluation is a pair of a distinct query and a model. Rows that repeat the pair share one evaluation.
+"""
+
+import math
+import secrets
+from collections.abc import Callable
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from fedrouter.errors import LedgerError
+from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
+from fedrouter.numerics.arrays import Array
+
+NO_INDEX = -1
+# The `group` of a query whose embedding is in `Ledger.waiting_embeddings`.
+WAITING = -2
+# Unit-length embeddings and their means are stored as int16 multiples of 1 / FIXED_POINT_SCALE.
+FIXED_POINT_SCALE = 32767
+SIGNATURE_WORD_COUNT = 4
+_CACHE_LINE_SIZE = 64
+
+# `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A barred
+# query is never released. Flags are as wide as alignment needs: NumPy indexes unaligned fields several times slower.
+QUERY_DTYPE = np.dtype(
+    [("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4"), ("is_barred", "<u4")]
+)
+# `quality` and `cost` are the means of `row_count` rows when the cell was frozen or corrected.
+EVALUATION_DTYPE = np.dtype(
+    [
+        *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
+        *[("quality", "<f4"), ("cost", "<f4"), ("row_count", "<u2"), ("model", "<u2")],
+    ]
+)
+# The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. `cost` is at the registered price.
+ROW_DTYPE = np.dtype([("evaluation", "<i4"), ("quality", "<f4"), ("cost", "<f4")])
+# Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
+_FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
+GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
+CELL_DTYPE = np.dtype([*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")])
+IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
+
+
+ReleaseKind = Literal["upload", "summary", "erasure", "reset"]
+
+
+class Release(msgspec.Struct, frozen=True, kw_only=True):
+    """One value of the sequence number. Only an upload has a `round_id`; a summary is one from `summarize_log`.
+
+    `ledger_digest` is random, so two copies of a ledger differ from their first separate release on.
+    """
+
+    kind: ReleaseKind
+    sequence: int
+    ledger_digest: str
+    time_ms: int
+    round_id: int = 0
+    upload_digest: str | None = None
+    exclusion_digest: str = ""
+
+
+class Segment(msgspec.Struct, frozen=True, array_like=True):
+    fingerprint: bytes
+    row_count: int
+
+
+class LedgerHeader(msgspec.Struct, kw_only=True):
+    """`models` lists every model that has been in the pool; evaluations and cells hold indices into it."""
+
+    firm_id: str | None = None
+    embedding_space: EmbeddingSpace | None = None
+    models: list[str] = []
+    segments: list[Segment] = []
+    releases: list[Release] = []
+    erased_hashes: list[int] = []
+    has_exclusions: bool = False
+    cluster_mass_at_fit: float = 0.0
+    min_centroid_size: int = MIN_CENTROID_SIZE
+
+    @property
+    def sequence(self) -> int:
+        return self.releases[-1].sequence if self.releases else 0
+
+    def append_release(self, kind: ReleaseKind, **fields: Any) -> Release:
+        """Record the next sequence number, or the one given as `sequence`."""
+        fields.setdefault("sequence", self.sequence + 1)
+        self.releases.append(Release(kind=kind, ledger_digest=secrets.token_hex(32), time_ms=get_time_ms(), **fields))
+        return self.releases[-1]
+
+
+class GrowableArray:
+    """An array that grows along its first axis in amortized constant time."""
+
+    def __init__(self, dtype: DTypeLike, row_shape: tuple[int, ...] = ()) -> None:
+        self.buffer: Array = np.empty((0, *row_shape), dtype)
+        self.count = 0
+        # Called by `mark_settled` with `values`.
+        self.on_settled: Callable[[Array], None] | None = None
+
+    @property
+    def values(self) -> Array:
+        return self.buffer[: self.count]
+
+    def reserve(self, additional_count: int) -> None:
+        """Make room in `buffer`. Spare capacity occupies no memory until it is written."""
+        required_count = self.count + additional_count
+        if required_count > len(self.buffer):
+            buffer = np.empty((required_count + required_count // 2, *self.buffer.shape[1:]), self.buffer.dtype)
+            get_bytes(buffer[: self.count])[:] = get_bytes(self.values)
+            self.buffer = buffer
+
+    def extend(self, count: int) -> Array:
+        """Append `count` uninitialized entries and return them."""
+        self.reserve(count)
+        self.count += count
+        return self.buffer[self.count - count : self.count]
+
+    def mark_settled(self) -> None:
+        """Hint that `values` will probably not change again before the ledger is saved."""
+        if self.on_settled:
+            self.on_settled(self.values)
+
+    def replace(self, values: Array) -> None:
+        self.buffer, self.count = np.ascontiguousarray(values, self.buffer.dtype), len(values)
+
+
+def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
+    """Return an uninitialized array that starts at a cache line, so that no vector load straddles two."""
+    size = math.prod(shape) * np.dtype(dtype).itemsize
+    content = np.empty(size + _CACHE_LINE_SIZE, np.uint8)
+    return content[-content.ctypes.data % _CACHE_LINE_SIZE :][:size].view(dtype).reshape(shape)
+
+
+def get_bytes(array: Array) -> NDArray[np.uint8]:
+    """Return a writable view of a contiguous array's bytes. NumPy copies these faster than packed records."""
+    return array.reshape(-1).view(np.uint8)
+
+
+class Ledger:
+    """An empty ledger. `ledger_store` loads and saves one."""
+
+    def __init__(self, header: LedgerHeader | None = None) -> None:
+        self.header = header or LedgerHeader()
+        self.queries = GrowableArray(QUERY_DTYPE)
+        self.signatures = GrowableArray("<u8", (SIGNATURE_WORD_COUNT,))
+        self.evaluations = GrowableArray(EVALUATION_DTYPE)
+        self.rows = GrowableArray(ROW_DTYPE)
+        self.groups = GrowableArray(GROUP_DTYPE)
+        self.cells = GrowableArray(CELL_DTYPE)
+        self.query_ids = GrowableArray(IDENTIFIER_DTYPE)
+        self.clients_and_matters = GrowableArray(IDENTIFIER_DTYPE)
+        self.waiting_queries = GrowableArray("<i4")
+        # Permanent cluster ID -> index into `cluster_centers`. Merged clusters share an index.
+        self.cluster_indices = GrowableArray("<i4")
+        self.cluster_masses = GrowableArray("<f8")
+        # The fixed point that is subtracted from embeddings before their signatures are computed.
+        self.origin = GrowableArray("<i2")
+        self.group_means = GrowableArray("<i2")
+        self.waiting_embeddings = GrowableArray("<i2")
+        self.cluster_centers = GrowableArray("<f4")
+        self._set_dimension(self.header.embedding_space.dimension if self.header.embedding_space else 0)
+
+    def _set_dimension(self, dimension: int) -> None:
+        for array in (self.group_means, self.waiting_embeddings, self.cluster_centers):
+            array.replace(np.empty((0, dimension)))
+
+    def get_arrays(self) -> dict[str, GrowableArray]:
+        return {name: value for name, value in vars(self).items() if isinstance(value, GrowableArray)}
+
+    def bind_identity(self, firm_id: str, embedding_space: EmbeddingSpace) -> None:
+        """Record the firm and space of a new ledger, and require the same ones afterwards."""
+        header = self.header
+        if header.embedding_space is None:
+            header.firm_id, header.embedding_space = firm_id, embedding_space
+            self._set_dimension(embedding_space.dimension)
+        if header.firm_id != firm_id:
+            raise LedgerError(
+                f"the ledger belongs to firm_id={header.firm_id!r}, not {firm_id!r}; "
+                "each firm needs its own state_directory"
+            )
+        embedding_space.check_match(header.embedding_space, "the ledger")
+
+    def drop_waiting_queries(self, is_dropped: NDArray[np.bool_]) -> None:
+        """Delete the stored embeddings of the waiting queries selected by `is_dropped`."""
+        self.queries.values["group"][self.waiting_queries.values[is_dropped]] = NO_INDEX
+        for array in (self.waiting_queries, self.waiting_embeddings):
+            array.replace(array.values[~is_dropped])

@@ -1,0 +1,222 @@
+"""The state directory: the lock, the ledger, and the bytes and receipt of every upload.
+
+    lock                              held with flock while a process uses the ledger
+    ledger                            header, block digests and the last partial block of each array
+    blocks/<digest>                   immutable full blocks, so a round writes only those that changed
+    uploads/<sequence>.summary        the exact bytes of an upload
+    uploads/<sequence>.receipt.json   its verified receipt
+
+Replacing `ledger` is the only commit point. Blocks are durable before it and are deleted only after it.
+"""
+
+import fcntl
+import mmap
+import os
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+
+from fedrouter.client.ledger.mapped_blocks import map_block, reserve_address_range
+from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
+from fedrouter.errors import LedgerError, RetryLaterError
+from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.files import PathLike, create_private_directory, sync_directory, write_file_atomically
+from fedrouter.formats.proofs import Receipt
+from fedrouter.numerics.arrays import Array
+
+BLOCK_SIZE = 2 << 20
+_CHECKSUM_SIZE = 16
+_IO_THREAD_COUNT, _EARLY_WRITE_THREAD_COUNT = 8, 2
+RESET_ADVICE = "restore the latest state directory, or run `fedrouter client reset-ledger`"
+
+
+class _Manifest(msgspec.Struct):
+    header: LedgerHeader
+    block_size: int
+    block_digests: dict[str, list[str]]
+
+
+_FORMAT = ContainerFormat("ledger", b"FRLEDGER", 1, _Manifest, LedgerError)
+
+
+def _split_blocks(values: Array) -> tuple[Array, Array]:
+    """Return the full blocks [n, BLOCK_SIZE] of an array, and its remaining bytes."""
+    content = get_bytes(values)
+    tail_offset = len(content) - len(content) % BLOCK_SIZE
+    return content[:tail_offset].reshape(-1, BLOCK_SIZE), content[tail_offset:]
+
+
+class LedgerStore:
+    """The files of one state directory. Reading or writing the ledger requires `hold_lock`."""
+
+    def __init__(self, state_directory: PathLike) -> None:
+        self.directory = Path(state_directory)
+        self.ledger_path = self.directory / "ledger"
+        self._block_directory = self.directory / "blocks"
+        self._upload_directory = self.directory / "uploads"
+
+    @contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Exclude other runs. The kernel releases the lock if the process dies."""
+        with open(create_private_directory(self.directory) / "lock", "ab") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise RetryLaterError(
+                    f"state_directory={str(self.directory)!r} is in use by another client run", "ledger_locked"
+                ) from None
+            yield
+
+    def load_header(self) -> LedgerHeader:
+        return self._load_manifest()[0].header if self._has_ledger() else LedgerHeader()
+
+    def load_ledger(self) -> Ledger:
+        """Return the stored ledger, or an empty one for a directory that has never had one."""
+        if not self._has_ledger():
+            return Ledger()
+        manifest, tails = self._load_manifest()
+        ledger = Ledger(manifest.header)
+        blocks: list[tuple[str, Array]] = []
+        for name, array in ledger.get_arrays().items():
+            digests, block_size = manifest.block_digests[name], manifest.block_size
+            tail_offset = len(digests) * block_size
+            entry_size = array.buffer.itemsize * int(np.prod(array.buffer.shape[1:]))
+            count = (tail_offset + len(tails[name])) // entry_size
+            if digests:
+                reserve_address_range(array, count)
+            content = get_bytes(array.extend(count))
+            content[tail_offset:] = tails[name]
+            blocks += zip(digests, content[:tail_offset].reshape(-1, block_size), strict=True)
+        with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
+            list(executor.map(lambda block: self._read_block(*block), blocks))
+        return ledger
+
+    @contextmanager
+    def update_ledger(self) -> Iterator[Ledger]:
+        """Yield the stored ledger, and commit it unless the body raises. Settled blocks are written meanwhile."""
+        ledger, stored_names, futures = self.load_ledger(), self._list_block_files(), []
+        block_counts = {name: array.values.nbytes // BLOCK_SIZE for name, array in ledger.get_arrays().items()}
+
+        def write_settled_blocks(name: str, values: Array) -> None:
+            blocks = _split_blocks(values)[0]
+            if len(blocks) > block_counts[name]:
+                create_private_directory(self._block_directory)
+            # With a copy, a block matches its name even if the array changes after all.
+            for block in blocks[block_counts[name] :]:
+                futures.append(executor.submit(lambda block: self._write_block(block.copy(), stored_names), block))
+            block_counts[name] = len(blocks)
+
+        try:
+            with ThreadPoolExecutor(_EARLY_WRITE_THREAD_COUNT, "ledger-writer") as executor:
+                for name, array in ledger.get_arrays().items():
+                    array.on_settled = partial(write_settled_blocks, name)
+                yield ledger
+                executor.shutdown(cancel_futures=True)
+            for future in futures:
+                if not future.cancelled():
+                    future.result()
+        except BaseException:
+            self._delete_block_files(self._list_block_files() - stored_names)
+            raise
+        finally:
+            for array in ledger.get_arrays().values():
+                array.on_settled = None
+        self.save_ledger(ledger)
+
+    def save_ledger(self, ledger: Ledger, *, rewrite_blocks: bool = False) -> None:
+        """Commit `ledger`. `rewrite_blocks` distrusts the existing blocks, which no load has verified."""
+        create_private_directory(self._block_directory)
+        stored_digests = self._list_block_files()
+        write_block = partial(self._write_block, reusable_digests=set() if rewrite_blocks else stored_digests)
+        tails, pending_digests = {}, {}
+        with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
+            for name, array in ledger.get_arrays().items():
+                blocks, tails[name] = _split_blocks(array.values)
+                pending_digests[name] = executor.map(write_block, blocks)
+        block_digests = {name: list(digests) for name, digests in pending_digests.items()}
+        if stored_digests:
+            # A killed run may have renamed a reused block without syncing the directory.
+            sync_directory(self._block_directory)
+        manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests), tails)
+        self._write_file(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
+        self._delete_block_files(stored_digests.difference(*block_digests.values()))
+        for path in self.directory.glob(".ledger.*.tmp"):
+            path.unlink()
+
+    def get_upload_path(self, sequence: int) -> Path:
+        return self._upload_directory / f"{sequence:08d}.summary"
+
+    def get_last_upload_sequence(self) -> int:
+        return max((int(path.name[:8]) for path in self._upload_directory.glob("[0-9]" * 8 + ".*")), default=0)
+
+    def save_upload(self, sequence: int, content: bytes) -> None:
+        create_private_directory(self._upload_directory)
+        self._write_file(self.get_upload_path(sequence), content)
+
+    def save_receipt(self, sequence: int, receipt: Receipt) -> None:
+        create_private_directory(self._upload_directory)
+        self._write_file(self._get_receipt_path(sequence), msgspec.json.encode(receipt))
+
+    def load_receipt(self, sequence: int) -> Receipt | None:
+        """Return None also for a damaged file: the coordinator repeats the latest receipt."""
+        try:
+            return msgspec.json.decode(self._get_receipt_path(sequence).read_bytes(), type=Receipt)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+
+    def _get_receipt_path(self, sequence: int) -> Path:
+        return self._upload_directory / f"{sequence:08d}.receipt.json"
+
+    def _has_ledger(self) -> bool:
+        if self.ledger_path.exists():
+            return True
+        if self.get_last_upload_sequence():
+            raise self._create_error("is missing although the directory holds earlier uploads")
+        return False
+
+    def _load_manifest(self) -> tuple[_Manifest, dict[str, Array]]:
+        content = self.ledger_path.read_bytes()
+        manifest = content[:-_CHECKSUM_SIZE]
+        if xxhash.xxh3_128_digest(manifest) != content[-_CHECKSUM_SIZE:]:
+            raise self._create_error("is damaged: its checksum does not match")
+        return _FORMAT.decode(manifest)
+
+    def _list_block_files(self) -> set[str]:
+        return set(os.listdir(self._block_directory)) if self._block_directory.exists() else set()
+
+    def _delete_block_files(self, names: set[str]) -> None:
+        for name in names:
+            os.unlink(self._block_directory / name)
+
+    def _write_file(self, path: Path, content: bytes | memoryview) -> None:
+        """Keep the ledger's owner: after an erasure by root, the service must still be able to read its files."""
+        write_file_atomically(path, content, template=self.ledger_path if self.ledger_path.exists() else None)
+
+    def _write_block(self, block: Array, reusable_digests: set[str]) -> str:
+        digest = xxhash.xxh3_128_hexdigest(block.data)
+        if digest not in reusable_digests:
+            self._write_file(self._block_directory / digest, block.data)
+        return digest
+
+    def _read_block(self, digest: str, block: Array) -> None:
+        try:
+            with open(self._block_directory / digest, "rb") as file:
+                # Reading reports a disk error, which in mapped memory would be a signal.
+                content = file.read(len(block) + 1)
+                if len(content) != len(block) or xxhash.xxh3_128_hexdigest(content) != digest:
+                    raise self._create_error(f"is damaged: block={digest} does not match its checksum")
+                if len(block) % mmap.PAGESIZE:
+                    block[:] = np.frombuffer(content, np.uint8)
+                else:
+                    map_block(file.fileno(), block)
+        except FileNotFoundError:
+            raise self._create_error(f"is damaged: block={digest} is missing") from None
+
+    def _create_error(self, problem: str) -> LedgerError:
+        return LedgerError(f"the ledger in state_directory={str(self.directory)!r} {problem}; {RESET_ADVICE}")

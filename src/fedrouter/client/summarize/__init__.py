@@ -1,0 +1,1 @@
+"""One pass over a log, from rows to a summary."""

@@ -1,0 +1,232 @@
+"""One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
+
+import ctypes
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import closing
+from functools import cache
+from typing import Any
+
+import numpy as np
+from threadpoolctl import ThreadpoolController
+
+from fedrouter.client.identity.encoding import RowEncoder, compute_origin
+from fedrouter.client.identity.query_index import QueryIndex
+from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.registration import Candidates, find_present_queries, register_rows, select_candidates
+from fedrouter.client.ledger.retirement import erase_frozen_sums
+from fedrouter.client.ledger.state import GrowableArray, Ledger
+from fedrouter.client.log_source import LogBatch, LogSource
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
+from fedrouter.client.summarize.segments import read_changed_segments
+from fedrouter.client.summarize.windows import Window, get_window_row_count, read_windows
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
+
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_PART_RECORD_COUNT = 1 << 19
+_SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
+# glibc keeps the freed arrays of a fit in each thread's arena. Returning them lowers the peak by about 35 MiB.
+_trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_TRIM_WINDOW_COUNT = 16
+
+
+def ingest_log(
+    ledger: Ledger,
+    source: LogSource,
+    pool: Sequence[ModelSpec],
+    settings: ReleaseSettings,
+    now_ms: int,
+    *,
+    bar_queries: bool = False,
+) -> int:
+    """Bring `ledger.rows` up to date with `source`, and return the number of rows read.
+
+    With `bar_queries`, new queries are only recorded, as never to be released.
+    """
+    header = ledger.header
+    assert header.embedding_space is not None
+    # Models that have left the pool are still read: otherwise their queries would seem to have left the log.
+    header.models += [model.name for model in pool if model.name not in header.models]
+    batches = read_changed_segments(ledger, source, pool, header.embedding_space)
+    row_count_estimate = source.estimate_row_count()
+    thread_count = settings.get_thread_count()
+    with (
+        _get_thread_pool_controller().limit(limits=1, user_api="blas"),
+        ThreadPoolExecutor(thread_count, "client-fit") as executor,
+    ):
+        fit_executor = executor if thread_count > 1 else None
+        ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, fit_executor, bar_queries)
+        kept_row_count = ledger.rows.count
+        windows = ingestion.read_windows(batches)
+        with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
+            for window_index, row_count in enumerate(row_counts):
+                if window_index % _TRIM_WINDOW_COUNT == _TRIM_WINDOW_COUNT // 2 and _trim_heap:
+                    _trim_heap(0)
+                if settings.report_progress:
+                    settings.report_progress(row_count, row_count_estimate)
+        ingestion.finish_pass()
+    return ledger.rows.count - kept_row_count
+
+
+@cache
+def _get_thread_pool_controller() -> Any:
+    return ThreadpoolController()
+
+
+class _Ingestion:
+    """Each thread takes a whole window from its file to its groups, through three sections in log order.
+
+    Each part of the ledger has one writing section. Clustering owns the cluster arrays and `queries["cluster"]`;
+    grouping owns the groups, the waiting queries and `queries["group"]`; registering owns the rest. What a later
+    section needs and an earlier one may change is passed as a snapshot, so the result does not depend on timing.
+    """
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        pool: Sequence[ModelSpec],
+        settings: ReleaseSettings,
+        now_ms: int,
+        total_row_count: int,
+        executor: Executor | None,
+        bar_queries: bool,
+    ) -> None:
+        self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
+        self._bar_queries, self._executor, self._thread_state = bar_queries, executor, threading.local()
+        self._dimension = ledger.group_means.buffer.shape[1]
+        min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
+        is_missing = ~find_present_queries(ledger)
+        self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
+        self._clusters = ClusterSet(ledger, settings, executor)
+        self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
+        self._expects_new_rows = True
+        self._repeated_queries: list[Array] = []
+        self._erased_queries: list[Array] = []
+        self._erased_hashes = np.array(ledger.header.erased_hashes, np.uint64)
+        for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
+            array.reserve(total_row_count - array.count)
+        ledger.group_means.reserve(total_row_count // settings.min_centroid_size - ledger.group_means.count)
+        # A waiting query without a kept row may have left the log. If not, this pass reads it again.
+        waiting = ledger.waiting_queries.values
+        is_expired = ledger.queries.values["time_seconds"][waiting] < min_time_seconds
+        ledger.drop_waiting_queries(is_missing[waiting] | is_expired)
+
+    def read_windows(self, batches: Iterator[LogBatch]) -> Iterator[Window]:
+        for window in read_windows(batches, self._dimension):
+            if not self._ledger.origin.count:
+                self._ledger.origin.replace(compute_origin(window.embedding_parts))
+            yield window
+
+    def add_window(self, window: Window, ticket: Ticket) -> int:
+        """Return the number of rows in the ledger up to this window's last."""
+        ledger, state = self._ledger, self._thread_state
+        if not hasattr(state, "encoder"):
+            state.encoder = RowEncoder(ledger.origin.values, get_window_row_count(self._dimension))
+        assigner = self._clusters.assigner if self._expects_new_rows else None
+        # Every later window waits for the first, which in most later rounds is the only one.
+        rows = state.encoder.encode_rows(window.embedding_parts, assigner, self._executor if ticket.is_first else None)
+        window.embedding_parts.clear()
+        with ticket.enter_section(_REGISTERING):
+            if ledger.queries.count + len(window.cost) > len(ledger.queries.buffer):
+                # Registering will reallocate the array that the other sections write to.
+                ticket.wait_for_earlier_tasks(_GROUPING)
+            candidates, row_count = self._register_window(window, rows.signatures), ledger.rows.count
+            for array in (ledger.signatures, ledger.rows, ledger.query_ids, ledger.clients_and_matters):
+                array.mark_settled()
+        new_rows = candidates.new_row_indices
+        self._expects_new_rows, proposal = 2 * len(new_rows) > len(rows.embeddings), None
+        if len(new_rows) and (assigner := self._clusters.assigner):
+            if rows.assignment and rows.assignment.assigner is assigner:
+                assignment = rows.assignment.select_rows(rows.embeddings, new_rows)
+            else:
+                assignment = assigner.assign_rows(rows.embeddings, new_rows, None)
+            proposal = create_proposal(rows.embeddings, new_rows, assignment)
+        with ticket.enter_section(_CLUSTERING):
+            if len(new_rows):
+                self._clusters.assign_queries(rows.embeddings, new_rows, candidates.new_query_indices, proposal)
+            cluster_indices = ledger.cluster_indices.values.copy()
+        with ticket.enter_section(_GROUPING):
+            self._groups.add_queries(cluster_indices, rows.embeddings, candidates.row_indices, candidates.query_indices)
+            ledger.group_means.mark_settled()
+        return row_count
+
+    def _register_window(self, window: Window, signatures: Array) -> Candidates:
+        ledger = self._ledger
+        query_indices = self._index.identify_rows(signatures, window.query_id_hashes)
+        is_new = self._append_rows(window, query_indices)
+        self._append_identifiers(window, query_indices, is_new)
+        if self._bar_queries:
+            ledger.queries.values["is_barred"][query_indices] = True
+        return select_candidates(ledger, query_indices, is_new)
+
+    def finish_pass(self) -> None:
+        ledger = self._ledger
+        # Its table is the largest array that the rest of the pass does not need.
+        del self._index
+        if self._erased_queries:
+            erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
+        self._clusters.save_clusters()
+        self._groups.finish_pass()
+        ledger.queries.mark_settled()
+        if self._repeated_queries:
+            is_repeated = np.zeros(ledger.queries.count, np.bool_)
+            is_repeated[np.concatenate(self._repeated_queries)] = True
+            for identifiers in (ledger.query_ids, ledger.clients_and_matters):
+                _remove_duplicate_identifiers(identifiers, is_repeated)
+
+    def _append_rows(self, window: Window, query_indices: Array) -> Array:
+        ledger, model_indices, timestamps_ms = self._ledger, window.model_indices, window.timestamps_ms
+        records, is_new = register_rows(ledger, window, query_indices, self._now_ms)
+        for model in self._pool:
+            if model.price_changes:
+                selected = np.flatnonzero(model_indices == ledger.header.models.index(model.name))
+                # A row without a timestamp keeps the time at which the ledger first saw it.
+                first_times_ms = ledger.evaluations.values["time_ms"][records["evaluation"][selected]]
+                row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
+                change_times_ms = [change.effective_time_ms for change in model.price_changes]
+                factors = np.array([1.0, *(change.factor for change in model.price_changes)])
+                change_counts = np.searchsorted(change_times_ms, row_times_ms, side="right")
+                records["cost"][selected] = window.cost[selected] / factors[change_counts]
+        return is_new
+
+    def _append_identifiers(self, window: Window, query_indices: Array, is_new: Array) -> None:
+        ledger = self._ledger
+        for hashes, identifiers in (
+            (window.query_id_hashes, ledger.query_ids),
+            (window.client_hashes, ledger.clients_and_matters),
+            (window.matter_hashes, ledger.clients_and_matters),
+        ):
+            if hashes is None or not (is_given := hashes != 0).any():
+                continue
+            # Growing by copies would leave the old buffers in the heap.
+            identifiers.reserve(len(ledger.rows.buffer) - identifiers.count)
+            records = identifiers.extend(int(is_given.sum()))
+            records["hash"], records["query"] = hashes[is_given], query_indices[is_given]
+            if (is_repeat := is_given & ~is_new).any():
+                self._repeated_queries.append(query_indices[is_repeat])
+            if len(self._erased_hashes):
+                erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
+                ledger.queries.values["is_barred"][erased_queries] = True
+                self._erased_queries.append(erased_queries)
+
+
+def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:
+    """Keep the first of equal records. A log that is read again repeats all, so this works in place and in parts."""
+    records = identifiers.values
+    is_candidate, is_kept = is_repeated[records["query"]], np.ones(len(records), np.bool_)
+    # A power of two, so that the low byte of a query's index selects its part.
+    part_count = min(1 << (int(np.count_nonzero(is_candidate)) // _PART_RECORD_COUNT).bit_length(), 256)
+    parts = records["query"].astype(np.uint8) & np.uint8(part_count - 1)
+    for part in range(part_count):
+        candidates = np.flatnonzero(is_candidate & (parts == part))
+        keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * _HASH_MULTIPLIER)
+        is_kept[np.delete(candidates, np.unique(keys, return_index=True)[1])] = False
+    # Records before the first duplicate stay, so their mapped blocks are not copied.
+    identifiers.count = len(records) if is_kept.all() else int(is_kept.argmin())
+    for start in range(identifiers.count, len(records), _PART_RECORD_COUNT):
+        kept_records = records[start:][:_PART_RECORD_COUNT][is_kept[start:][:_PART_RECORD_COUNT]]
+        identifiers.extend(len(kept_records))[:] = kept_records

@@ -1,0 +1,75 @@
+"""Cuts a log's batches into windows of a fixed size, so that no result depends on the reader's batches."""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DeferredEmbeddings, LogBatch
+from fedrouter.errors import InvalidLogError
+from fedrouter.numerics.arrays import Array
+
+# 32,768 rows at dimension 256.
+_WINDOW_VALUE_COUNT = 1 << 23
+# The int32 sums of this many fixed-point embeddings cannot overflow.
+_MIN_WINDOW_ROW_COUNT, _MAX_WINDOW_ROW_COUNT = 8192, 32768
+
+EmbeddingPart = Array | DeferredEmbeddings
+
+
+class Window(NamedTuple):
+    """Consecutive rows, with the fields of LogBatch. Identifier hashes are None if no batch has them."""
+
+    embedding_parts: list[EmbeddingPart]
+    model_indices: Array
+    quality: Array
+    cost: Array
+    timestamps_ms: Array
+    query_id_hashes: Array | None
+    client_hashes: Array | None
+    matter_hashes: Array | None
+
+
+def get_window_row_count(dimension: int) -> int:
+    return min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
+
+
+def read_windows(batches: Iterable[LogBatch], dimension: int) -> Iterator[Window]:
+    """Yield full windows, and a shorter last one."""
+    parts: list[tuple[LogBatch, slice]] = []
+    free_count = row_count = get_window_row_count(dimension)
+    for batch in batches:
+        # The kernels do not check bounds.
+        if batch.deferred_embeddings is None and batch.embeddings.shape != (shape := (len(batch.quality), dimension)):
+            raise InvalidLogError(
+                f"the log source yielded embeddings with shape={batch.embeddings.shape}, expected {shape}"
+            )
+        start = 0
+        while start < len(batch.quality):
+            end = min(start + free_count, len(batch.quality))
+            parts.append((batch, slice(start, end)))
+            free_count, start = free_count - (end - start), end
+            if free_count == 0:
+                yield _create_window(parts)
+                parts, free_count = [], row_count
+    if parts:
+        yield _create_window(parts)
+
+
+def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
+    def join_column(name: str, dtype: type[np.generic], default: int = 0) -> Array:
+        columns = ((getattr(batch, name), rows) for batch, rows in parts)
+        arrays = [np.full(r.stop - r.start, default, dtype) if c is None else c[r] for c, r in columns]
+        return np.concatenate(arrays, dtype=dtype)
+
+    def join_hashes(name: str) -> Array | None:
+        return None if all(getattr(batch, name) is None for batch, _ in parts) else join_column(name, np.uint64)
+
+    return Window(
+        [(batch.deferred_embeddings or batch.embeddings)[rows] for batch, rows in parts],
+        join_column("model_indices", np.int32),
+        join_column("quality", np.float32),
+        join_column("cost", np.float64),
+        join_column("timestamps_ms", np.int64, UNKNOWN_TIMESTAMP),
+        *map(join_hashes, ("query_id_hashes", "client_hashes", "matter_hashes")),
+    )

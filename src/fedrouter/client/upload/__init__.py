@@ -1,0 +1,1 @@
+"""Sessions with the coordinator: previews and unattended rounds."""

@@ -1,0 +1,61 @@
+"""Joins each round unattended."""
+
+import logging
+import random
+import threading
+import time
+from collections.abc import Callable
+
+from fedrouter.client.upload.session import fetch_status
+from fedrouter.client.uploader import UploadResult
+from fedrouter.errors import AuthenticationError, FedRouterError, LedgerError, RetryLaterError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.http.transport import CoordinatorConnection
+
+logger = logging.getLogger(__name__)
+
+# After an error that a retry alone does not cure, such as an invalid log, the delay doubles up to this.
+_MAX_ERROR_DELAY_SECONDS = 900.0
+
+
+def join_rounds(
+    credentials: Credentials,
+    upload: Callable[[], UploadResult],
+    stop_event: threading.Event,
+    poll_seconds: float,
+    max_round_count: int | None = None,
+) -> list[int]:
+    """Call `upload` once in each round until `stop_event` is set, and return the IDs of the rounds joined.
+
+    Outages and bad logs are logged and retried. A revoked credential or an unusable ledger needs a person and raises.
+    """
+    round_ids: list[int] = []
+    failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
+    with CoordinatorConnection(credentials, retry_seconds=0) as connection:
+        while not stop_event.is_set():
+            round_id = 0
+            try:
+                open_round = fetch_status(connection).open_round
+                round_id = open_round.round_id if open_round else 0
+                is_delayed = round_id == failed_round_id and time.monotonic() < retry_time
+                if round_id and round_id not in round_ids[-1:] and not is_delayed:
+                    result = upload()
+                    round_ids.append(result.round_id)
+                    error_delay_seconds = poll_seconds
+                    fields = {"round_id": result.round_id, "credited_weight": result.receipt.credited_weight}
+                    logger.info("upload_acknowledged", extra=fields)
+            except (AuthenticationError, LedgerError):
+                raise
+            except RetryLaterError as error:
+                logger.warning("upload_postponed", extra={"code": error.code, "reason": str(error)})
+            except (FedRouterError, OSError) as error:
+                if not round_id:
+                    raise
+                error_delay_seconds = min(2 * error_delay_seconds, _MAX_ERROR_DELAY_SECONDS)
+                failed_round_id, retry_time = round_id, time.monotonic() + error_delay_seconds
+                logger.error("upload_failed", extra={"round_id": round_id, "reason": str(error)})
+            if len(round_ids) == max_round_count:
+                break
+            # The jitter keeps firms that started together from polling together.
+            stop_event.wait(poll_seconds * random.uniform(0.5, 1))
+    return round_ids

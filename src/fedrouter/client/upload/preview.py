@@ -1,0 +1,119 @@
+"""Shows what an upload would hold. The ledger on disk does not change, so a preview is no release."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import LogSource
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import (
+    DEFAULT_SETTINGS,
+    ReleaseStatistics,
+    create_summary,
+    detect_embedding_space,
+    open_source,
+)
+from fedrouter.client.upload.session import open_session
+from fedrouter.client.uploader import (
+    apply_federation_floors,
+    compute_content_digest,
+    create_round_summary,
+    load_pending_upload,
+)
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
+from fedrouter.formats.files import PathLike
+from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+from fedrouter.http.transport import CoordinatorConnection
+
+
+class ModelSums(msgspec.Struct, frozen=True):
+    model: str
+    count: int
+    quality_sum: float
+    cost_sum: float
+
+
+class CentroidPreview(msgspec.Struct, frozen=True):
+    size: int
+    sums: list[ModelSums]
+    centroid: list[float]
+
+
+class Preview(msgspec.Struct, frozen=True, kw_only=True):
+    """Every field of an upload, from `firm_id` to `centroids`, and then facts about it that are not transmitted."""
+
+    firm_id: str
+    round_id: int
+    ledger_sequence: int
+    latest_receipt: Receipt | None
+    embedding_space: EmbeddingSpace
+    models: tuple[str, ...]
+    centroids: list[CentroidPreview]
+    byte_count: int
+    upload_digest: str
+    content_digest: str
+    statistics: ReleaseStatistics | None
+
+
+def preview_upload(
+    log: PathLike | LogSource,
+    credentials: Credentials,
+    state_directory: PathLike,
+    *,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+) -> Preview:
+    """Return what `upload_log` would send for the same log, ledger and settings."""
+    with CoordinatorConnection(credentials) as connection, open_session(connection, state_directory) as session:
+        header, source = session.store.load_header(), open_source(log, log_config, session.store)
+        session.check_ledger(header)
+        settings = apply_federation_floors(session, settings)
+        pending = load_pending_upload(session, header, source, settings)
+        if pending and not session.store.load_receipt(pending.sequence):
+            return describe_upload(pending.content)
+        summary, statistics = create_round_summary(session, session.store.load_ledger(), source, settings)
+    return describe_upload(summary.to_bytes(), statistics)
+
+
+def preview_offline(
+    log: PathLike | LogSource,
+    models: Iterable[str],
+    state_directory: PathLike,
+    *,
+    log_config: PathLike | None = None,
+    settings: ReleaseSettings = DEFAULT_SETTINGS,
+) -> Preview:
+    """Preview without a coordinator, for a firm that has not enrolled yet."""
+    store = LedgerStore(state_directory)
+    with store.hold_lock():
+        ledger, source = store.load_ledger(), open_source(log, log_config, store)
+        firm_id, space = ledger.header.firm_id or "not-enrolled", detect_embedding_space(source)
+        summary, statistics = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)
+    return describe_upload(summary.to_bytes(), statistics)
+
+
+def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None) -> Preview:
+    """Decode the bytes themselves, so that the preview cannot differ from them."""
+    summary = Summary.from_bytes(content)
+    columns = (summary.sizes, summary.centroids, summary.counts, summary.quality_sums, summary.cost_sums)
+    centroids = [
+        CentroidPreview(size, [ModelSums(*cell) for cell in zip(summary.models, *sums, strict=True) if cell[1]], vector)
+        for size, vector, *sums in zip(*(column.tolist() for column in columns), strict=True)
+    ]
+    return Preview(
+        firm_id=summary.firm_id,
+        round_id=summary.round_id,
+        ledger_sequence=summary.ledger_sequence,
+        latest_receipt=summary.latest_receipt,
+        embedding_space=summary.embedding_space,
+        models=summary.models,
+        centroids=centroids,
+        byte_count=len(content),
+        upload_digest=compute_digest(content),
+        content_digest=compute_content_digest(summary),
+        statistics=statistics,
+    )

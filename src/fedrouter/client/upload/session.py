@@ -1,0 +1,112 @@
+"""One locked use of a ledger that has been compared with the coordinator's record of it."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
+from fedrouter.client.ledger.state import LedgerHeader, Release
+from fedrouter.client.ledger.store import RESET_ADVICE, LedgerStore
+from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
+from fedrouter.formats.files import PathLike
+from fedrouter.formats.messages import FederationStatus, LedgerAdvance
+from fedrouter.formats.proofs import Receipt
+from fedrouter.http.transport import CoordinatorConnection
+
+
+def fetch_status(connection: CoordinatorConnection) -> FederationStatus:
+    role = connection.credentials.role
+    if role != "firm":
+        raise InvalidInputError(f"the credentials have role={role!r}, expected 'firm'")
+    return connection.fetch_json("GET", "/v1/federation", FederationStatus)
+
+
+class LedgerSession:
+    """Use `open_session`."""
+
+    def __init__(self, connection: CoordinatorConnection, store: LedgerStore) -> None:
+        self.connection, self.store = connection, store
+        self.status = fetch_status(connection)
+        self._checkpoint_path = get_checkpoint_path(connection.credentials)
+        self._checkpoint = load_checkpoint(self._checkpoint_path)
+
+    @property
+    def last_known_sequence(self) -> int:
+        return max(self.status.ledger_sequence, self._checkpoint.sequence if self._checkpoint else 0)
+
+    def check_ledger(self, header: LedgerHeader) -> None:
+        """Refuse a missing or old ledger, which would release some queries a second time in other groups."""
+        recorded = Checkpoint(self.status.ledger_sequence, self.status.ledger_digest)
+        self._require_checkpoint(header, recorded, "the coordinator has")
+        if self._checkpoint is not None:
+            self._require_checkpoint(header, self._checkpoint, "this machine has seen")
+        elif self.status.is_ledger_restored:
+            raise LedgerError(
+                "the coordinator was restored and this machine has no record of its last upload, so the ledger in "
+                f"state_directory={str(self.store.directory)!r} cannot be verified. If that directory was neither "
+                f"restored nor lost, run `fedrouter client confirm-ledger`; otherwise {RESET_ADVICE}",
+                "ledger_unconfirmed",
+            )
+        if self._checkpoint is None or self._checkpoint.sequence < recorded.sequence:
+            self._save_checkpoint(recorded)
+
+    def confirm_ledger(self, header: LedgerHeader) -> None:
+        """Accept the firm's statement that the ledger is current, unless a record contradicts it."""
+        self._checkpoint = self._checkpoint or Checkpoint(0, "")
+        self.check_ledger(header)
+        self._save_checkpoint(self._checkpoint)
+
+    def _require_checkpoint(self, header: LedgerHeader, checkpoint: Checkpoint, holder: str) -> None:
+        if not checkpoint.is_in_ledger(header):
+            problem = f"is an old or diverged copy with ledger_sequence={header.sequence}"
+            raise LedgerError(
+                f"the ledger in state_directory={str(self.store.directory)!r} "
+                f"{problem if header.releases else 'is missing'}, but {holder} "
+                f"ledger_sequence={checkpoint.sequence} for this firm; {RESET_ADVICE}"
+            )
+
+    def _save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        checkpoint.save(self._checkpoint_path)
+        self._checkpoint = checkpoint
+
+    def advance_ledger(self, header: LedgerHeader) -> None:
+        """Compare and set the coordinator's sequence number to that of the ledger, which is on disk."""
+        request = LedgerAdvance(
+            expected_sequence=self.status.ledger_sequence,
+            new_sequence=header.sequence,
+            ledger_digest=header.releases[-1].ledger_digest,
+            latest_receipt=self.find_latest_receipt(header),
+        )
+        try:
+            self.connection.send_request("POST", "/v1/ledger", request)
+        except ConflictError as error:
+            if error.code != "ledger_conflict":
+                raise
+            # Either another copy of the ledger advanced first, or the coordinator was restored meanwhile.
+            self.status = fetch_status(self.connection)
+            self.check_ledger(header)
+            raise RetryLaterError(f"the coordinator's record changed during this run: {error}", error.code) from error
+        self._save_checkpoint(Checkpoint(request.new_sequence, request.ledger_digest))
+
+    def find_latest_receipt(self, header: LedgerHeader) -> Receipt | None:
+        for release in reversed(header.releases):
+            if release.kind == "upload" and (receipt := self.store.load_receipt(release.sequence)):
+                try:
+                    receipt.verify(self.connection.credentials.public_key)
+                except SignatureError:
+                    # The firm has since joined another federation.
+                    return None
+                return receipt
+        return None
+
+    def find_acknowledged_release(self, header: LedgerHeader) -> Release | None:
+        """Return the release that the coordinator's latest receipt acknowledges."""
+        receipt = self.status.latest_receipt
+        matches = (release for release in header.releases if receipt and release.upload_digest == receipt.upload_digest)
+        return next(matches, None)
+
+
+@contextmanager
+def open_session(connection: CoordinatorConnection, state_directory: PathLike) -> Iterator[LedgerSession]:
+    store = LedgerStore(state_directory)
+    with store.hold_lock():
+        yield LedgerSession(connection, store)

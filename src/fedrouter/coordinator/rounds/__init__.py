@@ -1,0 +1,1 @@
+"""The rules of a round, its schedule and its build."""

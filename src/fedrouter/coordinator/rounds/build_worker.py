@@ -1,0 +1,134 @@
+"""The process that builds and publishes one round's table, so that a build cannot stall or crash its coordinator.
+
+It starts while the round is open, and prefetches the uploads as they arrive. It reads the ID of the sealed round from
+standard input, and exits when that input closes. On a failure it prints the reason on standard output and exits with
+status 1.
+"""
+
+import logging
+import math
+import os
+import signal
+import sys
+import threading
+import time
+from collections.abc import Container, Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from fedrouter.coordinator.settings import open_store, retry_while_unavailable
+from fedrouter.coordinator.store.builds import publish_round, read_build_input
+from fedrouter.coordinator.store.rounds import get_manifest
+from fedrouter.coordinator.store.transactions import RestoreDetectedError, Store
+from fedrouter.coordinator.store.uploads import read_upload_contents
+from fedrouter.errors import FedRouterError, InvalidSummaryError
+from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+from fedrouter.logging_setup import configure_logging
+from fedrouter.policy.builder import build_table_data
+
+READ_BATCH_SIZE = 32
+PREFETCH_INTERVAL_SECONDS = 1.0
+NICENESS = 5
+
+logger = logging.getLogger("fedrouter.coordinator.rounds.build_worker")
+
+
+def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | None = None) -> TableRecord | None:
+    """Build and publish a sealed round's table. Return None if the round ended otherwise in the meantime.
+
+    `prefetched` holds uploads that were already read, by digest. Only those in the sealed manifest are used.
+    """
+    start_time = time.monotonic()
+    build_input = retry_while_unavailable(partial(store.run, read_build_input, round_id), math.inf)
+    manifest = build_input.manifest
+    summaries_by_digest = dict(prefetched or {})
+    summaries_by_digest.update(_read_summaries(store, manifest, summaries_by_digest))
+    summaries = [summaries_by_digest[entry.upload_digest or ""] for entry in manifest.uploads]
+    read_time = time.monotonic()
+    # `publish_round` assigns the version and the parent, under the exclusive lock.
+    result = build_table_data(
+        summaries,
+        build_input.models,
+        build_input.previous,
+        version=0,
+        parent_digest="",
+        manifest_digest=manifest.manifest_digest,
+        sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
+    )
+    build_time = time.monotonic()
+    publish = partial(store.run, publish_round, round_id, result.data, dict(result.flagged_firms))
+    record = retry_while_unavailable(publish, math.inf)
+    durations = {
+        "read_seconds": round(read_time - start_time, 3),
+        "build_seconds": round(build_time - read_time, 3),
+        "publish_seconds": round(time.monotonic() - build_time, 3),
+    }
+    logger.info("build_finished", extra={"round_id": round_id, "table_version": record and record.version, **durations})
+    return record
+
+
+def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], stop_event: threading.Event) -> None:
+    """Keep adding the latest round's uploads. From a database on another machine, 400 take about as long as a build."""
+    has_found_upload = False
+    # Without a pause during a burst, which the seal may follow at once.
+    while not stop_event.wait(0 if has_found_upload else PREFETCH_INTERVAL_SECONDS):
+        has_found_upload = False
+        # `finish_round` reads whatever is missing, and reports any error that persists.
+        with suppress(FedRouterError):
+            for digest, summary in _read_summaries(
+                store, store.run(get_manifest, RoundSelector()), summaries_by_digest
+            ):
+                summaries_by_digest[digest], has_found_upload = summary, True
+                if stop_event.is_set():
+                    return
+
+
+def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[str]) -> Iterator[tuple[str, Summary]]:
+    """Yield the digest and the summary of each upload that is not in `known_digests`."""
+    missing_entries = [entry for entry in manifest.uploads if entry.upload_digest not in known_digests]
+    for start_index in range(0, len(missing_entries), READ_BATCH_SIZE):
+        entries = missing_entries[start_index : start_index + READ_BATCH_SIZE]
+        read_batch = partial(store.run, read_upload_contents, manifest.round_id, [entry.firm_id for entry in entries])
+        contents = retry_while_unavailable(read_batch, math.inf)
+        for entry in entries:
+            content = contents.get(entry.firm_id, b"")
+            if (digest := compute_digest(content)) != entry.upload_digest:
+                raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
+            yield digest, Summary.from_bytes(content)
+
+
+def _exit_at_end_of_input() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def main() -> None:
+    configure_logging()
+    # A signal to the process group is for the coordinator. It must not count as a failed build.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
+    os.nice(NICENESS)
+    summaries_by_digest: dict[str, Summary] = {}
+    stop_event = threading.Event()
+    try:
+        store = open_store(Path(sys.argv[1]))
+        threading.Thread(target=prefetch_summaries, args=(store, summaries_by_digest, stop_event), daemon=True).start()
+        line = sys.stdin.readline()
+        stop_event.set()
+        if not line:
+            return
+        threading.Thread(target=_exit_at_end_of_input, daemon=True).start()
+        finish_round(store, int(line), summaries_by_digest)
+    except RestoreDetectedError:
+        return
+    except Exception as error:
+        logger.exception("build_failed")
+        print(f"{type(error).__name__}: {error}")
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

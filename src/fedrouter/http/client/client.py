@@ -1,0 +1,113 @@
+"""POST requests to one URL: the request head, the connection pool, TLS and forward proxies."""
+
+import asyncio
+import base64
+import socket
+import ssl
+from collections.abc import Mapping
+
+import aiohappyeyeballs
+import httptools
+from yarl import URL
+
+from fedrouter.http.client.connection import ClientConnection, HttpReply
+
+# After this time the host's next address is tried too (RFC 8305).
+_NEXT_ADDRESS_DELAY_SECONDS = 0.25
+
+
+def encode_headers(headers: Mapping[str, str]) -> bytes:
+    """Return complete header lines. No name or value may contain a line break."""
+    return "".join([f"{name}: {value}\r\n" for name, value in headers.items()]).encode()
+
+
+class HttpClient:
+    """It follows no redirect, keeps no cookie and repeats no request. Each event loop has its own connections.
+
+    `tls_context` verifies both the server and an https:// proxy.
+    """
+
+    def __init__(self, url: URL, tls_context: ssl.SSLContext, proxy: URL | None = None) -> None:
+        self._url, self._tls_context, self._proxy = url, tls_context, proxy
+        self._idle_connections_by_loop: dict[asyncio.AbstractEventLoop, dict[ClientConnection, None]] = {}
+        headers = {"host": str(url.host_port_subcomponent), "user-agent": "fedrouter", "accept-encoding": "identity"}
+        target = url.raw_path_qs
+        if proxy is not None and url.scheme == "http":
+            target, headers = f"{url.origin()}{target}", headers | _create_proxy_headers(proxy)
+        self._head_start = f"POST {target} HTTP/1.1\r\n".encode() + encode_headers(headers)
+
+    def post(self, header_lines: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
+        """Start the request, so that the caller can work until it reads the reply."""
+        loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
+        while idle_connections := pools.get(loop):
+            if not (connection := idle_connections.popitem()[0]).is_closing():
+                break
+        else:
+            for closed_loop in [other for other in list(pools) if other.is_closed()]:
+                pools.pop(closed_loop, None)
+            connection = ClientConnection(pools.setdefault(loop, {}))
+        head = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body))
+        return connection.send_request(head, body, timeout_seconds, self._connect)
+
+    async def close(self) -> None:
+        """Close the idle connections of the running event loop."""
+        for connection in list(self._idle_connections_by_loop.pop(asyncio.get_running_loop(), ())):
+            connection.close()
+        await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
+
+    async def _connect(self, protocol: asyncio.Protocol) -> asyncio.Transport:
+        if self._proxy is not None and self._url.scheme == "https":
+            return await self._open_tunnel(protocol, self._proxy)
+        return await self._open_transport(protocol, self._proxy or self._url)
+
+    async def _open_transport(self, protocol: asyncio.Protocol, url: URL) -> asyncio.Transport:
+        loop = asyncio.get_running_loop()
+        addresses = await loop.getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
+        stream = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS)
+        tls_context, host = (self._tls_context, url.raw_host) if url.scheme == "https" else (None, None)
+        return (await loop.create_connection(lambda: protocol, sock=stream, ssl=tls_context, server_hostname=host))[0]
+
+    async def _open_tunnel(self, protocol: asyncio.Protocol, proxy: URL) -> asyncio.Transport:
+        handshake, authority = _TunnelHandshake(), f"{self._url.host_subcomponent}:{self._url.port}"
+        headers = encode_headers({"host": authority} | _create_proxy_headers(proxy))
+        transport = await self._open_transport(handshake, proxy)
+        try:
+            transport.write(b"CONNECT %b HTTP/1.1\r\n%b\r\n" % (authority.encode(), headers))
+            await handshake.end_event.wait()
+            if not 200 <= handshake.status < 300:
+                raise ConnectionError(f"the proxy replied to CONNECT with status={handshake.status or None}")
+            loop, host = asyncio.get_running_loop(), self._url.raw_host
+            tls_transport = await loop.start_tls(transport, protocol, self._tls_context, server_hostname=host)
+            assert tls_transport is not None
+            return tls_transport
+        except BaseException:
+            transport.abort()
+            raise
+
+
+class _TunnelHandshake(asyncio.Protocol):
+    """Reads the head of a proxy's reply to CONNECT. `status` stays 0 if there is none."""
+
+    def __init__(self) -> None:
+        self.status, self.end_event = 0, asyncio.Event()
+        self._parser = httptools.HttpResponseParser(self)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self.end_event.set()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.end_event.set()
+
+    def on_headers_complete(self) -> None:
+        self.status = self._parser.get_status_code()
+        self.end_event.set()
+
+
+def _create_proxy_headers(proxy: URL) -> dict[str, str]:
+    if proxy.user is None:
+        return {}
+    credentials = base64.b64encode(f"{proxy.user}:{proxy.password or ''}".encode()).decode()
+    return {"proxy-authorization": f"Basic {credentials}"}

@@ -1,0 +1,112 @@
+"""What an application provides to the server, and the state that the connections of one worker share."""
+
+import re
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple, Protocol
+
+import msgspec
+
+from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.http.server.messages import HttpError, RequestHead, encode_error_reply
+
+if TYPE_CHECKING:
+    from fedrouter.http.server.connection import HttpConnection
+
+_MAX_CACHED_HEAD_COUNT = 2048
+_MAX_CACHED_HEAD_SIZE = 2048
+_search_length = re.compile(rb"\r\n[Cc]ontent-[Ll]ength: ([0-9]{1,12})\r\n").search
+
+Handler = Callable[["HttpConnection", RequestHead, bytes], None]
+
+
+class Endpoint(NamedTuple):
+    """`handle` calls `write` with one reply, now or by the next `flush_replies`, or raises.
+
+    With `handle_buffer`, a large body is received directly into one buffer, which that handler gets instead.
+    """
+
+    handle: Handler
+    max_body_size: int = 0
+    handle_buffer: Callable[["HttpConnection", RequestHead, memoryview], None] | None = None
+
+
+def find_endpoint(endpoints_by_path: Mapping[bytes, tuple[bytes, Endpoint]], method: bytes, path: bytes) -> Endpoint:
+    """Each value of `endpoints_by_path` is the path's method and its endpoint."""
+    if path not in endpoints_by_path:
+        raise NotFoundError(f"unknown path, expected one of {b', '.join(endpoints_by_path).decode()}")
+    allowed_method, endpoint = endpoints_by_path[path]
+    if method != allowed_method:
+        header_line = b"Allow: %b\r\n" % allowed_method
+        raise HttpError(405, "method_not_allowed", f"expected {allowed_method.decode()}", header_line)
+    return endpoint
+
+
+class Application(Protocol):
+    def resolve_endpoint(self, head: RequestHead) -> Endpoint:
+        """Authenticate and route a request, or raise FedRouterError. The result may depend only on `head`,
+        and not on its Content-Length.
+        """
+
+    def flush_replies(self) -> None:
+        """Write every deferred reply now."""
+
+    def shed_requests(self, request_count: int) -> bytes:
+        """Under overload, return the replies that refuse a run of pipelined requests. Otherwise return nothing."""
+
+    def count_error(self, http_status: int) -> None: ...
+
+
+@dataclass(frozen=True)
+class HttpLimits:
+    """Limits per worker. The timeouts are totals, so a client that sends one byte at a time cannot extend them."""
+
+    max_head_size: int = 16 << 10
+    max_buffered_size: int = 512 << 20
+    max_connection_count: int = 16384
+    head_timeout_seconds: int = 10
+    request_timeout_seconds: int = 60
+    idle_timeout_seconds: int = 120
+
+
+class ServerState:
+    """What the connections of one worker share. `seconds` is a coarse clock that the server advances."""
+
+    def __init__(
+        self,
+        application: Application,
+        limits: HttpLimits,
+        encode_error: Callable[[FedRouterError], bytes] = encode_error_reply,
+    ) -> None:
+        self.application = application
+        self.limits = limits
+        self.encode_error = encode_error
+        self.connections: set[HttpConnection] = set()
+        # Head bytes -> handler, head, body size, endpoint.
+        self.cached_heads: dict[bytes, tuple[Handler, RequestHead, int, Endpoint]] = {}
+        self._heads_by_template: dict[tuple[bytes, bytes], tuple[RequestHead, Endpoint]] = {}
+        self.buffered_size = 0
+        self.seconds = 0
+        self.is_stopping = False
+
+    def find_similar_head(self, content: bytes) -> tuple[RequestHead, Endpoint] | None:
+        """Return the accepted head that differs from `content` only in its Content-Length, with the new length."""
+        match = _search_length(content)
+        if match is None or not (entry := self._heads_by_template.get(_remove_length(match))):
+            return None
+        return msgspec.structs.replace(entry[0], content_length=int(match[1])), entry[1]
+
+    def cache_head(self, content: bytes, head: RequestHead, endpoint: Endpoint) -> None:
+        """Cache an accepted head, unless it needs special treatment."""
+        is_plain = head.is_keep_alive and head.content_length >= 0 and not head.expects_continue
+        if is_plain and len(content) <= _MAX_CACHED_HEAD_SIZE and not self.is_stopping:
+            if len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT:
+                self.cached_heads.clear()
+                self._heads_by_template.clear()
+            self.cached_heads[content] = endpoint.handle, head, head.content_length, endpoint
+            if match := _search_length(content):
+                self._heads_by_template[_remove_length(match)] = head, endpoint
+
+
+def _remove_length(match: re.Match[bytes]) -> tuple[bytes, bytes]:
+    return match.string[: match.start(1)], match.string[match.end(1) :]

@@ -1,0 +1,1 @@
+"""Compilation, clustering, integer products and array types."""

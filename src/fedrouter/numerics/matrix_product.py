@@ -1,0 +1,38 @@
+"""The int8 product of quantized queries and a matrix, by the fastest method that is exact on this CPU."""
+
+from collections.abc import Callable
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT
+from fedrouter.numerics.product_session import ProductSession
+
+MatrixProduct = Callable[[NDArray[np.uint8]], NDArray[np.int32]]
+
+
+def create_matrix_product(matrix: NDArray[np.int8]) -> MatrixProduct:
+    """Return a function from queries [n, D] to their products [n, len(matrix)] with the rows of `matrix`."""
+    # Signed weights are fastest, but saturate on x86 without VNNI. Unsigned ones take a slower, wider kernel there.
+    for is_signed in (True, False):
+        if is_onnx_product_exact(is_signed):
+            return ProductSession(matrix, is_signed).multiply_rows
+    return create_numpy_product(matrix)
+
+
+@cache
+def is_onnx_product_exact(is_signed: bool) -> bool:
+    """Return False if the kernel saturates on this CPU, as one that adds two products in 16 bits does."""
+    matrix = np.repeat(np.array([[127], [-127]] * 32, np.int8), 256, axis=1)
+    queries = np.full((8, 256), 255, np.uint8)
+    multiply, expected = ProductSession(matrix, is_signed).multiply_rows, create_numpy_product(matrix)(queries)
+    # A single row takes another code path than a batch.
+    return all(np.array_equal(multiply(queries[:count]), expected[:count]) for count in (1, len(queries)))
+
+
+def create_numpy_product(matrix: NDArray[np.int8]) -> MatrixProduct:
+    # Float32 sums of integers are exact up to 2**24, in any order.
+    dtype = "float32" if matrix.shape[1] * 127 * 128 <= 2**24 else "float64"
+    weights = matrix.T.astype(dtype)
+    return lambda queries: ((queries.astype(dtype) - QUERY_ZERO_POINT) @ weights).astype(np.int32)

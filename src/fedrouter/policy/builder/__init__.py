@@ -1,0 +1,110 @@
+"""The coordinator's merge: from one round's summaries to a table."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import ModelSpec, compute_next_identifier, get_time_ms, parse_model_pool
+from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
+from fedrouter.formats.summary import Summary
+from fedrouter.formats.table import TableData, TableHeader
+from fedrouter.numerics.cores import count_usable_cores
+from fedrouter.policy.builder.assembly import assemble_arrays
+from fedrouter.policy.builder.carry_over import carry_over_regions
+from fedrouter.policy.builder.design import create_design
+from fedrouter.policy.builder.evidence import stack_summaries
+from fedrouter.policy.builder.regions import fit_regions
+from fedrouter.policy.builder.regression import CostRegression, QualityRegression, Regression
+from fedrouter.policy.builder.routed_rows import compute_routing_shifts
+from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.table.routing_table import RoutingTable
+
+_MAX_THREAD_COUNT = 16
+
+
+class BuildResult(NamedTuple):
+    """`flagged_firms` maps the ID of each firm whose data contradicts the others' to the reason."""
+
+    data: TableData
+    flagged_firms: dict[str, str]
+
+
+def build_table(
+    summaries: Iterable[Summary], models: Iterable[str | ModelSpec], previous: RoutingTable | None = None
+) -> RoutingTable:
+    """Merge one summary per firm into an unsigned table for `models`, with a version above that of `previous`."""
+    if not isinstance(previous, RoutingTable | None):
+        raise InvalidInputError(f"previous has type={type(previous).__name__}, expected a RoutingTable or None")
+    result = build_table_data(
+        summaries,
+        models,
+        previous.data if previous else None,
+        version=compute_next_identifier(previous.version if previous else 0, get_time_ms()),
+        parent_digest=compute_digest(previous.to_bytes()[:-SIGNATURE_SIZE]) if previous else "",
+    )
+    return RoutingTable(result.data)
+
+
+def build_table_data(
+    summaries: Iterable[Summary],
+    models: Iterable[str | ModelSpec],
+    previous: TableData | None,
+    *,
+    version: int,
+    parent_digest: str = "",
+    manifest_digest: str = "",
+    sample_weights: Mapping[str, int] | None = None,
+    settings: PolicySettings = DEFAULT_SETTINGS,
+) -> BuildResult:
+    """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
+
+    `previous` supplies the warm start and the regions to carry over; one from another embedding space is ignored.
+    `sample_weights` are the firms' registered weights, by firm ID.
+    """
+    pool: Sequence[ModelSpec] = parse_model_pool(models)
+    thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
+    with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
+        evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
+        if previous and previous.header.embedding_space != evidence.embedding_space:
+            previous = None
+        initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
+        regions = fit_regions(evidence, initial_centers, settings, executor)
+        design = create_design(evidence, regions, settings, executor)
+        shifts = compute_routing_shifts(design)
+        quality, cost = QualityRegression(design, shifts, settings), CostRegression(design, shifts, settings)
+        list(executor.map(Regression.fit, (quality, cost)))
+        arrays = assemble_arrays(evidence, regions, quality, cost, executor)
+        if previous:
+            arrays = carry_over_regions(
+                arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
+            )
+    header = TableHeader(
+        version=version,
+        models=tuple(pool),
+        embedding_space=evidence.embedding_space,
+        parent_digest=parent_digest,
+        manifest_digest=manifest_digest,
+        firm_count=len(evidence.firm_ids),
+    )
+    return BuildResult(TableData(header, arrays), _describe_flags(evidence.firm_ids, pool, quality, cost))
+
+
+def _describe_flags(
+    firm_ids: Sequence[str], models: Sequence[ModelSpec], quality: QualityRegression, cost: CostRegression
+) -> dict[str, str]:
+    flags = {}
+    for firm_id, is_inverted, errors in zip(firm_ids, quality.is_inverted, cost.cost_errors, strict=True):
+        reasons = []
+        if is_inverted:
+            reasons.append("quality scores fall where the other firms' rise (inverted scale?); reversed")
+        if errors.any():
+            names = ", ".join(models[index].name for index in np.flatnonzero(errors).tolist())
+            ratio = np.exp(errors[np.abs(errors).argmax()])
+            reasons.append(f"costs of {names} are about {ratio:.3g} times the other firms' (wrong unit?); rescaled")
+        if reasons:
+            flags[firm_id] = ". Also, ".join(reasons)
+    return flags

@@ -1,0 +1,218 @@
+"""Carrying over the previous table's regions that lost evidence because firms were absent.
+
+Summaries are cumulative, so the previous estimates already contain most of this round's evidence. Averaging the
+two would count it twice: each estimate is taken whole from one table or the other.
+"""
+
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
+from fedrouter.numerics.clustering import run_on_chunks
+from fedrouter.policy.builder.assembly import quantize_regions
+from fedrouter.policy.builder.design import MIN_COST
+from fedrouter.policy.builder.effects import sum_cells
+from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, compute_merge_distances, count_firms
+from fedrouter.policy.builder.regression import Regression
+from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.derivation import select_models
+from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
+
+_CELL_ARRAYS = ("quality_scores", "quality_margins", "costs", "sample_counts", "firm_counts")
+_RETAINED_SHARE = 0.9
+# The share if no fewer firms took part. Smaller losses then come from centroids that moved to a neighboring region.
+_FULL_ROUND_RETAINED_SHARE = 0.5
+# In units of the merge distance.
+_REPLACEMENT_DISTANCE = 3.0
+# Differences between two estimates from the same evidence stay below these, plus sampling noise.
+_QUALITY_TOLERANCE, _LOG_COST_TOLERANCE = 0.05, 0.2
+_STANDARD_ERROR_COUNT = 4.0
+
+
+def carry_over_regions(
+    current: TableArrays,
+    previous_table: TableData,
+    models: Sequence[ModelSpec],
+    evidence: Evidence,
+    metric: Metric,
+    regressions: tuple[Regression, Regression],
+    settings: PolicySettings,
+    executor: Executor,
+) -> TableArrays:
+    """Return `current` with each weakened region of `previous_table` added, in place of the regions that match it.
+
+    `regressions` are this round's fits of quality and of cost.
+    """
+    previous = select_models(previous_table, models)
+    is_carried = previous.region_ages < settings.max_region_age
+    labels = _assign_centroids(previous, evidence.centroids, executor)
+    # Absent small firms take few samples with them. If many are absent and little is new, every region is weakened.
+    has_lost_firms = len(evidence.firm_ids) < _RETAINED_SHARE * previous_table.header.firm_count
+    if not has_lost_firms or _RETAINED_SHARE * current.sample_counts[-1].sum() > previous.sample_counts[-1].sum():
+        # The firms that were absent from an already carried region are not in the previous firm count.
+        may_lack_firms = (len(evidence.firm_ids) < previous_table.header.firm_count) | (previous.region_ages > 0)
+        min_shares = np.where(may_lack_firms, _RETAINED_SHARE, _FULL_ROUND_RETAINED_SHARE)
+        is_carried &= _find_weakened_regions(previous, evidence, labels, min_shares)
+    if not is_carried.any():
+        return current
+    is_contradicted, is_model_changed = _find_contradictions(previous, evidence, labels, regressions, executor)
+    is_carried &= ~is_contradicted
+    if not is_carried.any():
+        return current
+
+    old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
+    distances = 2 - 2 * metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
+    distances /= compute_merge_distances(old_centers, settings)[:, None]
+    nearest = distances.argmin(axis=1)
+    renewed = _estimate_at_centers(current, old_centers, nearest)
+    # A region of this round is dropped if the previous region nearest to it is carried and covers the same queries.
+    is_replaced = is_carried[distances.argmin(axis=0)] & (distances.min(axis=0) < _REPLACEMENT_DISTANCE)
+    carried, kept = np.flatnonzero(is_carried), np.flatnonzero(~is_replaced)
+    # A model that has changed or has gained evidence, such as a new one, gets this round's estimates everywhere.
+    is_model_renewed = is_model_changed | (_RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1])
+    is_renewed = is_model_renewed | (
+        (previous.quality_margins[carried] >= NO_EVIDENCE_MARGIN) & (current.sample_counts[-1] > 0)
+    )
+
+    def join_rows(values: NDArray[Any], carried_values: NDArray[Any]) -> NDArray[Any]:
+        return np.concatenate([values[kept], carried_values.astype(values.dtype), values[len(new_centers) :]])
+
+    arrays = {
+        name: join_rows(
+            getattr(current, name), np.where(is_renewed, renewed[name][carried], getattr(previous, name)[carried])
+        )
+        for name in _CELL_ARRAYS
+    }
+    old_groups, first_indices, groups = np.unique(
+        previous.slope_groups[carried], return_index=True, return_inverse=True
+    )
+    # Least squares expresses the previous features in this round's.
+    projection = previous.feature_vectors @ np.linalg.pinv(current.feature_vectors.astype(np.float32))
+    for name in ("quality_slopes", "cost_slopes"):
+        values = getattr(current, name)
+        old_slopes = np.einsum("of,gom->gfm", projection, getattr(previous, name)[old_groups])
+        new_slopes = values[current.slope_groups[nearest[carried[first_indices]]]]
+        arrays[name] = np.concatenate([values, np.where(is_model_renewed, new_slopes, old_slopes).astype(np.float32)])
+    # A renewed model's curvatures belong to this round's directions, so it has none in a carried region.
+    old_curvatures = np.where(is_model_renewed, 0, previous.quality_curvatures[old_groups])
+    old_directions = projection.T @ previous.curvature_directions[old_groups]
+    arrays["quality_curvatures"] = _join_groups(current.quality_curvatures, old_curvatures)
+    arrays["curvature_directions"] = _join_groups(current.curvature_directions, old_directions)
+    centers, weights = (
+        join_rows(new_centers, old_centers[carried]),
+        join_rows(current.region_weights, previous.region_weights[carried]),
+    )
+    region_vectors, min_region_scores = quantize_regions(centers, metric)
+    return replace(
+        current,
+        **arrays,
+        region_vectors=region_vectors,
+        min_region_scores=min_region_scores,
+        feature_means=join_rows(current.feature_means, old_centers[carried] @ current.feature_vectors.T),
+        slope_groups=join_rows(current.slope_groups, len(current.quality_slopes) + groups),
+        region_centers=centers.astype(np.float16),
+        region_weights=weights / weights.sum(),
+        region_ages=join_rows(current.region_ages, previous.region_ages[carried] + 1),
+    )
+
+
+def _join_groups(values: NDArray[np.float32], old_values: NDArray[Any]) -> NDArray[np.float32]:
+    """Concatenate two arrays of slope groups. Zeros pad the one with fewer curvatures."""
+    joined = np.zeros((len(values) + len(old_values), *np.maximum(values.shape, old_values.shape)[1:]), np.float32)
+    joined[: len(values), : values.shape[1], : values.shape[2]] = values
+    joined[len(values) :, : old_values.shape[1], : old_values.shape[2]] = old_values
+    return joined
+
+
+def _assign_centroids(previous: TableArrays, centroids: NDArray[np.float32], executor: Executor) -> NDArray[np.intp]:
+    """Return each centroid's region in `previous`, or the region count if it is unfamiliar."""
+    vectors, labels = previous.region_vectors.T.astype(np.float32), np.empty(len(centroids), np.intp)
+
+    def assign_chunk(rows: slice) -> None:
+        scores = centroids[rows] @ vectors
+        regions = scores.argmax(axis=1)
+        is_unfamiliar = scores[np.arange(len(regions)), regions] < previous.min_region_scores[regions]
+        labels[rows] = np.where(is_unfamiliar, len(previous.region_ages), regions)
+
+    run_on_chunks(assign_chunk, len(centroids), executor)
+    return labels
+
+
+def _find_weakened_regions(
+    previous: TableArrays, evidence: Evidence, centroid_labels: NDArray[np.intp], min_shares: NDArray[np.float64]
+) -> NDArray[np.bool_]:
+    """Return whether this round has less than `min_shares` [K] of the samples or firms of each previous region."""
+    region_count, labels = len(previous.region_ages), centroid_labels[evidence.cell_centroids]
+    sample_counts = np.bincount(labels, evidence.cell_counts, region_count + 1)
+    firm_models = evidence.firms[evidence.cell_centroids] * evidence.model_count + evidence.cell_models
+    firm_counts = count_firms(labels, firm_models, region_count + 1)
+    is_weakened = sample_counts[:-1] < min_shares * previous.sample_counts[:-1].sum(axis=1)
+    is_weakened |= firm_counts[:-1] < min_shares * previous.firm_counts[:-1].sum(axis=1)
+    return np.asarray(is_weakened)
+
+
+def _estimate_at_centers(
+    arrays: TableArrays, centers: NDArray[np.float32], regions: NDArray[np.intp]
+) -> dict[str, NDArray[Any]]:
+    """Return the rows of `arrays` for `regions`, moved along their slopes to `centers`."""
+    rows = {name: getattr(arrays, name)[regions] for name in _CELL_ARRAYS}
+    offsets, groups = (
+        centers @ arrays.feature_vectors.T - arrays.feature_means[regions],
+        arrays.slope_groups[regions],
+    )
+    rows["quality_scores"] += np.einsum("kf,kfm->km", offsets, arrays.quality_slopes[groups])
+    rows["costs"] *= apply_cost_link(np.clip(np.einsum("kf,kfm->km", offsets, arrays.cost_slopes[groups]), -3, 3))
+    return rows
+
+
+def _find_contradictions(
+    previous: TableArrays,
+    evidence: Evidence,
+    centroid_labels: NDArray[np.intp],
+    regressions: tuple[Regression, Regression],
+    executor: Executor,
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return the previous regions [K] and the models [M] whose estimates this round's evidence contradicts.
+
+    Each cell, less its firm's effects, is compared with the previous estimate at its own centroid. Comparing regions
+    would not do: this round's have other borders, so their estimates cover other queries.
+    """
+    design, shape = regressions[0].design, previous.sample_counts.shape
+    predictions = np.empty((2, len(centroid_labels), design.model_count), np.float32)
+
+    def predict_chunk(rows: slice) -> None:
+        estimates = _estimate_at_centers(previous, evidence.centroids[rows], centroid_labels[rows])
+        predictions[:, rows] = estimates["quality_scores"], np.log(np.maximum(estimates["costs"], MIN_COST))
+
+    run_on_chunks(predict_chunk, len(centroid_labels), executor)
+    region_models = centroid_labels[design.centroids] * design.model_count + design.models
+    # One or two firms cannot overrule more firms: their own effects are confounded with the region's.
+    firm_counts = count_firms(region_models, design.firms, previous.sample_counts.size).reshape(shape)
+    is_compared = (previous.firm_counts > 0) & (firm_counts >= np.minimum(previous.firm_counts, MIN_REGION_FIRM_COUNT))
+    is_compared[-1] = False  # The row of unfamiliar centroids.
+    qualities = apply_quality_link(previous.quality_scores)
+    scales = qualities * (1 - qualities) / _QUALITY_TOLERANCE, np.full(shape, 1 / _LOG_COST_TOLERANCE)
+    is_cell_changed, is_model_changed = np.zeros(shape, bool), np.zeros(design.model_count, bool)
+    for regression, predicted, scale in zip(regressions, predictions, scales, strict=True):
+        weights = regression.regions.cell_weights * is_compared.ravel()[region_models]
+        precisions = sum_cells(region_models, weights, *shape) + 1e-12
+        differences = regression.regions.values + regression.slopes.values - predicted[design.centroids, design.models]
+        fitted, observed = (
+            scale * sum_cells(region_models, weights * values, *shape) / precisions
+            for values in (differences, differences + regression.compute_residuals()[0])
+        )
+        # The fit alone differs where it pools other queries, and the observations alone where they are outliers.
+        changes = np.clip(observed, np.minimum(fitted, 0), np.maximum(fitted, 0))
+        errors = scale / np.sqrt(precisions)
+        is_cell_changed |= np.abs(changes) > 2 + _STANDARD_ERROR_COUNT * errors
+        shares = precisions / precisions.sum(axis=0)
+        model_errors = np.sqrt(((shares * errors) ** 2).sum(axis=0))
+        is_model_changed |= np.abs((shares * changes).sum(axis=0)) > 1 + _STANDARD_ERROR_COUNT * model_errors
+    return np.asarray(is_cell_changed[:-1].any(axis=1)), is_model_changed

@@ -1,0 +1,1 @@
+"""`RoutingTable`, the decision kernels and their reference, packing and the blend."""

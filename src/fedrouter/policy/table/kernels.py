@@ -1,0 +1,175 @@
+"""The records of the compiled decision function, and its last step: choosing the model within a query's region.
+
+The steps before are `quantization`, then `region_search` or `region_products`. `reference` specifies the result.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel
+from fedrouter.policy.table.packing import SLOPES_PER_PASS, PackedTable
+from fedrouter.policy.table.reference import MAX_CURVATURE_POSITION, MAX_LINK_SCORE
+
+STATUS_OK = 0
+STATUS_NOT_FINITE = 1
+STATUS_ZERO_VECTOR = 2
+STATUS_NO_ELIGIBLE_MODEL = 3
+FLAG_UNFAMILIAR = 1
+FLAG_EXPLORED = 2
+# The chosen model and up to three fallbacks, padded with NO_MODEL.
+RANKING_LENGTH = 4
+NO_MODEL = 255
+
+# Bit i of `allowed_mask` allows model i. `explore` is 0 or 1. The struct format is "<dddQQ".
+PARAMETER_DTYPE = np.dtype(
+    [("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("allowed_mask", "<u8"), ("explore", "<u8")]
+)
+# Byte i of `ranking`, from the least significant, is the model of rank i. The struct format is "<BBHIff".
+DECISION_DTYPE = np.dtype(
+    [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<u4"), ("quality", "<f4"), ("cost", "<f4")]
+)
+
+_EMPTY_RANKING = 0xFFFFFFFF
+# The link functions run over this many queries at once, which hides the latency of square roots and divisions.
+_CHUNK_ROW_COUNT = 16
+
+
+def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, Array, int, Array], None]:
+    """Return the kernel for one table. It holds the GIL, so threads can share its scratch arrays."""
+    scratch = allocate_arrays(
+        (np.float32, (_CHUNK_ROW_COUNT, table.scores.shape[1])), (np.float64, (table.costs_and_margins.shape[2],))
+    )
+    arrays = table.feature_means, table.slope_groups, table.scores, table.slopes, table.costs_and_margins
+    return functools.partial(load_model_choice(), *arrays, model_count, *scratch)
+
+
+@compile_inline
+def _apply_cost_link(score: Any) -> Any:
+    reduced = min(np.abs(score), np.float32(MAX_LINK_SCORE)) * np.float32(0.0625)
+    magnitude = reduced + np.sqrt(np.float32(1) + reduced * reduced)
+    for _ in range(4):
+        magnitude = magnitude * magnitude
+    return np.float32(1) / magnitude if score < 0 else magnitude
+
+
+@compile_inline
+def _add_terms(weights: tuple[Any, Any, Any, Any], slopes: Array, scores: Array) -> None:
+    """Add SLOPES_PER_PASS terms to each score, in the reference's order."""
+    for index in range(len(scores)):
+        total = scores[index] + weights[0] * slopes[0, index] + weights[1] * slopes[1, index]
+        scores[index] = total + weights[2] * slopes[2, index] + weights[3] * slopes[3, index]
+
+
+@compile_inline
+def _square_position(position: Any) -> Any:
+    clipped = min(np.abs(position), np.float32(MAX_CURVATURE_POSITION))
+    return clipped * clipped - np.float32(1)
+
+
+@compile_inline
+def _compute_scores(features: Array, means: Array, slopes: Array, model_count: int, scores: Array) -> None:
+    for step in range(len(slopes)):
+        if SLOPES_PER_PASS * step < len(features):
+            x, mean = features[SLOPES_PER_PASS * step :], means[SLOPES_PER_PASS * step :]
+            weights = x[0] - mean[0], x[1] - mean[1], x[2] - mean[2], x[3] - mean[3]
+        else:
+            y = scores[2 * model_count :]
+            weights = _square_position(y[0]), _square_position(y[1]), _square_position(y[2]), _square_position(y[3])
+        _add_terms(weights, slopes[step], scores)
+
+
+@compile_inline
+def _compute_outcome(factors: Array, costs: Array, model_count: int, model: int) -> tuple[Any, Any]:
+    """Return quality and cost. `factors` holds the cost link of each score."""
+    quality = np.float32(1) / (np.float32(1) + factors[model])
+    return quality, costs[model] * factors[np.uint64(model_count) + np.uint64(model)]
+
+
+@compile_inline
+def _rank_models(
+    factors: Array, values: Array, model_count: int, entry: Any, mask: Any, max_margin: float, margin_sign: float,
+    bounds: Array,
+) -> int:  # fmt: skip
+    """Rank the eligible models with a margin below `max_margin` by `utility + margin_sign * margin`."""
+    cost_weight, min_quality, max_cost = entry.cost_weight, entry.min_quality, entry.max_cost
+    max_margin = NO_EVIDENCE_MARGIN if min_quality > 0 else max_margin
+    for model in range(len(bounds)):
+        quality, cost = _compute_outcome(factors, values[0], model_count, model)
+        margin = np.float64(values[1, model])
+        is_eligible = ((mask >> model) & 1 != 0) & (margin < max_margin) & (quality >= min_quality) & (cost <= max_cost)
+        bounds[model] = quality - cost_weight * cost + margin_sign * margin if is_eligible else -np.inf
+    # An insertion into the four highest bounds, with no branch to mispredict. A shift of 32 changes nothing.
+    first = second = third = fourth = -np.inf
+    ranking = _EMPTY_RANKING
+    for model in range(model_count):
+        bound = bounds[model]
+        shift = 8 * (np.int64(bound <= first) + (bound <= second) + (bound <= third) + (bound <= fourth))
+        ranking = (ranking + ((255 * (ranking >> shift) + model) << shift)) & _EMPTY_RANKING
+        fourth, third = max(fourth, min(third, bound)), max(third, min(second, bound))
+        second, first = max(second, min(first, bound)), max(first, bound)
+    return ranking
+
+
+@compile_inline
+def _choose_model(factors: Array, values: Array, model_count: int, entry: Any, bounds: Array, decision: Any) -> None:
+    mask, max_margin = np.int64(entry.allowed_mask), NO_EVIDENCE_MARGIN
+    ranking = _rank_models(factors, values, model_count, entry, mask, max_margin, -1.0, bounds)
+    if ranking == _EMPTY_RANKING:
+        # Models without evidence are candidates only if no other is eligible.
+        max_margin = np.inf
+        ranking = _rank_models(factors, values, model_count, entry, mask, max_margin, -1.0, bounds)
+    if entry.explore:
+        explored_model = _rank_models(factors, values, model_count, entry, mask, np.inf, 1.0, bounds) & 255
+        if explored_model != ranking & 255:
+            mask &= ~(1 << explored_model)
+            fallbacks = _rank_models(factors, values, model_count, entry, mask, max_margin, -1.0, bounds)
+            ranking = fallbacks << 8 | explored_model
+            decision.flags |= FLAG_EXPLORED
+    decision.ranking = ranking
+    if ranking == _EMPTY_RANKING:
+        decision.status = STATUS_NO_ELIGIBLE_MODEL
+    else:
+        decision.quality, decision.cost = _compute_outcome(factors, values[0], model_count, ranking & 255)
+
+
+@define_kernel(
+    *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3), int),
+    *((np.float32, 2), (np.float64, 1), (np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1)),
+)
+def load_model_choice(
+    feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array, model_count: int,
+    factors: Array, bounds: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
+) -> None:  # fmt: skip
+    """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them."""
+    if len(parameters) != 1 and len(parameters) < row_count:
+        raise ValueError("parameters has neither 1 nor row_count rows")
+    for start in range(0, row_count, _CHUNK_ROW_COUNT):
+        chunk_size = min(_CHUNK_ROW_COUNT, row_count - start)
+        # A prefetch of the regions' rows: in this short loop their cache misses overlap. The sum is overwritten below.
+        for index in range(chunk_size):
+            region = decisions[np.uint64(start + index)].region
+            total = scores[region, 0] + scores[region, -1] + costs_and_margins[region, 0, 0]
+            total += costs_and_margins[region, 1, 0] + np.float32(slope_groups[region])
+            factors[index, 0] = total + feature_means[region, 0] if feature_means.shape[1] else total
+        for index in range(chunk_size):
+            row = np.uint64(start + index)
+            region = np.uint64(len(scores) - 1 if decisions[row].flags else decisions[row].region)
+            for column in range(factors.shape[1]):
+                factors[index, column] = scores[region, column]
+            group_slopes = slopes[np.uint64(slope_groups[region])]
+            _compute_scores(features[row], feature_means[region], group_slopes, model_count, factors[index])
+        for index in range(chunk_size):
+            for column in range(factors.shape[1]):
+                factors[index, column] = _apply_cost_link(factors[index, column])
+        for index in range(chunk_size):
+            decision = decisions[np.uint64(start + index)]
+            decision.ranking = decision.quality = decision.cost = 0
+            if decision.status == STATUS_OK:
+                entry = parameters[np.uint64(min(start + index, len(parameters) - 1))]
+                values = costs_and_margins[np.uint64(len(scores) - 1 if decision.flags else decision.region)]
+                _choose_model(factors[index], values, model_count, entry, bounds, decision)

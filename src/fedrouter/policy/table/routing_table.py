@@ -1,0 +1,308 @@
+"""`RoutingTable`: a table with its decision function."""
+
+import functools
+import math
+from collections.abc import Callable, Collection, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedrouter.errors import (
+    FedRouterError,
+    InvalidInputError,
+    InvalidTableError,
+    NoEligibleModelError,
+    convert_os_errors,
+)
+from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
+from fedrouter.formats.table import TableData, TableHeader, decode_table
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
+from fedrouter.policy.decision import BatchDecision as BatchDecision
+from fedrouter.policy.decision import Decision as Decision
+from fedrouter.policy.decision import check_parameters as check_parameters
+from fedrouter.policy.table import kernels
+from fedrouter.policy.table.packing import PackedTable, pack_table
+from fedrouter.policy.table.prepared import Buffer, PreparedTable, decode_prepared_table, encode_prepared_table
+from fedrouter.policy.table.quantization import load_quantization
+from fedrouter.policy.table.region_products import bind_region_products, has_fast_product
+from fedrouter.policy.table.region_search import bind_region_search
+
+ALL_MODELS_MASK = 2**64 - 1
+# Below this count, the call into ONNX Runtime costs more than it saves.
+_MIN_PRODUCT_ROW_COUNT = 64
+# The queries and products of one chunk stay in the L2 cache between the kernels.
+_CHUNK_ROW_COUNT = 256
+# Without 8-bit dot products, a batch is multiplied in full if pruning leaves this share of regions for its first rows.
+_MAX_CANDIDATE_SHARE = 1 / 3
+_SAMPLE_ROW_COUNT = 16
+
+Kernel = Callable[..., Any]
+
+
+class DecisionBuffers(NamedTuple):
+    """The outputs of the kernels. Routing `queries - QUERY_ZERO_POINT` gives the same decisions again."""
+
+    queries: NDArray[np.uint8]
+    inverse_norms: NDArray[np.float64]
+    features: NDArray[np.float32]
+    decisions: NDArray[Any]  # DECISION_DTYPE
+
+
+def create_status_error(status: int, subject: str = "embedding") -> FedRouterError:
+    """Return the exception for a kernel status other than STATUS_OK."""
+    if status == kernels.STATUS_NO_ELIGIBLE_MODEL:
+        return NoEligibleModelError(f"no model satisfies allowed_models, min_quality and max_cost for {subject}")
+    cause = "is the zero vector" if status == kernels.STATUS_ZERO_VECTOR else "contains NaN or infinity"
+    return InvalidInputError(f"{subject} {cause}", "invalid_embedding")
+
+
+@functools.lru_cache(1024)
+def create_parameters(
+    cost_weight: float, min_quality: float, max_cost: float, mask: int, explore: bool
+) -> NDArray[Any]:
+    """Return one read-only PARAMETER_DTYPE record."""
+    parameters = np.array([(cost_weight, min_quality, max_cost, mask, explore)], kernels.PARAMETER_DTYPE)
+    parameters.flags.writeable = False
+    return parameters
+
+
+class RoutingTable:
+    """An immutable table. Its methods are thread-safe."""
+
+    # Each is set on first use. In Python 3.11, `cached_property` holds a lock that a forked child could inherit.
+    _data: TableData | None = None
+    _packed: PackedTable | None = None
+    _kernels: tuple[Kernel, Kernel, Kernel] | None = None
+    _multiply_regions: Kernel | None = None
+    _prepared: PreparedTable | None = None
+
+    def __init__(self, data: TableData, content: bytes | None = None) -> None:
+        """`content` is the encoding that `data` was read from; keeping it preserves the signature on `save`."""
+        self._data, self._content = data, content
+        self._set_header(data.header, len(data.arrays.region_vectors))
+
+    def __repr__(self) -> str:
+        return f"RoutingTable(version={self.version}, region_count={self.region_count}, models={self.models})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return RoutingTable.from_bytes, (self.to_bytes(),)
+
+    @classmethod
+    def from_bytes(cls, content: bytes, public_key: str | None = None) -> "RoutingTable":
+        return cls(decode_table(content, public_key)[0], content)
+
+    @classmethod
+    def from_prepared(cls, buffer: Buffer) -> "RoutingTable":
+        """Return a table that routes directly from the result of `to_prepared_bytes`, such as a mapped file."""
+        table, prepared = cls.__new__(cls), decode_prepared_table(buffer)
+        table._prepared, table._packed, table._content = prepared, prepared.packed, None
+        table._set_header(prepared.header, len(prepared.packed.min_region_scores))
+        return table
+
+    @property
+    def data(self) -> TableData:
+        self._data = self._data or decode_table(self.to_bytes())[0]
+        return self._data
+
+    def to_bytes(self) -> bytes:
+        return self._prepared.read_content() if self._prepared else self._content or self.data.to_bytes()
+
+    def to_prepared_bytes(self) -> bytes:
+        return encode_prepared_table(self.header, self._pack_table(), self.to_bytes())
+
+    @convert_os_errors()
+    def save(self, path: PathLike) -> None:
+        write_file_atomically(path, self.to_bytes(), mode=0o644)
+
+    def route(
+        self,
+        embedding: ArrayLike,
+        cost_weight: float = DEFAULT_COST_WEIGHT,
+        *,
+        allowed_models: Collection[str] | None = None,
+        min_quality: float | None = None,
+        max_cost: float | None = None,
+        explore: bool = False,
+    ) -> Decision:
+        """Choose the model with the highest lower bound on `quality - cost_weight * cost`.
+
+        With `explore`, choose the eligible model with the highest upper bound instead.
+        """
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
+        try:
+            buffers = self._idle_buffers.pop()
+        except IndexError:
+            buffers = self.allocate_buffers(1)
+        try:
+            self.decide_into(embeddings, create_parameters(*fields), 1, buffers)
+            return self.create_decision(buffers.decisions)
+        finally:
+            self._idle_buffers.append(buffers)
+
+    def route_batch(
+        self,
+        embeddings: ArrayLike,
+        cost_weight: float = DEFAULT_COST_WEIGHT,
+        *,
+        allowed_models: Collection[str] | None = None,
+        min_quality: float | None = None,
+        max_cost: float | None = None,
+    ) -> BatchDecision:
+        """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch."""
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        _, decisions = self.decide(self.convert_embeddings(embeddings, axis_count=2), create_parameters(*fields))
+        return self.create_batch_decision(decisions)
+
+    def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Return quantized queries (uint8) and DECISION_DTYPE records. `parameters` has 1 record or one per row."""
+        embeddings, parameters = np.ascontiguousarray(embeddings, np.float32), np.ascontiguousarray(parameters)
+        row_count = len(embeddings)
+        buffers = self.allocate_buffers(row_count)
+        if row_count < _MIN_PRODUCT_ROW_COUNT:
+            self.decide_into(embeddings, parameters, row_count, buffers)
+            return buffers.queries, buffers.decisions
+        first_row, is_pruned = 0, False
+        if not has_fast_product():
+            first_row = _SAMPLE_ROW_COUNT
+            candidate_count = self.decide_into(embeddings, parameters, first_row, buffers)
+            is_pruned = candidate_count < _MAX_CANDIDATE_SHARE * first_row * self.region_count
+        find_regions = None if is_pruned else self._multiply_regions or self._bind_product()
+        for start in range(first_row, row_count, _CHUNK_ROW_COUNT):
+            self.decide_into(
+                embeddings[start:], parameters if len(parameters) == 1 else parameters[start:],
+                min(_CHUNK_ROW_COUNT, row_count - start), [array[start:] for array in buffers], find_regions,
+            )  # fmt: skip
+        return buffers.queries, buffers.decisions
+
+    def allocate_buffers(self, row_count: int) -> DecisionBuffers:
+        return DecisionBuffers(
+            np.empty((row_count, self.embedding_space.dimension), np.uint8),
+            np.empty(row_count, np.float64),
+            np.empty((row_count, self._pack_table().feature_means.shape[1]), np.float32),
+            np.empty(row_count, kernels.DECISION_DTYPE),
+        )
+
+    def decide_into(
+        self, embeddings: NDArray[np.float32], parameters: NDArray[Any], row_count: int,
+        buffers: Sequence[NDArray[Any]], find_regions: Kernel | None = None,
+    ) -> int:  # fmt: skip
+        """Fill the first `row_count` rows of DecisionBuffers, and return the number of regions multiplied.
+
+        The caller guarantees dtypes, axis counts and C order.
+        """
+        quantize_queries, search_regions, choose_models = self._kernels or self._bind_kernels()
+        queries, inverse_norms, features, decisions = buffers
+        quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
+        candidate_count: int = (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
+        choose_models(features, parameters, row_count, decisions)
+        return candidate_count
+
+    def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
+        """Return the bit mask of `allowed_models`. Names outside the pool, such as retired models, are ignored."""
+        if allowed_models is None:
+            return ALL_MODELS_MASK
+        if isinstance(allowed_models, str):
+            raise InvalidInputError("allowed_models is a string, expected a list of model names")
+        return sum({self._masks_by_model.get(name, 0) for name in allowed_models})
+
+    def get_ranked_models(self, ranking: int) -> list[str]:
+        """Return the names in a decision's `ranking`: the chosen model, then its fallbacks."""
+        indices = ranking.to_bytes(kernels.RANKING_LENGTH, "little")
+        return [self.models[index] for index in indices if index != kernels.NO_MODEL]
+
+    def create_decision(self, decisions: NDArray[Any], decision_id: str | None = None) -> Decision:
+        """Convert the first DECISION_DTYPE record, or raise its error."""
+        status, flags, region, ranking, quality, cost = decisions.item(0)
+        if status:
+            raise create_status_error(status)
+        models = self.get_ranked_models(ranking)
+        return Decision(
+            models.pop(0), models, self.version, region, quality, cost, decision_id,
+            flags & kernels.FLAG_UNFAMILIAR != 0, flags & kernels.FLAG_EXPLORED != 0, self.blend_digest,
+        )  # fmt: skip
+
+    def create_batch_decision(self, decisions: NDArray[Any]) -> BatchDecision:
+        """Convert DECISION_DTYPE records, or raise the error of the first failed one."""
+        if np.count_nonzero(decisions["status"]):
+            row_index = int(np.flatnonzero(decisions["status"])[0])
+            raise create_status_error(decisions["status"][row_index], f"embeddings[{row_index}]")
+        return BatchDecision(
+            self._model_array.take(decisions["ranking"].astype(np.uint8)).tolist(),
+            self.version,
+            self.blend_digest,
+            unfamiliar_indices=(decisions["flags"] & kernels.FLAG_UNFAMILIAR).nonzero()[0].tolist(),
+            exploration_indices=(decisions["flags"] & kernels.FLAG_EXPLORED).nonzero()[0].tolist(),
+        )
+
+    def convert_embeddings(self, values: ArrayLike, axis_count: int) -> NDArray[np.float32]:
+        """Return `values` as a C-contiguous float32 array with `axis_count` axes, the last of the table's dimension."""
+        try:
+            array = np.ascontiguousarray(values, np.float32)
+        except (TypeError, ValueError, OverflowError):
+            # The original message would quote the offending value.
+            raise InvalidInputError("embedding is not a rectangular array of numbers", "invalid_embedding") from None
+        dimension = self.embedding_space.dimension
+        if axis_count == 2 and array.shape == (0,):
+            return array.reshape(0, dimension)
+        if array.ndim != axis_count or array.shape[-1] != dimension:
+            raise InvalidInputError(
+                f"embedding has shape={array.shape}, expected ndim={axis_count} and dimension={dimension}",
+                "invalid_embedding",
+            )
+        return array
+
+    def parse_parameters(
+        self,
+        cost_weight: float,
+        min_quality: float | None,
+        max_cost: float | None,
+        allowed_models: Collection[str] | None,
+        explore: bool,
+    ) -> tuple[float, float, float, int, bool]:
+        """Validate a request's parameters and return the fields of PARAMETER_DTYPE."""
+        try:
+            limits = float(cost_weight), float(min_quality or 0), math.inf if max_cost is None else float(max_cost)
+            allowed_mask = self.get_allowed_mask(allowed_models)
+        except (TypeError, ValueError, OverflowError):
+            raise InvalidInputError(
+                "cost_weight, min_quality and max_cost must be numbers, and allowed_models a list of names"
+            ) from None
+        check_parameters(*limits)
+        return *limits, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
+
+    def _set_header(self, header: TableHeader, region_count: int) -> None:
+        self.header, self.version, self.region_count = header, header.version, region_count
+        self.models = tuple(model.name for model in header.models)
+        self.embedding_space = header.embedding_space
+        self.blend_digest = header.blend_digest or None
+        self._model_array = np.array(self.models, object)
+        self._idle_buffers: list[DecisionBuffers] = []  # For single queries; one per concurrent call.
+        self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
+
+    def _pack_table(self) -> PackedTable:
+        self._packed = self._packed or pack_table(self.data)
+        return self._packed
+
+    def _bind_kernels(self) -> tuple[Kernel, Kernel, Kernel]:
+        packed = self._pack_table()
+        self._kernels = (
+            load_quantization(),
+            bind_region_search(packed),
+            kernels.bind_model_choice(packed, len(self.models)),
+        )
+        return self._kernels
+
+    def _bind_product(self) -> Kernel:
+        self._multiply_regions = bind_region_products(self._pack_table(), self.embedding_space.dimension)
+        return self._multiply_regions
+
+
+def load_table(path: PathLike, public_key: str | None = None) -> RoutingTable:
+    """Read a table file. With `public_key`, also verify its signature."""
+    try:
+        content = parse_path("path", path).read_bytes()
+    except OSError as error:
+        raise InvalidTableError(f"cannot read table file: {error}") from error
+    return RoutingTable.from_bytes(content, public_key)

@@ -1,0 +1,1 @@
+"""Turns feedback on decisions into an evaluation log."""

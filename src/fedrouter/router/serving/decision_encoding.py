@@ -1,0 +1,175 @@
+"""Encodes the HTTP replies to single queries in one compiled call. See journal/routing-http.md.
+
+A reply's body is the JSON of a `Decision`. Everything that is not a number of the decision is a *fragment*, which
+msgspec encodes once per table.
+"""
+
+import functools
+import math
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from fedrouter.http.server.messages import get_json_head
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import compile_inline, define_kernel
+from fedrouter.policy.table.kernels import (
+    DECISION_DTYPE,
+    FLAG_EXPLORED,
+    FLAG_UNFAMILIAR,
+    NO_MODEL,
+    RANKING_LENGTH,
+    STATUS_OK,
+)
+from fedrouter.policy.table.routing_table import RoutingTable
+
+# Indices of fragments. Four endings follow _FIRST_ENDING, one per combination of the flags. Each model has
+# three: as the choice, as the first fallback and as a later one.
+_HEAD_END, _REGION_KEY, _QUALITY_KEY, _COST_KEY, _ID_KEY, _FIRST_ENDING = range(6)
+_FLAG_MASK = FLAG_UNFAMILIAR | FLAG_EXPLORED
+_FIRST_MODEL = _FIRST_ENDING + _FLAG_MASK + 1
+_MAX_NUMBERS_SIZE = 128
+_ZERO, _POINT, _MINUS, _EXPONENT = b"0.-e"
+_POWERS_OF_TEN = 10 ** np.arange(19, dtype=np.int64)
+_SIGNIFICANT_DIGIT_COUNT = 17
+_MIN_BINARY_EXPONENT = -148
+
+
+def _compute_scale(binary_exponent: int) -> tuple[int, int, int]:
+    """Return `high`, `low` and `exponent`, so that 2**(binary_exponent - 24) = (high + low / 10**9) * 10**exponent."""
+    exponent = math.floor((binary_exponent - 24) * math.log10(2) - math.log10(5e10))
+    scale = 2 ** (binary_exponent + 200) * 10 ** (109 - exponent) // (2**224 * 10**100)
+    return scale // 10**9, scale % 10**9, exponent
+
+
+_SCALES = np.array([_compute_scale(exponent) for exponent in range(_MIN_BINARY_EXPONENT, 129)], np.int64)
+
+
+@compile_inline
+def _count_digits(value: int) -> int:
+    digit_count = 1
+    while digit_count < len(_POWERS_OF_TEN) and value >= _POWERS_OF_TEN[digit_count]:
+        digit_count += 1
+    return digit_count
+
+
+@compile_inline
+def _write_digits(output: Array, position: int, value: int, digit_count: int) -> int:
+    """Write `value` with leading zeros. Like the other `_write` functions, return the position after the text."""
+    rest = np.uint64(value)
+    for index in range(digit_count):
+        output[np.uint64(position + digit_count - 1 - index)] = np.uint64(_ZERO) + rest % np.uint64(10)
+        rest //= np.uint64(10)
+    return position + digit_count
+
+
+@compile_inline
+def _write_float(output: Array, position: int, value: Any) -> int:
+    """Write a finite float32 that is not negative, so that a JSON parser returns exactly `float(value)`.
+
+    The product below has a relative error under 3e-18, and rounding to 17 digits adds at most 5e-17. Half of the
+    distance to the next float64 is at least 5.5e-17.
+    """
+    fraction, binary_exponent = math.frexp(np.float64(value))
+    mantissa, scale = np.int64(fraction * 2**24), _SCALES[binary_exponent - _MIN_BINARY_EXPONENT]
+    digits, exponent = mantissa * scale[0] + mantissa * scale[1] // 10**9, scale[2]
+    if digits >= 10 ** (_SIGNIFICANT_DIGIT_COUNT + 1):
+        digits, exponent = (digits + 50) // 100, exponent + 2
+    else:
+        digits, exponent = (digits + 5) // 10, exponent + 1
+    while digits % 10 == 0 and exponent < -1:
+        digits, exponent = digits // 10, exponent + 1
+    digit_count = _count_digits(digits)
+    if -24 <= exponent < 0:
+        end = _write_digits(output, position + 1, digits, max(digit_count, 1 - exponent))
+        for index in range(position, end + exponent - 1):
+            output[index] = output[index + 1]
+        output[end + exponent - 1] = _POINT
+        return end
+    position = _write_digits(output, position, digits, digit_count)
+    output[position], output[position + 1] = _EXPONENT, _MINUS
+    return _write_digits(output, position + 1 + (exponent < 0), abs(exponent), 2)
+
+
+@compile_inline
+def _write_bytes(output: Array, position: int, source: Any, start: int, end: int) -> int:
+    for offset in range(end - start):
+        output[np.uint64(position + offset)] = source[np.uint64(start + offset)]
+    return position + end - start
+
+
+@compile_inline
+def _write_fragment(output: Array, position: int, fragments: bytes, offsets: Array, index: int) -> int:
+    return _write_bytes(output, position, fragments, offsets[index], offsets[index + 1])
+
+
+@compile_inline
+def _write_body(body: Array, decision: Any, sequence: int, fragments: bytes, offsets: Array) -> int:
+    position = 0
+    for rank in range(RANKING_LENGTH):
+        model = decision.ranking >> 8 * rank & 255
+        if model != NO_MODEL:
+            position = _write_fragment(body, position, fragments, offsets, _FIRST_MODEL + 3 * model + min(rank, 2))
+    position = _write_fragment(body, position, fragments, offsets, _REGION_KEY)
+    position = _write_digits(body, position, decision.region, _count_digits(decision.region))
+    for key in range(_QUALITY_KEY, _COST_KEY + 1):
+        position = _write_fragment(body, position, fragments, offsets, key)
+        position = _write_float(body, position, decision.quality if key == _QUALITY_KEY else decision.cost)
+    position = _write_fragment(body, position, fragments, offsets, _ID_KEY)
+    position = _write_digits(body, position, sequence, _count_digits(sequence))
+    return _write_fragment(body, position, fragments, offsets, _FIRST_ENDING + (decision.flags & _FLAG_MASK))
+
+
+@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.int64, 1), bytes, (DECISION_DTYPE, 1), int, int)
+def load_reply_writing(
+    fragments: bytes, offsets: Array, output: Array, ends: Array, head: bytes, decisions: Array, row_count: int,
+    sequence: int,
+) -> int:  # fmt: skip
+    """Write the replies one after another, and the end of each to `ends`. Return the number of failed decisions."""
+    body = output[len(output) - len(fragments) - _MAX_NUMBERS_SIZE :]
+    position = failure_count = 0
+    for row in range(row_count):
+        if decisions[row].status == STATUS_OK:
+            size = _write_body(body, decisions[row], sequence + row, fragments, offsets)
+            position = _write_bytes(output, position, head, 0, len(head))
+            position = _write_digits(output, position, size, _count_digits(size))
+            position = _write_fragment(output, position, fragments, offsets, _HEAD_END)
+            position = _write_bytes(output, position, body, 0, size)
+        else:
+            failure_count += 1
+        ends[row] = position
+    return failure_count
+
+
+class DecisionEncoder:
+    """Encodes up to `max_row_count` DECISION_DTYPE records at a time, for one table and one audit stream."""
+
+    def __init__(self, table: RoutingTable, stream_id: str, max_row_count: int) -> None:
+        encode = msgspec.json.encode
+        endings = [
+            b'","is_unfamiliar":%b,"is_exploration":%b,"blend_digest":%b}'
+            % (encode(flags & FLAG_UNFAMILIAR != 0), encode(flags & FLAG_EXPLORED != 0), encode(table.blend_digest))
+            for flags in range(_FLAG_MASK + 1)
+        ]
+        fragments = [
+            b"\r\n\r\n",
+            b'],"table_version":%d,"region":' % table.version,
+            b',"expected_quality":',
+            b',"expected_cost":',
+            b',"decision_id":"%b-' % stream_id.encode(),
+            *endings,
+        ]
+        for name in map(encode, table.models):
+            fragments += [b'{"model":%b,"fallback_models":[' % name, name, b"," + name]
+        offsets, ends = np.cumsum([0, *map(len, fragments)]), np.empty(max_row_count, np.int64)
+        # The space of one more reply holds each body until its size is known.
+        output = np.empty((max_row_count + 1) * (len(get_json_head()) + offsets[-1] + _MAX_NUMBERS_SIZE), np.uint8)
+        self._write_replies = functools.partial(load_reply_writing(), b"".join(fragments), offsets, output, ends)
+        self._output, self._ends = output.data, ends.data
+
+    def encode_replies(self, decisions: Array, row_count: int, first_sequence: int) -> tuple[bytes, list[int], int]:
+        """Return the replies, the end of each, and the number of failed decisions, whose replies are empty."""
+        failure_count = self._write_replies(get_json_head(), decisions, row_count, first_sequence)
+        ends = self._ends[:row_count].tolist()
+        return self._output[: ends[-1]].tobytes(), ends, failure_count
