@@ -45,6 +45,41 @@ def test_pandas_exports_give_the_same_rows(tmp_path, name, monkeypatch):
     assert set(rows.client_hashes) == {hash_identifier("client", "acme")}
 
 
+@pytest.mark.parametrize("name", WRITERS)
+def test_token_counts_and_decisions_are_read_with_their_missing_values(tmp_path, name):
+    frame = create_frame(3).assign(
+        input_tokens=[120, None, 0],
+        completion_tokens=[30, None, 7],
+        table_version=[1799380800123, None, 1],
+        is_exploration=[True, None, False],
+        expected_quality=[0.75, None, 0.5],
+        expected_cost=[0.004, None, 0.0],
+    )
+    WRITERS[name](frame, tmp_path / name)
+    rows, problems = read_log(tmp_path / name, "cost_factor = 0.01\nscore_range = [0, 2]")
+    assert problems == {}
+    assert (rows.input_tokens.tolist(), rows.output_tokens.tolist()) == ([120, -1, -1], [30, -1, 7])
+    assert rows.table_versions.tolist() == [1799380800123, -1, 1]
+    assert rows.is_exploration.tolist() == [True, False, False]
+    np.testing.assert_array_equal(
+        [rows.expected_quality, rows.expected_cost], [[0.75, np.nan, 0.5], [0.004, np.nan, 0]]
+    )
+
+
+def test_files_of_a_directory_may_differ_in_their_optional_columns(tmp_path):
+    create_frame(2).to_parquet(tmp_path / "1.parquet")
+    create_frame(2).assign(input_tokens=9, table_version=None).to_parquet(tmp_path / "2.parquet")
+    first, second = open_log(tmp_path).read_batches(MODELS, EmbeddingSpace(dimension=8))
+    assert (first.input_tokens, first.table_versions) == (None, None)
+    assert (second.input_tokens.tolist(), second.table_versions.tolist()) == ([9, 9], [-1, -1])
+
+
+def test_invalid_token_counts_and_decisions_are_reported(tmp_path):
+    cells = [("input_tokens", -3), ("output_tokens", 1.5), ("table_version", "v1"), ("is_exploration", 2)]
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW | {name: value} for name, value in cells])
+    assert read_log(path, "max_invalid_rows = 4")[1] == {"invalid_token_count": 2, "invalid_decision": 2}
+
+
 def test_csv_row_numbers_match_a_spreadsheet(tmp_path, monkeypatch):
     monkeypatch.setattr(csv_reader, "BLOCK_SIZE", 200)
     lines = ["Model quality export\n", "\n", HEADER, *[f'{VECTOR},a,1,0.1,"two\nlines"\n'] * 30, "\n", ",,,,\n"]

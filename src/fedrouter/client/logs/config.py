@@ -16,7 +16,22 @@ from fedrouter.formats.settings_files import load_settings_file
 MAX_COST_USD = 1000.0
 
 Role = Literal[
-    "embedding", "model", "quality", "cost", "query_id", "timestamp", "query", "client", "matter", "embedding_space"
+    "embedding",
+    "model",
+    "quality",
+    "cost",
+    "query_id",
+    "timestamp",
+    "query",
+    "client",
+    "matter",
+    "embedding_space",
+    "input_tokens",
+    "output_tokens",
+    "table_version",
+    "is_exploration",
+    "expected_quality",
+    "expected_cost",
 ]
 
 

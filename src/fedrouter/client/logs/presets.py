@@ -27,6 +27,8 @@ class Preset:
 _STANDARD_COLUMNS: dict[str, tuple[str, ...]] = {role: (role,) for role in get_args(Role)} | {
     "client": ("client", "client_id"),
     "matter": ("matter", "matter_id"),
+    "input_tokens": ("input_tokens", "prompt_tokens"),
+    "output_tokens": ("output_tokens", "completion_tokens"),
 }
 
 PRESETS = {

@@ -41,6 +41,8 @@ class Problem(enum.IntEnum):
     QUALITY_OUT_OF_RANGE = enum.auto()
     INVALID_COST = enum.auto()
     INVALID_TIMESTAMP = enum.auto()
+    INVALID_TOKEN_COUNT = enum.auto()
+    INVALID_DECISION = enum.auto()
     INVALID_EMBEDDING = enum.auto()
     ELIDED_EMBEDDING = enum.auto()
     WRONG_DIMENSION = enum.auto()
@@ -69,6 +71,11 @@ DESCRIPTIONS = {
     Problem.QUALITY_OUT_OF_RANGE: "quality is outside score_range, 0 to 1 by default; set it in the log config",
     Problem.INVALID_COST: "cost is negative, above 1000 USD, or not an unambiguous number in USD",
     Problem.INVALID_TIMESTAMP: "timestamp is not an unambiguous date; set timestamp_format in the log config",
+    Problem.INVALID_TOKEN_COUNT: "input_tokens or output_tokens is not an integer from 0 to 1,000,000,000",
+    Problem.INVALID_DECISION: (
+        "table_version is not a nonnegative integer, is_exploration is not a Boolean, "
+        "or expected_quality or expected_cost is not a number"
+    ),
     Problem.INVALID_EMBEDDING: "embedding is neither a list of numbers nor base64 of float32 values",
     Problem.ELIDED_EMBEDDING: "embedding contains '...': NumPy omitted values when writing it; export lists instead",
     Problem.WRONG_DIMENSION: "embedding has another dimension than the embedding space",

@@ -17,6 +17,7 @@ from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
+from fedrouter.client.logs.optional_columns import convert_optional_columns
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.report import Problem, describe_invalid_row, mark_rows
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
@@ -141,6 +142,7 @@ class RowConverter:
         if "timestamp" in batch.cells:
             timestamps = scalars.parse_timestamps(batch.cells["timestamp"], self.config.timestamp_format)
             mark_rows(problems, timestamps == scalars.INVALID_TIMESTAMP, Problem.INVALID_TIMESTAMP)
+        optional_fields = convert_optional_columns(batch, problems)
         self._check_space_names(batch, problems)
         deferred = None
         if batch.read_embeddings:
@@ -157,7 +159,18 @@ class RowConverter:
             batch.row_numbers,
             batch.unreadable_rows,
             set(batch.cells),
-            LogBatch(embeddings, model_indices, quality, cost, query_ids, timestamps, clients, matters, deferred),
+            LogBatch(
+                embeddings,
+                model_indices,
+                quality,
+                cost,
+                query_ids,
+                timestamps,
+                clients,
+                matters,
+                deferred,
+                **optional_fields,
+            ),
             problems,
             texts,
             unknown_model_counts,

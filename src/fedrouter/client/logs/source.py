@@ -30,7 +30,7 @@ from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMEN
 from fedrouter.formats.files import PathLike
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 2
+_READER_VERSION = 3
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
