@@ -8,6 +8,7 @@ import typer
 from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_tables
 from fedrouter.cli.admin_context import create_admin_client, print_reply
 from fedrouter.cli.output import JsonOption
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS
 
@@ -41,10 +42,15 @@ def change_settings(
     min_centroid_size: Annotated[int | None, typer.Option(help="Distinct queries per centroid, 20 or more.")] = None,
     min_cell_size: Annotated[int | None, typer.Option(help="Distinct queries per model sum, 5 or more.")] = None,
     retained_rounds: Annotated[int | None, typer.Option(help="Finished rounds whose uploads are kept.")] = None,
+    rubric_file: Annotated[Path | None, typer.Option(help="UTF-8 text that tells graders how to score.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the privacy floors or the upload retention."""
-    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds)
+    """Change the privacy floors, the upload retention or the grading rubric."""
+    try:
+        rubric = None if rubric_file is None else rubric_file.read_text("utf-8-sig").strip()
+    except UnicodeError as error:
+        raise InvalidInputError(f"rubric_file={str(rubric_file)!r} is not UTF-8 text: {error}") from error
+    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds, rubric)
     print_reply(create_admin_client(context).call(CHANGE_SETTINGS, change), as_json)
 
 

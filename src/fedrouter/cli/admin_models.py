@@ -13,10 +13,19 @@ from fedrouter.formats.federation import ModelSpec
 
 app = typer.Typer(help="Change the model pool. Each change publishes a new table version.", no_args_is_help=True)
 
+InputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million input tokens.")]
+OutputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million output tokens.")]
+
 
 def _describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
     return [
-        {"name": model.name, "context_tokens": model.context_tokens, "price_factor": model.price_factor}
+        {
+            "name": model.name,
+            "context_tokens": model.context_tokens,
+            "price_factor": model.price_factor,
+            "input_price": model.current_input_price,
+            "output_price": model.current_output_price,
+        }
         for model in models
     ]
 
@@ -36,10 +45,13 @@ def add_model(
     context: typer.Context,
     name: str,
     context_tokens: Annotated[int | None, typer.Option(min=1, help="Size of the model's context window.")] = None,
+    input_price: InputPriceOption = None,
+    output_price: OutputPriceOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Add a model. It gets traffic only through opt-in exploration until a round brings evidence."""
-    _print_change(create_admin_client(context).add_model(name, context_tokens), as_json)
+    """Add a model. It gets traffic only through exploration until a round brings evidence."""
+    client = create_admin_client(context)
+    _print_change(client.add_model(name, context_tokens, input_price=input_price, output_price=output_price), as_json)
 
 
 @app.command("retire")
@@ -63,12 +75,20 @@ def set_context_size(
 def set_price(
     context: typer.Context,
     name: str,
-    factor: Annotated[float, typer.Option(min=1e-6, max=1e6, help="New price divided by the price at registration.")],
+    input_price: InputPriceOption = None,
+    output_price: OutputPriceOption = None,
+    factor: Annotated[
+        float | None, typer.Option(min=1e-6, max=1e6, help="New price divided by the price at registration.")
+    ] = None,
     since: Annotated[
         datetime | None, typer.Option(help="When the provider changed the price, in UTC. Default: now.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Change a model's price at once, without new evaluations."""
+    if (factor is None) == (input_price is None and output_price is None):
+        raise typer.BadParameter("give either --factor, or --input-price and --output-price")
     time_ms = None if since is None else int(1000 * since.replace(tzinfo=UTC).timestamp())
-    _print_change(create_admin_client(context).set_model_price(name, factor, time_ms), as_json)
+    client = create_admin_client(context)
+    change = client.set_model_price(name, factor, time_ms, input_price=input_price, output_price=output_price)
+    _print_change(change, as_json)

@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.formats.federation import parse_model_list
 
 app = typer.Typer(help="Start and stop local processes, or one node of a replicated store.", no_args_is_help=True)
 
@@ -25,7 +26,10 @@ class StoreRole(enum.StrEnum):
 @app.command("up")
 def start_local_cluster(
     directory: DirectoryOption,
-    models: Annotated[str | None, typer.Option(help="Comma-separated model names. Required the first time.")] = None,
+    models: Annotated[
+        str | None,
+        typer.Option(help="Comma-separated: NAME, or NAME=INPUT/OUTPUT in USD per million tokens. Required at first."),
+    ] = None,
     routers: Annotated[int | None, typer.Option(min=0, help="Routing nodes.", show_default="1")] = None,
     workers: Annotated[int | None, typer.Option(min=1, help="Workers per routing node.", show_default="1")] = None,
     coordinators: Annotated[
@@ -46,7 +50,7 @@ def start_local_cluster(
 
     cluster = start_cluster(
         directory,
-        None if models is None else [name.strip() for name in models.split(",") if name.strip()],
+        None if models is None else parse_model_list(models),
         router_count=routers,
         worker_count=workers,
         coordinator_count=coordinators,

@@ -7,7 +7,12 @@ import typer
 
 from fedrouter.cli.output import JsonOption, print_result
 from fedrouter.coordinator import backup, settings
-from fedrouter.formats.federation import DEFAULT_DIMENSION, DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
+from fedrouter.formats.federation import (
+    DEFAULT_DIMENSION,
+    DEFAULT_EMBEDDING_SPACE_NAME,
+    EmbeddingSpace,
+    parse_model_list,
+)
 from fedrouter.logging_setup import configure_logging
 
 DEFAULT_PORT = 8600
@@ -24,7 +29,7 @@ DatabaseUrlOption = Annotated[
 @app.command("init")
 def initialize_coordinator(
     directory: DirectoryOption,
-    models: Annotated[str, typer.Option(help="Comma-separated model names.")],
+    models: Annotated[str, typer.Option(help="Comma-separated: NAME, or NAME=INPUT/OUTPUT in USD per million tokens.")],
     url: Annotated[
         list[str] | None, typer.Option(help="URL at which members reach a coordinator. Repeat it for several.")
     ] = None,
@@ -37,7 +42,7 @@ def initialize_coordinator(
     """Create a federation: its store, signing key and admin credential."""
     credentials = settings.initialize_coordinator(
         directory,
-        [name.strip() for name in models.split(",")],
+        parse_model_list(models),
         url or [f"http://127.0.0.1:{DEFAULT_PORT}"],
         database_url=database_url,
         embedding_space=EmbeddingSpace(embedding_space, dimension),

@@ -43,6 +43,7 @@ from fedrouter.formats.federation import (
     DEFAULT_DIMENSION,
     DEFAULT_EMBEDDING_SPACE_NAME,
     EmbeddingSpace,
+    ModelSpec,
     parse_model_pool,
 )
 from fedrouter.formats.files import PathLike, create_private_directory, lock_directory
@@ -55,7 +56,7 @@ _STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (("router", "coordinator"), (
 
 def start_cluster(
     directory: PathLike,
-    models: Sequence[str] | None = None,
+    models: Sequence[str | ModelSpec] | None = None,
     *,
     router_count: int | None = None,
     worker_count: int | None = None,
@@ -72,7 +73,7 @@ def start_cluster(
     `worker_count` and `router_arguments` may change while no routing node runs.
     """
     arguments = {
-        "models": None if models is None else tuple(model.name for model in parse_model_pool(models)),
+        "models": None if models is None else tuple(map(_format_model, parse_model_pool(models))),
         "router_count": router_count,
         "worker_count": worker_count,
         "coordinator_count": coordinator_count,
@@ -113,6 +114,13 @@ def stop_cluster(directory: PathLike) -> list[str]:
     load_cluster_info(directory)
     with lock_directory(Path(directory)):
         return _stop_processes(load_cluster_info(directory))
+
+
+def _format_model(model: ModelSpec) -> str:
+    """Return the model's entry in `coordinator init --models`."""
+    if model.input_price is None and model.output_price is None:
+        return model.name
+    return f"{model.name}={model.input_price}/{model.output_price}"
 
 
 def _create_settings(directory: Path, given_settings: dict[str, Any]) -> ClusterSettings:
@@ -161,6 +169,8 @@ def _spawn_missing_processes(cluster: ClusterInfo, infos: Sequence[ProcessInfo])
         else:
             for port in info.ports:
                 reserve_port(port, Path(cluster.directory))
+            # The recorded interpreter may belong to the environment of an earlier release.
+            info.argv[0] = FEDROUTER_COMMAND[0]
             leaders[info.name] = spawn_process(info)
         cluster.save()
     return leaders

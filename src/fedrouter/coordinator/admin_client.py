@@ -91,14 +91,29 @@ class AdminClient:
     def list_models(self) -> tuple[ModelSpec, ...]:
         return self.get_status().models
 
-    def add_model(self, name: str, context_tokens: int | None = None) -> api.PoolChange:
-        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens))
+    def add_model(
+        self,
+        name: str,
+        context_tokens: int | None = None,
+        *,
+        input_price: float | None = None,
+        output_price: float | None = None,
+    ) -> api.PoolChange:
+        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens, input_price, output_price))
 
     def retire_model(self, name: str) -> api.PoolChange:
         return self.call(api.RETIRE_MODEL, api.ModelSelector(name))
 
-    def set_model_price(self, name: str, factor: float, effective_time_ms: int | None = None) -> api.PoolChange:
-        return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms))
+    def set_model_price(
+        self,
+        name: str,
+        factor: float | None = None,
+        effective_time_ms: int | None = None,
+        *,
+        input_price: float | None = None,
+        output_price: float | None = None,
+    ) -> api.PoolChange:
+        return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms, input_price, output_price))
 
     def set_model_context(self, name: str, context_tokens: int) -> api.PoolChange:
         return self.call(api.SET_CONTEXT_SIZE, api.NewContextSize(name, context_tokens))

@@ -6,6 +6,7 @@ from typing import Annotated, Generic, Literal, TypeVar
 import msgspec
 
 from fedrouter.formats.federation import (
+    DEFAULT_RUBRIC,
     MIN_CELL_SIZE,
     MIN_CENTROID_SIZE,
     Digest,
@@ -14,6 +15,7 @@ from fedrouter.formats.federation import (
     ModelSpec,
     Name,
     NonNegativeInteger,
+    TokenPrice,
 )
 
 RequestT = TypeVar("RequestT")
@@ -30,8 +32,8 @@ RoundState = Literal["open", "sealed", "published", "refused"]
 MemberRole = Literal["firm", "node"]
 
 
-class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A request without parameters."""
+class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A request without parameters. Defaults are omitted, so that an older coordinator sees no unused field."""
 
 
 class NewMember(Request, frozen=True):
@@ -63,6 +65,8 @@ class ModelSelector(Request, frozen=True):
 
 class NewModel(ModelSelector, frozen=True):
     context_tokens: TokenCount | None = None
+    input_price: TokenPrice | None = None
+    output_price: TokenPrice | None = None
 
 
 class NewContextSize(ModelSelector, frozen=True):
@@ -70,10 +74,12 @@ class NewContextSize(ModelSelector, frozen=True):
 
 
 class NewPrice(ModelSelector, frozen=True):
-    """`factor` is relative to the price at registration. `effective_time_ms` defaults to now."""
+    """Gives list prices, or a `factor` on the price at registration. `effective_time_ms` defaults to now."""
 
-    factor: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]
+    factor: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)] | None = None
     effective_time_ms: NonNegativeInteger | None = None
+    input_price: TokenPrice | None = None
+    output_price: TokenPrice | None = None
 
 
 class NewRound(Request, frozen=True):
@@ -113,6 +119,7 @@ class SettingsChange(Request, frozen=True):
     min_centroid_size: Annotated[int, msgspec.Meta(ge=MIN_CENTROID_SIZE, le=10**6)] | None = None
     min_cell_size: Annotated[int, msgspec.Meta(ge=MIN_CELL_SIZE, le=10**6)] | None = None
     retained_round_count: Annotated[int, msgspec.Meta(ge=0, le=10**6)] | None = None
+    rubric: Annotated[str, msgspec.Meta(min_length=1, max_length=8000)] | None = None
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -245,6 +252,7 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     firm_count: int
     latest_round: RoundOverview | None
     latest_table: TableRecord | None
+    rubric: str = DEFAULT_RUBRIC
 
 
 class Recovery(msgspec.Struct, frozen=True):

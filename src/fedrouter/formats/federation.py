@@ -16,6 +16,15 @@ MAX_MODEL_COUNT = 64
 MAX_DIMENSION = 4096
 DEFAULT_DIMENSION = 256
 DEFAULT_EMBEDDING_SPACE_NAME = "default"
+DEFAULT_RUBRIC = """\
+Grade the answer as an experienced professional who must rely on it. Judge correctness first, then completeness, then
+whether it follows the request's instructions. Do not reward length or confidence.
+1.0: correct and complete; usable as it is.
+0.75: correct, with small omissions; usable after light editing.
+0.5: partly correct, or misses an important point; needs substantial rework.
+0.25: mostly wrong or unhelpful, with little that can be used.
+0.0: wrong, off topic, an unjustified refusal, or rests on an invented fact or citation.
+"""
 
 # Model names travel in HTTP headers and comma-separated lists, so they are printable ASCII without a comma.
 ModelName = Annotated[str, msgspec.Meta(pattern=r"^[\x21-\x2b\x2d-\x7e]{1,128}\Z")]
@@ -45,11 +54,16 @@ class EmbeddingSpace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
 
-class PriceChange(msgspec.Struct, frozen=True):
-    """From `effective_time_ms` on, a model costs `factor` times its price at registration."""
+class PriceChange(msgspec.Struct, frozen=True, omit_defaults=True):
+    """From `effective_time_ms` on, a typical request costs `factor` times its price at registration.
+
+    The new list prices are given if they did not both change by `factor`.
+    """
 
     effective_time_ms: NonNegativeInteger
     factor: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]
+    input_price: TokenPrice | None = None
+    output_price: TokenPrice | None = None
 
 
 class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -69,6 +83,38 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def price_factor(self) -> float:
         return self.price_changes[-1].factor if self.price_changes else 1.0
+
+    @property
+    def current_input_price(self) -> float | None:
+        return self.get_list_prices(*self.price_changes[-1:])[0]
+
+    @property
+    def current_output_price(self) -> float | None:
+        return self.get_list_prices(*self.price_changes[-1:])[1]
+
+    def get_list_prices(self, change: PriceChange | None = None) -> tuple[float | None, float | None]:
+        """Return the input and output prices under `change`, or else at registration."""
+        if change is None:
+            return self.input_price, self.output_price
+        if change.input_price is not None:
+            return change.input_price, change.output_price
+        return (
+            self.input_price and self.input_price * change.factor,
+            self.output_price and self.output_price * change.factor,
+        )
+
+
+def parse_model_list(text: str) -> tuple[ModelSpec, ...]:
+    """Parse comma-separated entries, each `NAME` or `NAME=INPUT_PRICE/OUTPUT_PRICE`."""
+    models = []
+    for entry in filter(None, map(str.strip, text.split(","))):
+        name, separator, prices = entry.rpartition("=")
+        try:
+            input_price, output_price = map(float, prices.split("/")) if separator else (None, None)
+        except ValueError as error:
+            raise InvalidInputError(f"model={entry!r}, expected NAME or NAME=INPUT_PRICE/OUTPUT_PRICE") from error
+        models.append(ModelSpec(name.strip() if separator else entry, None, (), input_price, output_price))
+    return parse_model_pool(models)
 
 
 def parse_model_pool(models: Iterable[str | ModelSpec]) -> tuple[ModelSpec, ...]:

@@ -3,6 +3,7 @@
 import msgspec
 
 from fedrouter.formats.federation import (
+    DEFAULT_RUBRIC,
     MIN_CELL_SIZE,
     MIN_CENTROID_SIZE,
     Digest,
@@ -37,6 +38,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reply to `GET /v1/federation`. `ledger_sequence` and `latest_receipt` are those of the calling firm.
 
     `is_ledger_restored` means that `ledger_sequence` comes from a restored store, and may be too low.
+    `summary_format_version` is the highest that every coordinator accepts. `rubric` tells graders how to score.
     """
 
     embedding_space: EmbeddingSpace
@@ -49,6 +51,8 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     ledger_digest: str = ""
     is_ledger_restored: bool = False
     latest_receipt: Receipt | None = None
+    summary_format_version: int = 1
+    rubric: str = DEFAULT_RUBRIC
 
 
 class LedgerAdvance(msgspec.Struct, frozen=True):

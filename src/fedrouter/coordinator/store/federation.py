@@ -94,7 +94,7 @@ def set_schedule(transaction: Transaction, request: ScheduleChange) -> Federatio
 
 @procedure("exclusive")
 def change_settings(transaction: Transaction, request: SettingsChange) -> FederationReport:
-    """Change the privacy floors or the upload retention."""
+    """Change the privacy floors, the upload retention or the grading rubric."""
     latest = find_round(transaction)
     if (request.min_centroid_size or request.min_cell_size) and latest is not None and latest.state == "open":
         raise ConflictError(f"floors cannot change while round_id={latest.round_id} is open", "round_unfinished")

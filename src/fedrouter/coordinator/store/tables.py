@@ -3,10 +3,11 @@
 import msgspec
 from sqlalchemy import insert, select
 
+from fedrouter.coordinator.prices import change_price
 from fedrouter.coordinator.store.rounds import refuse_unfinished_round
 from fedrouter.coordinator.store.schema import routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
-from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError
+from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.admin_messages import (
     ModelSelector,
     NewContextSize,
@@ -17,7 +18,7 @@ from fedrouter.formats.admin_messages import (
     TableRecord,
     TableSelector,
 )
-from fedrouter.formats.federation import ModelSpec, PriceChange, parse_model_pool
+from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.derivation import derive_table_data
@@ -105,6 +106,9 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     retired = {model.name: model for model in state.retired_models}
     model = retired.pop(request.name, ModelSpec(request.name))
     model = msgspec.structs.replace(model, context_tokens=request.context_tokens or model.context_tokens)
+    if (request.input_price, request.output_price) != (None, None):
+        price = NewPrice(model.name, input_price=request.input_price, output_price=request.output_price)
+        model = change_price(model, price, transaction.now_ms)
     transaction.update_state(models=parse_model_pool((*state.models, model)), retired_models=tuple(retired.values()))
     return _publish_pool_change(transaction, f"add {request.name}")
 
@@ -122,15 +126,10 @@ def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
-    """Change a model's price and publish. Changes recorded for the same or a later time are replaced."""
-    old_model, now_ms = _require_model(transaction, request.name), transaction.now_ms
-    time_ms = now_ms if request.effective_time_ms is None else request.effective_time_ms
-    if time_ms > now_ms:
-        raise InvalidInputError(f"effective_time_ms={time_ms} is in the future, but a price applies at once")
-    earlier_changes = [change for change in old_model.price_changes if change.effective_time_ms < time_ms]
-    changes = (*earlier_changes, PriceChange(time_ms, request.factor))
-    _replace_model(transaction, msgspec.structs.replace(old_model, price_changes=changes))
-    return _publish_pool_change(transaction, f"set-price {request.name} {request.factor:g}")
+    """Change a model's price and publish."""
+    model = change_price(_require_model(transaction, request.name), request, transaction.now_ms)
+    _replace_model(transaction, model)
+    return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -14,6 +14,7 @@ from fedrouter.coordinator.store.database import Database, LockMode
 from fedrouter.errors import FedRouterError, RetryLaterError, create_remote_error
 from fedrouter.formats.admin_messages import Schedule
 from fedrouter.formats.federation import (
+    DEFAULT_RUBRIC,
     MIN_CELL_SIZE,
     MIN_CENTROID_SIZE,
     EmbeddingSpace,
@@ -64,6 +65,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     identifier_floor: int = 0
     recovered_identifier: int = 0
     removal_round_id: int = 0
+    rubric: str = DEFAULT_RUBRIC
 
     def check_alarm(self) -> None:
         if self.restore_alarm is not None:

@@ -112,6 +112,8 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         # Earlier releases also set the column at enrolment.
         is_ledger_restored=member.is_ledger_restored and state.recovered_identifier > 0,
         latest_receipt=None if upload is None else _create_receipt(upload).sign(transaction.private_key),
+        summary_format_version=2,
+        rubric=state.rubric,
     )
 
 

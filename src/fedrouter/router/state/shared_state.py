@@ -16,6 +16,7 @@ from fedrouter.router.state.version_floor import open_floors
 ACTIVE_VERSION = 0  # The version that every process must serve, or 0 while the node may not answer.
 LAST_CONTACT_MS = 1
 SYNC_FAILURE_COUNT = 2
+REFUSED_MS = 3  # When a coordinator last refused the token, or sent something that the node had to refuse.
 _SIZE = 64
 
 
