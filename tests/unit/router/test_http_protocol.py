@@ -11,8 +11,8 @@ from hypothesis import strategies as st
 from fedrouter.errors import AuthenticationError
 from fedrouter.http.server import bodies
 from fedrouter.http.server.application import Endpoint, HttpLimits, ServerState
-from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import encode_reply
+from fedrouter.http.server.protocol import HttpProtocol
 
 
 class EchoApplication:
@@ -20,11 +20,14 @@ class EchoApplication:
 
     def __init__(self):
         self.deferred_replies = []
+        self.ordered_replies = []
         self.is_overloaded = False
 
     def resolve_endpoint(self, head):
         if head.path == b"/private":
             raise AuthenticationError("no token")
+        if head.path == b"/ordered":
+            return Endpoint(self.defer_request, 1000, is_ordered=True)
         return Endpoint(self.handle_request, 1000, self.handle_request if head.path == b"/buffer" else None)
 
     def handle_request(self, connection, head, body):
@@ -34,6 +37,16 @@ class EchoApplication:
             self.deferred_replies.append((connection, body))
         else:
             connection.send_reply(encode_reply(200, bytes(body)))
+
+    def defer_request(self, connection, head, body):
+        connection.defer_reply()
+        self.ordered_replies.append((connection, body))
+
+    def finish_replies(self):
+        while self.ordered_replies:
+            connection, body = self.ordered_replies.pop(0)
+            connection.finish_reply(encode_reply(200, body))
+        self.flush_replies()
 
     def flush_replies(self):
         while self.deferred_replies:
@@ -53,7 +66,7 @@ class Client:
     def __init__(self, state=None):
         self.state = state or ServerState(EchoApplication(), HttpLimits())
         self.output, self.is_closed, self.is_reading, self.unread_size = b"", False, True, 0
-        self.connection = self.protocol = HttpConnection(self.state)
+        self.connection = self.protocol = HttpProtocol(self.state)
         self.max_output_size = None
         self.connection.connection_made(self)
 
@@ -124,7 +137,7 @@ def encode_request(body, path=b"/deferred", headers=b"", is_chunked=False):
 
 
 BODIES = st.lists(st.sampled_from([b"\r\n", b"\r\n\r\n", b"0", b"x", encode_request(b"smuggled")]), max_size=4)
-PATHS = st.sampled_from([b"/deferred", b"/now", b"/buffer"])
+PATHS = st.sampled_from([b"/deferred", b"/now", b"/buffer", b"/ordered"])
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -143,6 +156,7 @@ def test_pipelined_replies_are_in_order_at_any_read_boundaries(requests, offsets
     stream = b"".join(encode_request(body, path, is_chunked=is_chunked) for body, path, is_chunked in requests)
     offsets = [0, *sorted(offsets), len(stream)]
     client = Client().send(*(stream[start:end] for start, end in itertools.pairwise(offsets)))
+    client.state.application.finish_replies()
     assert client.get_replies() == [(200, body) for body, _, _ in requests]
     assert client.state.buffered_size == 0
 
@@ -224,8 +238,47 @@ def test_absolute_target_empty_header_and_trailer_are_accepted():
     assert Client().send(b"\r\n" + request[:-2] + b"Host: b\r\n\r\n").get_replies() == [(200, b"body")]
 
 
-def test_offer_to_upgrade_is_ignored():
-    request = encode_request(b"body", headers=b"Connection: Upgrade\r\nUpgrade: h2c\r\n")
+def test_request_that_is_not_pipelined_is_never_shed():
+    first, request = Client(), encode_request(b"body")
+    first.send(request).state.application.is_overloaded = True
+    assert Client(first.state).send(request[:9], request[9:], request).get_statuses() == [200, 200]
+
+
+def test_pipelined_requests_of_an_ordered_endpoint_overlap_and_others_wait():
+    client, request = Client(), encode_request(b"a", b"/ordered")
+    client.send(request * 2, request + encode_request(b"b", b"/now") + request)
+    assert (len(client.state.application.ordered_replies), client.output, client.is_reading) == (3, b"", False)
+    client.state.application.finish_replies()
+    assert (b"".join(body for _, body in client.get_replies()), client.is_reading) == (b"aaaba", True)
+
+
+def test_deferred_reply_is_sent_after_the_client_shuts_down_its_output():
+    client = Client().send(encode_request(b"a", b"/ordered"))
+    assert client.connection.eof_received()
+    client.state.application.finish_replies()
+    assert (client.get_replies(), client.is_closed) == ([(200, b"a")], True)
+
+
+def test_long_pipeline_yields_to_other_connections():
+    async def count_replies():
+        client, request = Client(), encode_request(b"a", b"/now")
+        counts = [(len(client.send(request, request * 300).get_replies()), client.is_reading)]
+        for _ in range(2):
+            await asyncio.sleep(0)
+            counts.append((len(client.get_replies()), client.is_reading))
+        return counts
+
+    assert asyncio.run(count_replies()) == [(129, False), (257, False), (301, True)]
+
+
+def test_status_without_a_standard_phrase_is_encoded():
+    assert encode_reply(529, b"").startswith(b"HTTP/1.1 529 \r\n")
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_offer_to_upgrade_is_ignored(is_chunked):
+    headers = b"Connection: Upgrade, HTTP2-Settings\r\nHTTP2-Settings: AAEAAEAA\r\nUpgrade: h2c\r\n"
+    request = encode_request(b"body", headers=headers, is_chunked=is_chunked)
     assert Client().send(request, request).get_replies() == [(200, b"body")] * 2
 
 

@@ -10,8 +10,8 @@ import socket
 import ssl
 
 from fedrouter.http.server.application import ServerState
-from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.listeners import Listener
+from fedrouter.http.server.protocol import HttpProtocol
 
 _MAX_ACCEPT_COUNT = 64
 # A worker may have this many times the fewest connections, so that a burst of connections needs few turns.
@@ -77,6 +77,6 @@ class Acceptor:
         # Any client can cause a reset or a failed TLS handshake, so those must not fill the log.
         with contextlib.suppress(OSError):
             await self._loop.connect_accepted_socket(
-                lambda: HttpConnection(self._state), stream, ssl=self._tls_context,
+                lambda: HttpProtocol(self._state), stream, ssl=self._tls_context,
                 ssl_handshake_timeout=timeout_seconds,
             )  # fmt: skip

@@ -3,32 +3,33 @@
 import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
 from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.http.server.connection import HttpConnection, ManagedConnection
 from fedrouter.http.server.messages import HttpError, RequestHead, encode_error_reply
 
-if TYPE_CHECKING:
-    from fedrouter.http.server.connection import HttpConnection
-
-_MAX_CACHED_HEAD_COUNT = 2048
+# Requests with text have one head for each length.
+_MAX_CACHED_HEAD_COUNT = 16384
 _MAX_CACHED_HEAD_SIZE = 2048
 _search_length = re.compile(rb"\r\n[Cc]ontent-[Ll]ength: ([0-9]{1,12})\r\n").search
 
-Handler = Callable[["HttpConnection", RequestHead, bytes], None]
+Handler = Callable[[HttpConnection, RequestHead, bytes], None]
 
 
 class Endpoint(NamedTuple):
     """`handle` calls `write` with one reply, now or by the next `flush_replies`, or raises.
 
     With `handle_buffer`, a large body is received directly into one buffer, which that handler gets instead.
+    With `is_ordered`, the handler defers every reply and finishes them in order, so pipelined requests overlap.
     """
 
     handle: Handler
     max_body_size: int = 0
-    handle_buffer: Callable[["HttpConnection", RequestHead, memoryview], None] | None = None
+    handle_buffer: Callable[[HttpConnection, RequestHead, memoryview], None] | None = None
+    is_ordered: bool = False
 
 
 def find_endpoint(endpoints_by_path: Mapping[bytes, tuple[bytes, Endpoint]], method: bytes, path: bytes) -> Endpoint:
@@ -49,7 +50,7 @@ class Application(Protocol):
         """
 
     def flush_replies(self) -> None:
-        """Write every deferred reply now."""
+        """Write every queued reply now."""
 
     def shed_requests(self, request_count: int) -> bytes:
         """Under overload, return the replies that refuse a run of pipelined requests. Otherwise return nothing."""
@@ -81,7 +82,7 @@ class ServerState:
         self.application = application
         self.limits = limits
         self.encode_error = encode_error
-        self.connections: set[HttpConnection] = set()
+        self.connections: set[ManagedConnection] = set()
         # Head bytes -> handler, head, body size, endpoint.
         self.cached_heads: dict[bytes, tuple[Handler, RequestHead, int, Endpoint]] = {}
         self._heads_by_template: dict[tuple[bytes, bytes], tuple[RequestHead, Endpoint]] = {}

@@ -40,9 +40,10 @@ class FixedBodyReader:
 
 
 class ChunkedBodyReader:
-    def __init__(self, parser: RequestParser) -> None:
-        """`parser` has parsed the head."""
-        self._parser = parser
+    def __init__(self) -> None:
+        # The request's own head may offer an upgrade, after which llhttp would skip the body.
+        self._parser = RequestParser()
+        self._parser.feed_data(b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")
         self.is_complete = False
 
     def read_input(self, data: bytes, offset: int) -> int:
@@ -110,8 +111,8 @@ class BufferReceiver(asyncio.BufferedProtocol):
         if not isinstance(self._get_reader(), BufferBodyReader):
             self._transport.set_protocol(self._connection)
 
-    def eof_received(self) -> None:
-        self._connection.eof_received()
+    def eof_received(self) -> bool | None:
+        return self._connection.eof_received()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._connection.connection_lost(exc)

@@ -1,353 +1,48 @@
-"""One HTTP/1.1 connection: framing, limits, backpressure and the order of replies.
-
-The application sees a request's head, and can refuse it, before any of its body is buffered. Accepted heads are
-cached by their exact bytes, so the repeated head of a keep-alive client is parsed and authenticated only once.
-"""
+"""A connection, as request handlers see it. `protocol` implements it."""
 
 import asyncio
-import re
 from collections.abc import Callable, Coroutine
-from typing import Any
-
-from fedrouter.errors import FedRouterError, InputTooLargeError, RetryLaterError
-from fedrouter.http.server import bodies
-from fedrouter.http.server.application import Endpoint, ServerState
-from fedrouter.http.server.messages import HttpError, RequestHead, RequestParser, convert_exception
-
-_LINGER_SECONDS = 2
-_match_empty_lines = re.compile(rb"(?:\r\n)+").match
+from typing import Any, Protocol
 
 
-class HttpConnection(asyncio.Protocol):
-    """Handlers use `write`, `send_reply`, `reply_from_thread` or `reply_from_task`."""
+class HttpConnection(Protocol):
+    """A handler produces exactly one reply, in one of these ways, or raises."""
 
-    __slots__ = (
-        "_body_reader", "_buffer", "_deadline", "_drain_event", "_endpoint", "_head", "_head_size", "_is_closing",
-        "_is_head_method", "_is_idle", "_is_last_request", "_is_waiting", "_is_write_paused", "_received_size",
-        "_state", "_task", "_transport", "write",
-    )  # fmt: skip
-
-    _transport: asyncio.Transport
-    _head: RequestHead  # Of the request whose body is being read, as is the endpoint.
-    _endpoint: Endpoint
+    # Writes a reply at once. The caller must have written the replies to earlier requests.
     write: Callable[[bytes], None]
 
-    def __init__(self, state: ServerState) -> None:
-        self._state = state
-        self._deadline = state.seconds + state.limits.head_timeout_seconds
-        self._is_idle = True  # Between requests, with nothing buffered.
-        self._is_waiting = False  # For a thread or a task to produce a reply.
-        self._task: asyncio.Task[bytes] | None = None
-        self._drain_event: asyncio.Event | None = None  # Set while the task waits for the client to read.
-        self._is_write_paused = False
-        self._is_last_request = False
-        self._head_size = 0  # Of the latest known head. Trying it first saves the search for the head's end.
-        self._is_head_method = False
-        self._is_closing = False
-        self._buffer = b""  # Input that is not part of a body.
-        self._body_reader: bodies.BodyReader | None = None  # Set while a body is incomplete.
-        self._received_size = 0
-
-    def connection_made(self, transport: Any) -> None:
-        self._transport, self.write = transport, transport.write
-        self._state.connections.add(self)
-        if len(self._state.connections) > self._state.limits.max_connection_count:
-            self._refuse_request(RetryLaterError("the server has too many connections", "overloaded"))
-
-    def data_received(self, data: bytes) -> None:
-        state = self._state
-        if self._is_idle:
-            # The common case: exactly one whole request, with a known head.
-            cached = state.cached_heads.get(data[: (head_size := self._head_size)])
-            if cached is not None and cached[2] == len(data) - head_size:
-                self._deadline = state.seconds + state.limits.idle_timeout_seconds
-                try:
-                    cached[0](self, cached[1], data[head_size:])
-                except Exception as error:
-                    self._report_failure(error)
-                return
-        if not self._is_closing:
-            self._consume_input(data)
-
-    def eof_received(self) -> None:
-        self._state.application.flush_replies()
-
-    def connection_lost(self, error: Exception | None) -> None:
-        self._state.connections.discard(self)
-        self._is_closing, self._is_idle, self._buffer, self.write = True, False, b"", _discard_output
-        self._release_body()
-        if self._task is not None:
-            self._task.cancel()
-
-    def pause_writing(self) -> None:
-        self._is_write_paused = True
-        self._update_reading()
-
-    def resume_writing(self) -> None:
-        self._is_write_paused = False
-        if self._drain_event is not None:
-            self._drain_event.set()
-        if self._buffer:
-            # This may be called from within a `write`, whose caller has more replies to earlier requests.
-            asyncio.get_running_loop().call_soon(self._resume_input)
-        else:
-            self._update_reading()
-
     def send_reply(self, reply: bytes) -> None:
-        """Write a whole reply now, after the deferred replies to earlier requests."""
-        self._state.application.flush_replies()
-        self.write(reply)
+        """Write a whole reply now, after the application's queued replies to earlier requests."""
+
+    def defer_reply(self) -> None:
+        """Promise one call of `finish_reply`. Later requests wait for it, unless the endpoint `is_ordered`."""
+
+    def finish_reply(self, reply: bytes) -> None:
+        """Write the oldest deferred reply. A handler must not call this before it has returned."""
+
+    def reply_from_future(self, future: "asyncio.Future[bytes]") -> None:
+        """Defer the reply until `future` has it or has failed. A disconnect does not cancel `future`."""
 
     def reply_from_thread(self, create_reply: Callable[[], bytes]) -> None:
-        """Run blocking work outside the event loop. Later requests of this connection wait for its reply."""
-        self._state.application.flush_replies()
-        self._is_waiting, self._is_idle = True, False
-        self._update_reading()
-        asyncio.get_running_loop().run_in_executor(None, create_reply).add_done_callback(self._finish_reply)
+        """Run blocking work outside the event loop."""
 
     def reply_from_task(self, coroutine: Coroutine[Any, Any, bytes]) -> None:
         """`coroutine` may `write` the start of its reply, and returns the rest. A disconnect cancels it.
 
         After its first `write` it must call `abort` instead of raising. Later requests wait for its reply.
         """
-        self._state.application.flush_replies()
-        self._is_waiting, self._is_idle = True, False
-        self._task = asyncio.get_running_loop().create_task(coroutine)
-        self._task.add_done_callback(self._finish_reply)
 
     async def drain(self) -> None:
         """Wait while the write buffer is full. A client that reads nothing for the idle timeout is disconnected."""
-        if self._is_write_paused:
-            self._deadline = self._state.seconds + self._state.limits.idle_timeout_seconds
-            self._drain_event = asyncio.Event()
-            await self._drain_event.wait()
-            self._drain_event = None
 
-    def check_deadline(self) -> None:
-        if self._state.seconds <= self._deadline or (self._is_waiting and self._drain_event is None):
-            return
-        if self._is_closing or self._transport.get_write_buffer_size():
-            self._transport.abort()
-        elif self._is_idle:
-            self.close_if_idle()
-        else:
-            self._refuse_request(HttpError(408, "request_timeout", "the request was not complete within the timeout"))
-
-    def close_if_idle(self) -> None:
-        if self._is_idle:
-            self._stop_input()
-            self._transport.close()
-
-    def abort(self) -> None:
-        self._transport.abort()
-
-    def _consume_input(self, data: bytes) -> None:
-        state = self._state
-        data, offset = self._buffer + data, 0
-        try:
-            while offset < len(data) and not self._is_closing and not self._is_waiting:
-                if self._body_reader is not None:
-                    start, offset = offset, self._body_reader.read_input(data, offset)
-                    self._count_body_size(offset - start)
-                elif self._is_write_paused or (end := self._read_head(data, offset)) == offset:
-                    break
-                else:
-                    offset = end
-        except FedRouterError as error:
-            self._refuse_request(error)
-        if self._is_closing:
-            return
-        self._buffer = data[offset:]
-        self._is_idle = not self._buffer and self._body_reader is None and not self._is_waiting
-        if self._buffer and self._task is not None:
-            self._update_reading()
-        elif self._buffer and not self._is_write_paused:
-            self._deadline = min(self._deadline, state.seconds + state.limits.head_timeout_seconds)
-
-    def _read_known_requests(self, data: bytes, offset: int) -> int:
-        """Handle the run of whole requests with cached heads that starts at `offset`, and return its end."""
-        state, requests, size, head_size = self._state, [], len(data), self._head_size
-        get_cached_head = state.cached_heads.get
-        while offset < size:
-            if (cached := get_cached_head(data[offset : offset + head_size])) is None:
-                head_size = data.find(b"\r\n\r\n", offset) + 4 - offset
-                if head_size < 4 or (cached := get_cached_head(data[offset : offset + head_size])) is None:
-                    break
-                self._head_size = head_size
-            if offset + head_size + cached[2] > size:
-                break
-            requests.append((cached, offset + head_size))
-            offset += head_size + cached[2]
-        if not requests:
-            return offset
-        self._deadline = state.seconds + state.limits.idle_timeout_seconds
-        if refusals := state.application.shed_requests(len(requests)):
-            self.send_reply(refusals)
-            return offset
-        for (handle, head, body_size, _), body_start in requests:
-            try:
-                handle(self, head, data[body_start : body_start + body_size])
-            except Exception as error:
-                self._report_failure(error)
-            if self._is_waiting or self._is_write_paused:
-                return body_start + body_size
-        return offset
-
-    def _read_head(self, data: bytes, offset: int) -> int:
-        """Return the offset of the first byte that was not consumed."""
-        state = self._state
-        if (end := self._read_known_requests(data, offset)) > offset:
-            return end
-        if empty_lines := _match_empty_lines(data, offset):
-            return empty_lines.end()
-        self._is_head_method = data.startswith(b"HEAD ", offset)
-        body_start = data.find(b"\r\n\r\n", offset, offset + state.limits.max_head_size) + 4
-        if body_start < 4:
-            if len(data) - offset >= state.limits.max_head_size:
-                raise HttpError(431, "too_large", f"the request head exceeds {state.limits.max_head_size} bytes")
-            RequestParser().feed_data(data[offset:])  # Refuses other protocols and bare line feeds at once.
-            return offset
-        head_bytes, parser = data[offset:body_start], None
-        if cached := state.cached_heads.get(head_bytes):
-            _, self._head, _, self._endpoint = cached
-        elif similar := state.find_similar_head(head_bytes):
-            self._head, self._endpoint = similar
-            self._check_body_size(self._head.content_length)
-            state.cache_head(head_bytes, self._head, self._endpoint)
-        else:
-            self._head = (parser := RequestParser()).parse_head(head_bytes)
-            self._endpoint = state.application.resolve_endpoint(self._head)
-            self._check_body_size(self._head.content_length)
-            state.cache_head(head_bytes, self._head, self._endpoint)
-        self._deadline = state.seconds + state.limits.request_timeout_seconds
-        if self._head.content_length == 0:
-            self._finish_request(self._endpoint.handle, b"")
-        else:
-            self._start_body(parser)
-        return body_start
-
-    def _start_body(self, parser: RequestParser | None) -> None:
-        if (size := self._head.content_length) < 0:
-            assert parser is not None
-            self._body_reader = bodies.ChunkedBodyReader(parser)
-        elif size < bodies.MIN_BUFFER_BODY_SIZE or self._endpoint.handle_buffer is None:
-            self._body_reader = bodies.FixedBodyReader(size)
-        else:
-            self._body_reader = bodies.BufferBodyReader(size)
-            if self._transport.get_protocol() is self:
-                receiver = bodies.BufferReceiver(
-                    self, self._transport, lambda: self._body_reader, self._count_body_size
-                )
-                self._transport.set_protocol(receiver)
-        if self._head.expects_continue:
-            self.send_reply(b"HTTP/1.1 100 Continue\r\n\r\n")
-
-    def _count_body_size(self, size: int) -> None:
-        """Account for `size` more bytes of the body, and handle the request if they complete it."""
-        state, reader, endpoint = self._state, self._body_reader, self._endpoint
-        assert reader is not None
-        self._received_size += size
-        state.buffered_size += size
-        try:
-            self._check_body_size(self._received_size)
-            if state.buffered_size > state.limits.max_buffered_size:
-                raise RetryLaterError("the server holds too many incomplete request bodies", "overloaded")
-        except FedRouterError as error:
-            self._refuse_request(error)
-            return
-        if reader.is_complete:
-            is_buffer = isinstance(reader, bodies.BufferBodyReader)
-            self._finish_request((is_buffer and endpoint.handle_buffer) or endpoint.handle, reader.get_body())
-
-    def _check_body_size(self, body_size: int) -> None:
-        if body_size > self._endpoint.max_body_size:
-            raise InputTooLargeError(f"the request body exceeds max_body_size={self._endpoint.max_body_size} bytes")
-
-    def _finish_request(self, handle: Callable[["HttpConnection", RequestHead, Any], None], body: Any) -> None:
-        state = self._state
-        self._release_body()
-        self._is_idle = True  # `_consume_input` corrects this if more input follows.
-        self._deadline = state.seconds + state.limits.idle_timeout_seconds
-        self._is_last_request = state.is_stopping or not self._head.is_keep_alive
-        if self._is_last_request:
-            state.application.flush_replies()
-            self.write = self._write_final_reply
-        try:
-            handle(self, self._head, body)
-        except Exception as error:
-            self._report_failure(error)
-        if self._is_last_request and not self._is_waiting:
-            self._close_output()
-
-    def _write_final_reply(self, content: bytes) -> None:
-        self.write = self._transport.write
-        if self._is_head_method:
-            content = content[: content.index(b"\r\n\r\n") + 4]
-        self.write(content.replace(b"\r\n", b"\r\nConnection: close\r\n", 1))
-
-    def _report_failure(self, cause: BaseException) -> None:
-        error = convert_exception(cause)
-        self._state.application.count_error(error.http_status)
-        self.send_reply(self._state.encode_error(error))
-
-    def _finish_reply(self, future: "asyncio.Future[bytes]") -> None:
-        self._is_waiting, self._task = False, None
-        if future.cancelled():
-            self.abort()
-            return
-        if (error := future.exception()) is not None:
-            self._report_failure(error)
-        else:
-            self.write(future.result())
-        if self._is_closing:
-            return
-        if self._is_last_request:
-            self._close_output()
-            return
-        self._resume_input()
-
-    def _resume_input(self) -> None:
-        if not self._is_closing:
-            if self._body_reader is None:
-                self._deadline = self._state.seconds + self._state.limits.idle_timeout_seconds
-            self._consume_input(b"")
-        self._update_reading()
-
-    def _update_reading(self) -> None:
-        # During a task, reading continues until the next request arrives, so that a disconnect is noticed.
-        if (self._is_waiting and (self._task is None or self._buffer)) or self._is_write_paused:
-            self._transport.pause_reading()
-        else:
-            self._transport.resume_reading()
-
-    def _refuse_request(self, error: FedRouterError) -> None:
-        self._state.application.flush_replies()
-        self._state.application.count_error(error.http_status)
-        self._write_final_reply(self._state.encode_error(error))
-        self._close_output()
-
-    def _close_output(self) -> None:
-        """Stop reading requests. Closing with unread input would reset the connection and could destroy the last
-        replies (RFC 9112, section 9.6), so input is discarded until the client closes or the deadline passes."""
-        self._stop_input()
-        self._update_reading()
-        if self._transport.can_write_eof():
-            self._transport.write_eof()
-        elif self._is_last_request:
-            self._transport.close()  # TLS waits for the client's close_notify.
-
-    def _stop_input(self) -> None:
-        state = self._state
-        state.application.flush_replies()
-        self._is_closing, self._is_idle, self._buffer = True, False, b""
-        has_output = self._transport.get_write_buffer_size() > 0
-        self._deadline = state.seconds + (state.limits.request_timeout_seconds if has_output else _LINGER_SECONDS)
-        self._release_body()
-
-    def _release_body(self) -> None:
-        self._state.buffered_size -= self._received_size
-        self._body_reader, self._received_size = None, 0
+    def abort(self) -> None: ...
 
 
-def _discard_output(content: bytes) -> None:
-    """Stands in for `transport.write` after the client has left."""
+class ManagedConnection(Protocol):
+    """A connection, as its worker sees it."""
+
+    def check_deadline(self) -> None: ...
+
+    def close_if_idle(self) -> None: ...
+
+    def abort(self) -> None: ...

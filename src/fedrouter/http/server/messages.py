@@ -5,7 +5,7 @@ import logging
 import time
 import traceback
 from email.utils import formatdate
-from http import HTTPStatus
+from http.client import responses
 
 import httptools
 import msgspec
@@ -43,7 +43,7 @@ class RequestHead(msgspec.Struct, frozen=True):
 
 
 class RequestParser:
-    """Parses one request head with llhttp, and then its body if that is chunked."""
+    """Parses one request with llhttp."""
 
     def __init__(self) -> None:
         self._parser = httptools.HttpRequestParser(self)
@@ -91,9 +91,7 @@ class RequestParser:
         try:
             self._parser.feed_data(content)
         except httptools.HttpParserUpgrade:
-            # Some clients offer HTTP/2 on every plain connection. A server may ignore the offer.
-            if b"transfer-encoding" in self._headers:
-                raise InvalidInputError("Upgrade is not supported with a chunked body", "invalid_http") from None
+            pass  # Some clients offer HTTP/2 on every plain connection. A server may ignore the offer.
         except httptools.HttpParserError as error:
             raise InvalidInputError(f"malformed HTTP request: {error}", "invalid_http") from None
 
@@ -133,7 +131,7 @@ def get_json_head() -> bytes:
 
 @functools.lru_cache(64)
 def encode_head(status: int, content_type: bytes, unix_seconds: int) -> bytes:
-    phrase, date = HTTPStatus(status).phrase.encode(), formatdate(unix_seconds, usegmt=True).encode()
+    phrase, date = responses.get(status, "").encode(), formatdate(unix_seconds, usegmt=True).encode()
     return b"HTTP/1.1 %d %b\r\nDate: %b\r\nContent-Type: %b\r\n" % (status, phrase, date, content_type)
 
 
