@@ -7,10 +7,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.client.log_source import LogBatch, hash_identifier
+from fedrouter.client.log_source import LogBatch
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.identifiers import hash_identifier
 
 MODELS = ("small", "medium", "large")
 

@@ -11,8 +11,8 @@ from fedrouter.client.erasure.erase import Identifiers, hash_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.retirement import find_unknown_hashes
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import IdentifierKind, hash_identifier
 from fedrouter.errors import NotFoundError
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.router import erasure
 
 

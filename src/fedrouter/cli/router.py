@@ -2,7 +2,6 @@
 
 import gc
 import os
-import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -70,15 +69,13 @@ def serve_router(
     # Collections would take a third of the time of these imports, and a node has no use for BLAS threads.
     gc.disable()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    # HTTPX imports its command line and HTTP/2 support if their packages are installed. A node uses neither.
-    for module_name in ("httpx._main", "h2"):
-        sys.modules.setdefault(module_name, None)  # type: ignore[arg-type]
     from fedrouter.http.server.listeners import create_tls_context
     from fedrouter.router.serving.server import RouterServer
 
     configure_logging()
     settings = NodeSettings(
         credentials=load_credentials(credentials),
+        credentials_path=credentials.absolute(),
         data_directory=data_directory.absolute(),
         name=name or get_default_name(),
         floor_directory=floor_directory,

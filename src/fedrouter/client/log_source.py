@@ -1,14 +1,10 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
-import re
-import unicodedata
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
-from typing import Any, Literal, NamedTuple, Protocol, Self, runtime_checkable
+from typing import Any, NamedTuple, Protocol, Self, runtime_checkable
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import EmbeddingSpace
@@ -17,22 +13,6 @@ UNKNOWN_TIMESTAMP = -1
 UNKNOWN_TOKEN_COUNT = -1
 # The `table_versions` entry of a row that no table routed.
 NOT_ROUTED = -1
-
-IdentifierKind = Literal["query_id", "client", "matter"]
-_HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
-
-
-def normalize_label(value: object) -> str:
-    """Return one spelling of a client or matter, whatever its case, spacing, Unicode form or leading zeros."""
-    text = " ".join(unicodedata.normalize("NFKC", str(value)).casefold().split()).rstrip(".")
-    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
-
-
-@lru_cache(maxsize=1 << 14)
-def hash_identifier(kind: IdentifierKind, value: str) -> int:
-    """Return the nonzero 64-bit hash under which the ledger stores an identifier."""
-    text = value.strip() if kind == "query_id" else normalize_label(value)
-    return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1
 
 
 class FileRows(NamedTuple):

@@ -34,9 +34,12 @@ class BatchDecision(msgspec.Struct, frozen=True):
     first_decision_id: str | None = None
     unfamiliar_indices: Sequence[int] = ()
     exploration_indices: Sequence[int] = ()
+    decision_ids: Sequence[str] = ()
 
     def get_decision_id(self, row_index: int) -> str | None:
-        """Return the ID of one row's decision. The IDs of a batch end in consecutive sequence numbers."""
+        """Return the ID of one row's decision. A node of release 0.2 sends only the first of consecutive short IDs."""
+        if self.decision_ids:
+            return self.decision_ids[row_index]
         if self.first_decision_id is None:
             return None
         stream_id, _, first_sequence = self.first_decision_id.partition("-")

@@ -7,6 +7,7 @@ import time
 import weakref
 from collections.abc import Callable, Collection
 from numbers import Real
+from pathlib import Path
 from typing import Self, Unpack
 
 from numpy.typing import ArrayLike
@@ -99,6 +100,7 @@ class Router:
         source = credentials_path
         self._settings = NodeSettings(
             credentials=source if isinstance(source, Credentials) else load_credentials(source),
+            credentials_path=None if isinstance(source, Credentials) else Path(source).absolute(),
             data_directory=data_directory,
             name=name or get_default_name(),
             floor_directory=None if floor_directory is None else parse_path("floor_directory", floor_directory),

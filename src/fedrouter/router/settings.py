@@ -30,6 +30,7 @@ class NodeSettings:
 
     credentials: Credentials
     data_directory: Path
+    credentials_path: Path | None = None  # Read again when the coordinator refuses the token.
     name: str = field(default_factory=get_default_name)
     floor_directory: Path | None = None
     allowed_models: Collection[str] | None = None

@@ -7,12 +7,12 @@ import pyarrow as pa
 import pytest
 
 import fedrouter
-from fedrouter.client.log_source import hash_identifier
 from fedrouter.client.logs import csv_reader, json_reader, open_log
 from fedrouter.client.logs.check import check_log
 from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, parse_numbers, parse_timestamps
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.identifiers import hash_identifier
 from tests.support.logs import MARKER, MODELS, assert_no_marker, create_frame, read_log, write_config, write_json_lines
 
 ROW = {"embedding": [1, 2, 3, 4, 5, 6, 7, 8], "model": "a", "quality": 0.5, "cost": 0.01}

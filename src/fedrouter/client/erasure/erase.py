@@ -13,7 +13,7 @@ from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.ledger.retirement import erase_frozen_sums, find_tagged_queries, find_unknown_hashes
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import IdentifierKind, LogSource, hash_identifier
+from fedrouter.client.log_source import LogSource
 from fedrouter.client.logs import FileLog
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -24,6 +24,7 @@ from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.http.transport import CoordinatorConnection
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]

@@ -7,10 +7,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedrouter.client.log_source import IdentifierKind
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.settings_files import load_settings_file
 
 MAX_COST_USD = 1000.0

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import DeferredEmbeddings, IdentifierKind, LogBatch
+from fedrouter.client.log_source import DeferredEmbeddings, LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -24,6 +24,7 @@ from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders.messages import extract_query_text
 from fedrouter.errors import EmbeddingSpaceError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.identifiers import IdentifierKind
 
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
 _QUALITY_TOLERANCE = 1e-6

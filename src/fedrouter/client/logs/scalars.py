@@ -14,8 +14,9 @@ import pyarrow.compute as pc
 import xxhash
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, IdentifierKind, hash_identifier, normalize_label
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
 from fedrouter.client.logs.columns import decode_json_cell
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier, normalize_label
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 

@@ -13,7 +13,7 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import IdentifierKind, LogBatch, hash_identifier, normalize_label
+from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import readers
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
@@ -28,6 +28,7 @@ from fedrouter.embedders.cache import EmbeddingCache
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier, normalize_label
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
 _READER_VERSION = 3
