@@ -85,7 +85,7 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     run_admin("model retire b")
     run_admin("model set-context c --context-tokens 4096")
     models = [tuple(model.values()) for model in run_admin("model list --json")]
-    assert models == [("a", None, 1000), ("c", 4096, 1), ("d", 8192, 1)]
+    assert models == [("a", None, 1000, None, None), ("c", 4096, 1, None, None), ("d", 8192, 1, None, None)]
     run_admin("round open")
     new_version = run_admin(f"table republish {version} --json")["table_version"]
     assert run_admin(f"table diff {version} {new_version} --json")["removed_models"] == ["b"]
