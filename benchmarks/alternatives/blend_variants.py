@@ -28,7 +28,7 @@ VARIANTS = {
 
 
 def measure_variants(table, world, firm_index):
-    firm_blend = create_blend(world.get_log(firm_index), table.data.header.models, table.embedding_space)
+    firm_blend = create_blend(world.get_log(firm_index), table)
     tables = [table]
     for replacements in VARIANTS.values():
         with mock.patch.dict(vars(blend), replacements):

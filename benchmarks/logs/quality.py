@@ -34,7 +34,7 @@ def summarize_firm(world, firm_index):
 
 
 def measure_blend(table, world, firm_index):
-    blend = create_blend(world.get_log(firm_index), table.data.header.models, table.embedding_space)
+    blend = create_blend(world.get_log(firm_index), table)
     tables = table, RoutingTable(apply_blend(table.data, blend))
     scores = [score_local_router(world, firm_index), *(score_table(entry, world, [firm_index]) for entry in tables)]
     return [score.mean_regret for score in scores]

@@ -26,7 +26,7 @@ def score_firm(table: RoutingTable, world: World, firm_index: int) -> list[scori
     models = np.setdiff1d(range(POOL_SIZE), firm.tried_models).repeat(CALIBRATION_QUERY_COUNT)
     queries = world.sample_queries(firm_index, len(models), _CALIBRATION_STREAM)
     for source in (log, log.append_batch(world.evaluate_models(firm_index, queries, models, _CALIBRATION_STREAM))):
-        blend = create_blend(source, table.data.header.models, table.embedding_space)
+        blend = create_blend(source, table)
         scores.append(scoring.score_table(RoutingTable(apply_blend(table.data, blend)), world, [firm_index]))
     queries = world.sample_queries(firm_index, scoring.TEST_QUERY_COUNT)
     shared_quality = expit(logit(queries.quality) - firm.preferences)

@@ -87,7 +87,7 @@ def summarize_trials(schedules: list[list[RoutingTable | None]], world: World, f
     first_ledger, results = Ledger(), []
     summarize_firm(world, firm_index, first_ledger)
     query_count = int(ROUND_QUERY_SHARE * world.row_counts[firm_index])
-    parameters = np.array([(DEFAULT_COST_WEIGHT, 0, np.inf, ALL_MODELS_MASK, 1)], kernels.PARAMETER_DTYPE)
+    parameters = np.array([(DEFAULT_COST_WEIGHT, 0, np.inf, ALL_MODELS_MASK, 1, 0, 0)], kernels.PARAMETER_DTYPE)
     for schedule in schedules:
         ledger, log, summaries = copy.deepcopy(first_ledger), world.get_log(firm_index), []
         for stream, table in enumerate(schedule, _FIRST_STREAM):

@@ -131,10 +131,11 @@ def write_blend(
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
     from fedrouter.client.evaluation.sampling import create_blend
+    from fedrouter.policy.table.routing_table import RoutingTable
 
-    header = _load_table(table_path, credentials).header
+    table = RoutingTable(_load_table(table_path, credentials))
     source = _open_log(log, log_config, state_directory)
-    blend = create_blend(source, header.models, header.embedding_space)
+    blend = create_blend(source, table)
     blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
 

@@ -1,7 +1,12 @@
-"""The content and the bytes of a routing table: a container followed by a 64-byte signature."""
+"""The content and the bytes of a routing table: a container followed by a 64-byte signature.
 
+Format version 3 adds to the JSON header of a version 1 or 2 container, and earlier releases ignore unknown header
+fields. Nodes of every release therefore verify and route from the same bytes. See journal/table-format.md.
+"""
+
+from collections.abc import Mapping
 from dataclasses import dataclass, field, fields, replace
-from typing import Any
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -9,10 +14,11 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InputTooLargeError, InvalidTableError, check_type
 from fedrouter.formats.container import ContainerFormat
-from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, NonNegativeInteger, parse_model_pool
+from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, NonNegativeInteger, parse_model_pool
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 
+FORMAT_VERSION = 3
 MAX_TABLE_SIZE = 256 << 20
 MAX_REGION_COUNT = 16384
 MAX_CURVATURE_COUNT = 4
@@ -22,8 +28,19 @@ MAX_MAGNITUDE = 1e9
 NO_EVIDENCE_MARGIN = 1024.0
 
 
-class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
-    """Identity of a table. It names no firm. `blend_digest` is set only on a table blended inside a firm."""
+class ModelChange(msgspec.Struct, frozen=True, kw_only=True):
+    """A model whose recent results differ from its earlier ones."""
+
+    model: ModelName
+    metric: Literal["quality", "cost"]
+    since_version: int  # Rows routed by this table or a later one show the change.
+    detected_version: int  # The first table that reported it.
+    size: float  # The mean change where it applies: quality points, or relative cost (0.5 is +50%).
+    query_share: float  # The share of the cooperative's queries in the topics that changed.
+
+
+class _BaseHeader(msgspec.Struct, frozen=True, kw_only=True):
+    """The header of format versions 1 and 2."""
 
     version: NonNegativeInteger
     models: tuple[ModelSpec, ...]
@@ -34,40 +51,99 @@ class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
     blend_digest: str = ""
 
 
+class TableHeader(_BaseHeader, frozen=True, kw_only=True):
+    """Identity of a table. It names no firm. `blend_digest` is set only on a table blended inside a firm."""
+
+    # 2 also stands for version 1, which differs only in its container.
+    format_version: Annotated[int, msgspec.Meta(ge=2)] = FORMAT_VERSION
+    provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.
+    model_changes: tuple[ModelChange, ...] = ()
+
+
+class _StoredHeader(TableHeader, frozen=True, kw_only=True):
+    format_version: Annotated[int, msgspec.Meta(ge=2)] = 2
+    extension: bytes = b""  # The arrays of version 3, in _EXTENSION_FORMAT.
+
+
+class ArraySpec(NamedTuple):
+    dtype: type[np.generic]
+    axes: tuple[str, ...]
+    is_optional: bool
+
+
+def _define_array(dtype: type[np.generic], axes: str, *, is_optional: bool = False) -> Any:
+    """An optional array defaults to zeros, and is stored only if it has another value."""
+    metadata = {"spec": ArraySpec(dtype, tuple(axes.split()), is_optional)}
+    if is_optional:
+        return field(default_factory=lambda: np.zeros(0, dtype), metadata=metadata)
+    return field(metadata=metadata)
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class TableArrays:
     """Numeric content, for K regions, M models, F features, G slope groups, R curvatures and dimension D.
 
     Row K of the [K + 1, ...] arrays holds the cooperative-wide estimates, used for a query far from every region.
-    `fedrouter.policy.table.reference` defines how a decision follows from these arrays.
+    Costs are in USD at the prices at registration. `fedrouter.policy.table.reference` defines how a decision follows.
     """
 
-    region_vectors: NDArray[np.int8]  # [K, D]; the region with the largest dot product wins.
-    min_region_scores: NDArray[np.float32]  # [K]; a lower dot product with the unit query is unfamiliar.
-    feature_vectors: NDArray[np.int8]  # [F, D]; a feature is the dot product with the unit query.
-    feature_means: NDArray[np.float32]  # [K + 1, F]
-    slope_groups: NDArray[np.int32]  # [K + 1]; index into the slope arrays.
-    quality_slopes: NDArray[np.float32]  # [G, F, M]
-    cost_slopes: NDArray[np.float32]  # [G, F, M]
-    curvature_directions: NDArray[np.float32]  # [G, F, R]; queries have unit variance along each.
-    quality_curvatures: NDArray[np.float32]  # [G, R, M]; coefficients of the squared positions along them.
-    quality_scores: NDArray[np.float32]  # [K + 1, M]; quality before the link function.
-    quality_margins: NDArray[np.float32]  # [K + 1, M]; quality minus its lower confidence bound.
-    costs: NDArray[np.float32]  # [K + 1, M]; USD per query at the price at registration.
-    sample_counts: NDArray[np.uint32]  # [K + 1, M]
-    firm_counts: NDArray[np.uint16]  # [K + 1, M]
-    region_centers: NDArray[np.float16]  # [K, D]; mean of the region's unit queries. Decisions do not use it.
-    region_weights: NDArray[np.float32]  # [K]; share of the cooperative's queries.
-    region_ages: NDArray[np.uint8]  # [K]; rounds for which the region has been carried over.
+    # ruff: noqa: RUF009
+    # The region with the largest dot product wins. A unit query with a product below the minimum is unfamiliar.
+    region_vectors: NDArray[np.int8] = _define_array(np.int8, "K D")
+    min_region_scores: NDArray[np.float32] = _define_array(np.float32, "K")
+    # A feature is the dot product with the unit query.
+    feature_vectors: NDArray[np.int8] = _define_array(np.int8, "F D")
+    feature_means: NDArray[np.float32] = _define_array(np.float32, "K+1 F")
+    slope_groups: NDArray[np.int32] = _define_array(np.int32, "K+1")  # Index into the slope arrays.
+    quality_slopes: NDArray[np.float32] = _define_array(np.float32, "G F M")
+    cost_slopes: NDArray[np.float32] = _define_array(np.float32, "G F M")
+    # Queries have unit variance along each direction. A curvature is the coefficient of the squared position.
+    curvature_directions: NDArray[np.float32] = _define_array(np.float32, "G F R")
+    quality_curvatures: NDArray[np.float32] = _define_array(np.float32, "G R M")
+    quality_scores: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # Quality before the link function.
+    quality_margins: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # Quality minus its lower bound.
+    costs: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # Per query, without `input_token_costs`.
+    sample_counts: NDArray[np.uint32] = _define_array(np.uint32, "K+1 M")
+    firm_counts: NDArray[np.uint16] = _define_array(np.uint16, "K+1 M")
+    region_centers: NDArray[np.float16] = _define_array(np.float16, "K D")  # Mean of the region's unit queries.
+    region_weights: NDArray[np.float32] = _define_array(np.float32, "K")  # Share of the cooperative's queries.
+    region_ages: NDArray[np.uint8] = _define_array(np.uint8, "K")  # Rounds for which it has been carried over.
+
+    input_token_costs: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)  # Per token.
+    # The mean length, which prices a request without `input_tokens`.
+    typical_input_tokens: NDArray[np.float32] = _define_array(np.float32, "K+1", is_optional=True)
+    # The posterior standard deviation of quality.
+    quality_deviations: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
+    # Of one firm's offsets from `quality_scores`, its grader's leniency included.
+    firm_covariance: NDArray[np.float32] = _define_array(np.float32, "M M", is_optional=True)
+    # 0 for an ordinary model, up to 1 for one that needs new evidence.
+    exploration_priorities: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
+
+    def __post_init__(self) -> None:
+        stored_arrays = _get_stored_arrays(self)
+        shapes = _compute_shapes(stored_arrays, {})
+        for name in ARRAY_SPECS.keys() - stored_arrays.keys():
+            object.__setattr__(self, name, np.zeros(shapes[name], ARRAY_SPECS[name].dtype))
 
     def get_mapping(self) -> dict[str, NDArray[Any]]:
-        return {entry.name: getattr(self, entry.name) for entry in fields(self)}
+        return {name: getattr(self, name) for name in ARRAY_SPECS}
+
+    def compute_typical_costs(self) -> NDArray[np.float32]:
+        """Return the whole cost [K + 1, M] of a query of typical length, at the prices at registration."""
+        return self.costs + self.typical_input_tokens[:, None] * self.input_token_costs
 
 
-_FORMAT = ContainerFormat("table", b"FRTABLE\0", 2, TableHeader, InvalidTableError)
-# Version 1 lacks the curvature arrays. A table with R = 0 is always encoded in it, so a stored one keeps its digest.
+ARRAY_SPECS: dict[str, ArraySpec] = {entry.name: entry.metadata["spec"] for entry in fields(TableArrays)}
+
+_FORMAT = ContainerFormat[Any]("table", b"FRTABLE\0", 2, _StoredHeader, InvalidTableError)
+# This container lacks the curvature arrays. A table with R = 0 is always encoded in it.
 _LINEAR_FORMAT = replace(_FORMAT, format_version=1)
+_EXTENSION_FORMAT = ContainerFormat("table extension", b"FRTABLEX", FORMAT_VERSION, type(None), InvalidTableError)
 _CURVATURE_ARRAYS = ("curvature_directions", "quality_curvatures")
+_NON_NEGATIVE_ARRAYS = (
+    "quality_margins", "costs", "region_weights", "input_token_costs", "typical_input_tokens", "quality_deviations",
+    "exploration_priorities",
+)  # fmt: skip
 
 
 @dataclass(frozen=True, eq=False)
@@ -85,10 +161,34 @@ class TableData:
     def to_bytes(self, private_key: str | None = None) -> bytes:
         """Encode the table. Without `private_key`, the signature is all zeros."""
         container = _FORMAT if self.arrays.quality_curvatures.size else _LINEAR_FORMAT
-        body = container.encode(self.header, {name: getattr(self.arrays, name) for name in _get_array_names(container)})
+        header, base_arrays = msgspec.structs.asdict(self.header), convert_to_version_2(self).arrays
+        if self.header.format_version < FORMAT_VERSION:
+            header = _get_fields(self.header, _BaseHeader)
+        else:
+            stored_arrays = _get_stored_arrays(self.arrays).items()
+            optional_arrays = {name: array for name, array in stored_arrays if ARRAY_SPECS[name].is_optional}
+            header["extension"] = _EXTENSION_FORMAT.encode(None, {"costs": self.arrays.costs, **optional_arrays})
+        body = container.encode(header, {name: getattr(base_arrays, name) for name in _get_array_names(container)})
         if private_key is None:
             return body + bytes(SIGNATURE_SIZE)
         return body + TableProof(self.header.version, compute_digest(body)).sign(private_key).signature
+
+    def compute_current_costs(self) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+        """Return `costs` and `input_token_costs` at the latest prices."""
+        factors = _get_price_factors(self).astype(np.float32)
+        return self.arrays.costs * factors[0], self.arrays.input_token_costs * factors[1]
+
+
+def convert_to_version_2(table: TableData) -> TableData:
+    """Return the table as a release up to 0.2.1 reads it, which prices every query at the typical length."""
+    if table.header.format_version < FORMAT_VERSION:
+        return table
+    # Such a release multiplies the whole cost by `price_factor`.
+    ratios = (_get_price_factors(table) / [model.price_factor for model in table.header.models]).astype(np.float32)
+    input_costs = table.arrays.typical_input_tokens[:, None] * (table.arrays.input_token_costs * ratios[1])
+    arrays = {name: getattr(table.arrays, name) for name in _get_array_names(_FORMAT)}
+    arrays["costs"] = np.minimum(table.arrays.costs * ratios[0] + input_costs, np.float32(MAX_MAGNITUDE))
+    return TableData(TableHeader(**_get_fields(table.header, _BaseHeader), format_version=2), TableArrays(**arrays))
 
 
 def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableData, TableProof]:
@@ -110,50 +210,63 @@ def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableDa
         arrays.update(zip(_CURVATURE_ARRAYS, (slopes[:, :, :0], slopes[:, :0]), strict=True))
     elif arrays["quality_curvatures"].size == 0:
         raise InvalidTableError("table has format_version=2 and curvature_count=0, expected format_version=1")
-    return TableData(header, TableArrays(**arrays)), proof
+    if header.format_version >= FORMAT_VERSION:
+        # Arrays that a later release has added are skipped.
+        extension = _EXTENSION_FORMAT.decode(header.extension)[1]
+        arrays.update({name: array for name, array in extension.items() if name in ARRAY_SPECS})
+    return TableData(TableHeader(**_get_fields(header, TableHeader)), TableArrays(**arrays)), proof
 
 
-def _get_array_names(container: ContainerFormat[TableHeader]) -> list[str]:
-    return [entry.name for entry in fields(TableArrays) if container is _FORMAT or entry.name not in _CURVATURE_ARRAYS]
+def _get_price_factors(table: TableData) -> NDArray[np.float64]:
+    """Return [2, M]: the ratios of the latest prices to those at registration, for `costs` and `input_token_costs`."""
+    factors = np.array([[model.price_factor for model in table.header.models]] * 2)
+    for index in np.flatnonzero(table.arrays.input_token_costs).tolist():
+        model = table.header.models[index]
+        prices = (model.output_price, model.current_output_price), (model.input_price, model.current_input_price)
+        for row, (registered_price, current_price) in enumerate(prices):
+            if registered_price and current_price is not None:
+                factors[row, index] = min(current_price / registered_price, MAX_MAGNITUDE)
+    return factors
+
+
+def _get_fields(header: _BaseHeader, header_type: type[_BaseHeader]) -> dict[str, Any]:
+    return {name: getattr(header, name) for name in header_type.__struct_fields__}
+
+
+def _get_array_names(container: ContainerFormat[Any]) -> list[str]:
+    names = [name for name, spec in ARRAY_SPECS.items() if not spec.is_optional]
+    return [name for name in names if container is _FORMAT or name not in _CURVATURE_ARRAYS]
+
+
+def _get_stored_arrays(arrays: TableArrays) -> dict[str, NDArray[Any]]:
+    entries = arrays.get_mapping().items()
+    return {name: array for name, array in entries if not ARRAY_SPECS[name].is_optional or array.any()}
+
+
+def _compute_shapes(arrays: Mapping[str, NDArray[Any]], lengths: dict[str, int]) -> dict[str, tuple[int, ...]]:
+    """Return the expected shapes. An axis that is not in `lengths` has its length in the first array that has it."""
+    for name, array in arrays.items():
+        lengths = dict(zip(ARRAY_SPECS[name].axes, array.shape, strict=False)) | lengths
+    lengths["K+1"] = lengths.get("K", 0) + 1
+    return {name: tuple(lengths.get(axis, 0) for axis in spec.axes) for name, spec in ARRAY_SPECS.items()}
 
 
 def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
-    model_count, dimension = len(parse_model_pool(header.models)), header.embedding_space.dimension
-    region_count, feature_count = arrays.region_ages.size, arrays.feature_vectors.size // dimension
+    region_count, stored_arrays = arrays.region_ages.size, _get_stored_arrays(arrays)
+    lengths = {"M": len(parse_model_pool(header.models)), "D": header.embedding_space.dimension, "K": region_count}
     if not 1 <= region_count <= MAX_REGION_COUNT:
         raise InvalidTableError(f"region_count={region_count}, expected 1 to {MAX_REGION_COUNT}")
-    group_count = len(np.atleast_1d(arrays.quality_slopes))
-    curvature_count = np.atleast_3d(arrays.curvature_directions).shape[2]
+    shapes = _compute_shapes(stored_arrays, lengths)
+    group_count, curvature_count, _ = shapes["quality_curvatures"]
     if curvature_count > MAX_CURVATURE_COUNT:
         raise InvalidTableError(f"curvature_count={curvature_count}, expected <= {MAX_CURVATURE_COUNT}")
-    row_shape, slope_shape = (region_count + 1, model_count), (group_count, feature_count, model_count)
-    _FORMAT.check_arrays(
-        arrays.get_mapping(),
-        {
-            "region_vectors": (np.int8, (region_count, dimension)),
-            "min_region_scores": (np.float32, (region_count,)),
-            "feature_vectors": (np.int8, (feature_count, dimension)),
-            "feature_means": (np.float32, (region_count + 1, feature_count)),
-            "slope_groups": (np.int32, (region_count + 1,)),
-            "quality_slopes": (np.float32, slope_shape),
-            "cost_slopes": (np.float32, slope_shape),
-            "curvature_directions": (np.float32, (group_count, feature_count, curvature_count)),
-            "quality_curvatures": (np.float32, (group_count, curvature_count, model_count)),
-            "quality_scores": (np.float32, row_shape),
-            "quality_margins": (np.float32, row_shape),
-            "costs": (np.float32, row_shape),
-            "sample_counts": (np.uint32, row_shape),
-            "firm_counts": (np.uint16, row_shape),
-            "region_centers": (np.float16, (region_count, dimension)),
-            "region_weights": (np.float32, (region_count,)),
-            "region_ages": (np.uint8, (region_count,)),
-        },
-    )
+    _FORMAT.check_arrays(stored_arrays, {name: (ARRAY_SPECS[name].dtype, shapes[name]) for name in stored_arrays})
     if arrays.slope_groups.min() < 0 or arrays.slope_groups.max() >= group_count:
         raise InvalidTableError(f"slope_groups has an index outside 0 to {group_count - 1}")
-    for name, array in arrays.get_mapping().items():
+    for name, array in stored_arrays.items():
         if array.dtype == np.float32 and np.abs(array).max(initial=0) > MAX_MAGNITUDE:
             raise InvalidTableError(f"{name} has magnitude={np.abs(array).max():g}, expected <= {MAX_MAGNITUDE:g}")
-    for name in ("quality_margins", "costs", "region_weights"):
-        if getattr(arrays, name).min() < 0:
+        if name in _NON_NEGATIVE_ARRAYS and array.min() < 0:
             raise InvalidTableError(f"{name} contains a negative value")
+        if ARRAY_SPECS[name].is_optional and header.format_version < FORMAT_VERSION:
+            raise InvalidTableError(f"{name} needs format_version={FORMAT_VERSION}, got {header.format_version}")

@@ -1,6 +1,7 @@
 """The results of routing. This module is separate from the kernels so that an HTTP client imports no compiler."""
 
 from collections.abc import Sequence
+from numbers import Integral
 
 import msgspec
 
@@ -8,6 +9,7 @@ from fedrouter.errors import InvalidInputError
 
 DEFAULT_COST_WEIGHT = 10.0
 MAX_COST_WEIGHT = 1e12
+MAX_INPUT_TOKENS = 2**31 - 1
 
 
 class Decision(msgspec.Struct, frozen=True, gc=False):
@@ -44,6 +46,25 @@ class BatchDecision(msgspec.Struct, frozen=True):
             return None
         stream_id, _, first_sequence = self.first_decision_id.partition("-")
         return f"{stream_id}-{int(first_sequence) + range(len(self.models))[row_index]}"
+
+
+class ModelEstimate(msgspec.Struct, frozen=True, gc=False):
+    """One model's expected outcome of a request. A decision maximizes `quality - margin - cost_weight * cost`."""
+
+    quality: float
+    cost: float
+    margin: float
+
+
+def parse_input_tokens(input_tokens: int | None) -> int:
+    """Validate a request's length and return it as decisions record it: 0 for None, and at least 1 otherwise."""
+    if input_tokens is None:
+        return 0
+    if isinstance(input_tokens, bool) or not isinstance(input_tokens, int | Integral):
+        raise InvalidInputError(f"input_tokens has type={type(input_tokens).__name__}, expected an integer")
+    if not 0 <= input_tokens <= MAX_INPUT_TOKENS:
+        raise InvalidInputError(f"input_tokens={input_tokens}, expected 0 to {MAX_INPUT_TOKENS}")
+    return int(input_tokens) or 1
 
 
 def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:

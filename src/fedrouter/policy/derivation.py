@@ -1,31 +1,27 @@
 """New versions of a table without new evaluations: republishing, retirement, price changes and added models."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 
 import msgspec
 import numpy as np
 
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
-
-_PER_MODEL_ARRAYS = (
-    "quality_slopes", "cost_slopes", "quality_curvatures", "quality_scores", "quality_margins", "costs",
-    "sample_counts", "firm_counts",
-)  # fmt: skip
+from fedrouter.formats.table import ARRAY_SPECS, NO_EVIDENCE_MARGIN, TableArrays, TableData
 
 
 def select_models(source: TableData, models: Sequence[ModelSpec]) -> TableArrays:
     """Return the arrays of `source` for `models`. A model that `source` lacks has no evidence and the highest cost."""
     indices_by_name = {model.name: index for index, model in enumerate(source.header.models)}
     indices = np.array([indices_by_name.get(model.name, -1) for model in models])
-    is_new = indices < 0
-    arrays = {name: np.take(getattr(source.arrays, name), indices, axis=-1) for name in _PER_MODEL_ARRAYS}
-    for array in arrays.values():
-        array[..., is_new] = 0
+    is_new, arrays = indices < 0, source.arrays.get_mapping()
+    for name, spec in ARRAY_SPECS.items():
+        for axis in np.flatnonzero(np.array(spec.axes) == "M").tolist():
+            arrays[name] = np.take(arrays[name], indices, axis)
+            np.moveaxis(arrays[name], axis, 0)[is_new] = 0
     arrays["quality_margins"][:, is_new] = NO_EVIDENCE_MARGIN
     arrays["costs"][:, is_new] = source.arrays.costs.max(axis=1, keepdims=True)
-    return replace(source.arrays, **arrays)
+    arrays["input_token_costs"][is_new] = source.arrays.input_token_costs.max()
+    return TableArrays(**arrays)
 
 
 def derive_table_data(
@@ -33,5 +29,13 @@ def derive_table_data(
 ) -> TableData:
     """Return the estimates of `source` under a new version, for `models` at their latest prices."""
     pool = parse_model_pool(models)
-    header = msgspec.structs.replace(source.header, version=version, models=pool, parent_digest=parent_digest)
+    names = {model.name for model in pool}
+    header = msgspec.structs.replace(
+        source.header,
+        version=version,
+        models=pool,
+        parent_digest=parent_digest,
+        provisional_models=tuple(name for name in source.header.provisional_models if name in names),
+        model_changes=tuple(change for change in source.header.model_changes if change.model in names),
+    )
     return TableData(header, select_models(source, pool))

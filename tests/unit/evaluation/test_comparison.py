@@ -10,6 +10,7 @@ from fedrouter.client.evaluation.sampling import create_blend
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, InvalidLogError
 from fedrouter.policy.table.reference import choose_models, compute_estimates
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.samples import create_table_data
 
 VERSION = 1_800_000_000_000
@@ -115,7 +116,7 @@ def test_small_logs(tmp_path):
 
 def test_blend_sample_is_bounded_and_independent_of_row_order(tmp_path):
     logs = [create_log(tmp_path / f"{reverse}.parquet", 3000, reverse=reverse) for reverse in (False, True)]
-    first, second = (create_blend(log, TABLE.header.models, TABLE.header.embedding_space, 500) for log in logs)
+    first, second = (create_blend(log, RoutingTable(TABLE), 500) for log in logs)
     assert (len(first.quality), first.digest) == (500, second.digest)
 
 
@@ -125,5 +126,5 @@ def test_blend_sample_keeps_a_short_calibration_run(tmp_path):
     frame = pd.read_parquet(path)
     frame.loc[frame.index[-30:], "model"] = "untried"
     frame.to_parquet(path)
-    blend = create_blend(open_log(path), TABLE.header.models, TABLE.header.embedding_space, 500)
+    blend = create_blend(open_log(path), RoutingTable(TABLE), 500)
     assert (len(blend.quality), np.count_nonzero(blend.model_indices == 1)) == (500, 30)

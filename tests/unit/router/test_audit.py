@@ -109,7 +109,7 @@ def test_explanation_gives_evidence_and_the_reason_for_each_exclusion(publisher,
 
 
 def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_router, replay, directory):
-    embeddings, parameters = create_embeddings(10), np.array([(10, 0, np.inf, 255, 0)], kernels.PARAMETER_DTYPE)
+    embeddings, parameters = create_embeddings(10), np.array([(10, 0, np.inf, 255, 0, 0, 0)], kernels.PARAMETER_DTYPE)
     with open_router() as router:
         batch = router.route_batch(embeddings)
     queries, decisions = publisher.tables[5].decide(embeddings, parameters)

@@ -4,9 +4,11 @@ import dataclasses
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics import matrix_product
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT
@@ -14,7 +16,7 @@ from fedrouter.policy.table import kernels, packing, reference
 from fedrouter.policy.table import routing_table as table_module
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
-from tests.support.samples import create_table_data
+from tests.support.samples import add_input_costs, create_table_data
 
 
 @pytest.fixture(params=["search", "product", "both"])
@@ -54,7 +56,7 @@ def test_decisions_equal_the_reference_at_every_batch_size(batch_path, shape, li
     embeddings[:4] = np.float32([1, -1, 1e-40, 3e38])[:, None]
     allowed_models = table.models[::-2]
     fields = table.parse_parameters(7, limits.get("min_quality"), limits.get("max_cost"), allowed_models, False)
-    parameters = np.array([fields], kernels.PARAMETER_DTYPE)
+    parameters = table_module.create_parameters(*fields)
     decisions = table.decide(embeddings, parameters)[1]
     for size in (1, 3, 7, 129):
         parts = [table.decide(embeddings[start : start + size], parameters)[1] for start in range(0, 400, size)]
@@ -70,6 +72,21 @@ def test_decisions_equal_the_reference_at_every_batch_size(batch_path, shape, li
         table.route(embeddings[rows[0]], 7, allowed_models=allowed_models, **limits).region
         == estimates.regions[rows[0]]
     )
+
+
+def test_lengths_give_the_reference_costs_and_exclude_small_contexts(batch_path):
+    data = add_input_costs(create_difficult_table(17, 64, 5))
+    pool = tuple(ModelSpec(f"m{index}", 4000 * (index % 3) or None) for index in range(17))
+    data = TableData(msgspec.structs.replace(data.header, models=pool), data.arrays)
+    embeddings, lengths = create_embeddings(400, 64), np.random.default_rng(0).integers(0, 12, 400) * 1000
+    parameters = table_module.create_parameters(7, 0, 0.05, 2**17 - 1, False).repeat(400)
+    parameters["input_tokens"] = lengths
+    decisions = RoutingTable(data).decide(embeddings, parameters)[1]
+    estimates = reference.compute_estimates(data, embeddings, lengths)
+    expected_models = reference.choose_models(data, estimates, 7, max_cost=0.05, input_tokens=lengths)
+    assert np.array_equal(decisions["ranking"] & 255, expected_models)
+    assert np.array_equal(decisions["cost"], estimates.cost[np.arange(400), expected_models])
+    assert set(expected_models[lengths > 8000] % 3) == {0}
 
 
 @pytest.mark.parametrize("term_count", [8, 32, 96])

@@ -1,5 +1,6 @@
 """Samples of a log's queries, in bounded memory."""
 
+import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -10,10 +11,13 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource
+from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
+from fedrouter.formats.files import PathLike
 from fedrouter.policy.table.blend import Blend, BlendHeader
 from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.policy.table.routing_table import RoutingTable
 
 BLEND_ROW_COUNT = 32768
 _CHUNK_ROW_COUNT = 512
@@ -85,13 +89,13 @@ class RowSampler:
         return rows.select(np.argsort(rows.keys, kind="stable")[: self._max_row_count])
 
 
-def create_blend(
-    source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, max_row_count: int = BLEND_ROW_COUNT
-) -> Blend:
+def create_blend(log: PathLike | LogSource, table: RoutingTable, max_row_count: int = BLEND_ROW_COUNT) -> Blend:
     """Sample the log. One row per query and model is kept, because repeats are not independent evidence.
 
     Each model may claim an equal part of a quarter of the sample, so a calibration run survives in a large log.
     """
+    source = open_log(log) if isinstance(log, str | os.PathLike) else log
+    pool, space = table.header.models, table.embedding_space
     sampler, model_row_count = RowSampler(max_row_count), max(max_row_count // (4 * len(pool)), 1)
     model_samplers: defaultdict[int, RowSampler] = defaultdict(lambda: RowSampler(model_row_count))
     for rows in read_rows(source, pool, space):

@@ -25,10 +25,14 @@ FLAG_EXPLORED = 2
 RANKING_LENGTH = 4
 NO_MODEL = 255
 
-# Bit i of `allowed_mask` allows model i. `explore` is 0 or 1. The struct format is "<dddQQ".
+# Bit i of `allowed_mask` allows model i. A nonzero `explore` explores. An `input_tokens` of 0 stands for the typical
+# length. With a nonzero `ignores_embedding`, the cooperative-wide estimates decide. The struct format is "<dddQHHI".
 PARAMETER_DTYPE = np.dtype(
-    [("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("allowed_mask", "<u8"), ("explore", "<u8")]
-)
+    [
+        ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("allowed_mask", "<u8"),
+        ("explore", "<u2"), ("ignores_embedding", "<u2"), ("input_tokens", "<u4"),
+    ]
+)  # fmt: skip
 # Byte i of `ranking`, from the least significant, is the model of rank i. The struct format is "<BBHIff".
 DECISION_DTYPE = np.dtype(
     [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<u4"), ("quality", "<f4"), ("cost", "<f4")]
@@ -39,13 +43,15 @@ _EMPTY_RANKING = 0xFFFFFFFF
 _CHUNK_ROW_COUNT = 16
 
 
-def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, Array, int, Array], None]:
+def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, Array, int, Array, Array], None]:
     """Return the kernel for one table. It holds the GIL, so threads can share its scratch arrays."""
     scratch = allocate_arrays(
-        (np.float32, (_CHUNK_ROW_COUNT, table.scores.shape[1])), (np.float64, (table.costs_and_margins.shape[2],))
+        (np.float32, (_CHUNK_ROW_COUNT, table.scores.shape[1])),
+        (np.float64, (table.model_values.shape[1],)),
     )
     arrays = table.feature_means, table.slope_groups, table.scores, table.slopes, table.costs_and_margins
-    return functools.partial(load_model_choice(), *arrays, model_count, *scratch)
+    length_arrays = table.typical_input_tokens, table.model_values
+    return functools.partial(load_model_choice(), *arrays, *length_arrays, model_count, *scratch)
 
 
 @compile_inline
@@ -84,23 +90,37 @@ def _compute_scores(features: Array, means: Array, slopes: Array, model_count: i
 
 
 @compile_inline
-def _compute_outcome(factors: Array, costs: Array, model_count: int, model: int) -> tuple[Any, Any]:
-    """Return quality and cost. `factors` holds the cost link of each score."""
-    quality = np.float32(1) / (np.float32(1) + factors[model])
-    return quality, costs[model] * factors[np.uint64(model_count) + np.uint64(model)]
+def _compute_outcomes(
+    factors: Array, costs: Array, model_values: Array, model_count: int, typical_length: Any, entry: Any,
+    outcomes: Array,
+) -> Any:  # fmt: skip
+    """Fill `outcomes` with quality and cost, and return the mask of the allowed models whose context fits the prompt.
+
+    `factors` holds the cost link of each score.
+    """
+    given_length = np.float32(entry.input_tokens)
+    length = given_length if entry.input_tokens else typical_length
+    for model in range(len(costs)):
+        outcomes[0, model] = np.float32(1) / (np.float32(1) + factors[model])
+    for model in range(len(costs)):
+        factor = factors[np.uint64(model_count) + np.uint64(model)]
+        outcomes[1, model] = costs[model] * factor + length * model_values[0, model]
+    overflow_mask = np.int64(0)
+    for model in range(len(costs)):
+        overflow_mask |= np.int64(given_length > model_values[1, model]) << model
+    return np.int64(entry.allowed_mask) & ~overflow_mask
 
 
 @compile_inline
 def _rank_models(
-    factors: Array, values: Array, model_count: int, entry: Any, mask: Any, max_margin: float, margin_sign: float,
+    outcomes: Array, margins: Array, model_count: int, entry: Any, mask: Any, max_margin: float, margin_sign: float,
     bounds: Array,
 ) -> int:  # fmt: skip
     """Rank the eligible models with a margin below `max_margin` by `utility + margin_sign * margin`."""
     cost_weight, min_quality, max_cost = entry.cost_weight, entry.min_quality, entry.max_cost
     max_margin = NO_EVIDENCE_MARGIN if min_quality > 0 else max_margin
     for model in range(len(bounds)):
-        quality, cost = _compute_outcome(factors, values[0], model_count, model)
-        margin = np.float64(values[1, model])
+        quality, cost, margin = outcomes[0, model], outcomes[1, model], np.float64(margins[model])
         is_eligible = ((mask >> model) & 1 != 0) & (margin < max_margin) & (quality >= min_quality) & (cost <= max_cost)
         bounds[model] = quality - cost_weight * cost + margin_sign * margin if is_eligible else -np.inf
     # An insertion into the four highest bounds, with no branch to mispredict. A shift of 32 changes nothing.
@@ -116,45 +136,58 @@ def _rank_models(
 
 
 @compile_inline
-def _choose_model(factors: Array, values: Array, model_count: int, entry: Any, bounds: Array, decision: Any) -> None:
-    mask, max_margin = np.int64(entry.allowed_mask), NO_EVIDENCE_MARGIN
-    ranking = _rank_models(factors, values, model_count, entry, mask, max_margin, -1.0, bounds)
+def _choose_model(
+    outcomes: Array, margins: Array, model_count: int, entry: Any, mask: Any, bounds: Array, decision: Any
+) -> None:
+    max_margin = NO_EVIDENCE_MARGIN
+    ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
     if ranking == _EMPTY_RANKING:
         # Models without evidence are candidates only if no other is eligible.
         max_margin = np.inf
-        ranking = _rank_models(factors, values, model_count, entry, mask, max_margin, -1.0, bounds)
+        ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
     if entry.explore:
-        explored_model = _rank_models(factors, values, model_count, entry, mask, np.inf, 1.0, bounds) & 255
+        explored_model = _rank_models(outcomes, margins, model_count, entry, mask, np.inf, 1.0, bounds) & 255
         if explored_model != ranking & 255:
             mask &= ~(1 << explored_model)
-            fallbacks = _rank_models(factors, values, model_count, entry, mask, max_margin, -1.0, bounds)
+            fallbacks = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
             ranking = fallbacks << 8 | explored_model
             decision.flags |= FLAG_EXPLORED
     decision.ranking = ranking
     if ranking == _EMPTY_RANKING:
         decision.status = STATUS_NO_ELIGIBLE_MODEL
     else:
-        decision.quality, decision.cost = _compute_outcome(factors, values[0], model_count, ranking & 255)
+        decision.quality, decision.cost = outcomes[0, ranking & 255], outcomes[1, ranking & 255]
 
 
 @define_kernel(
-    *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3), int),
-    *((np.float32, 2), (np.float64, 1), (np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1)),
+    *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3)),
+    *((np.float32, 1), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
+    *((np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1), (np.float32, 2)),
 )
 def load_model_choice(
-    feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array, model_count: int,
-    factors: Array, bounds: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
+    feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array,
+    typical_input_tokens: Array, model_values: Array, model_count: int, factors: Array, bounds: Array,
+    features: Array, parameters: Array, row_count: int, decisions: Array, outcomes: Array,
 ) -> None:  # fmt: skip
-    """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them."""
+    """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them.
+
+    `outcomes` [2, M'] ends with every model's quality and cost for the last valid query.
+    """
     if len(parameters) != 1 and len(parameters) < row_count:
         raise ValueError("parameters has neither 1 nor row_count rows")
     for start in range(0, row_count, _CHUNK_ROW_COUNT):
         chunk_size = min(_CHUNK_ROW_COUNT, row_count - start)
+        for index in range(chunk_size):
+            row = np.uint64(start + index)
+            if parameters[np.uint64(min(start + index, len(parameters) - 1))].ignores_embedding:
+                decisions[row].status, decisions[row].flags, decisions[row].region = STATUS_OK, FLAG_UNFAMILIAR, 0
+                for column in range(features.shape[1]):
+                    features[row, column] = feature_means[-1, column]
         # A prefetch of the regions' rows: in this short loop their cache misses overlap. The sum is overwritten below.
         for index in range(chunk_size):
             region = decisions[np.uint64(start + index)].region
             total = scores[region, 0] + scores[region, -1] + costs_and_margins[region, 0, 0]
-            total += costs_and_margins[region, 1, 0] + np.float32(slope_groups[region])
+            total += costs_and_margins[region, 1, 0] + np.float32(slope_groups[region]) + typical_input_tokens[region]
             factors[index, 0] = total + feature_means[region, 0] if feature_means.shape[1] else total
         for index in range(chunk_size):
             row = np.uint64(start + index)
@@ -171,5 +204,7 @@ def load_model_choice(
             decision.ranking = decision.quality = decision.cost = 0
             if decision.status == STATUS_OK:
                 entry = parameters[np.uint64(min(start + index, len(parameters) - 1))]
-                values = costs_and_margins[np.uint64(len(scores) - 1 if decision.flags else decision.region)]
-                _choose_model(factors[index], values, model_count, entry, bounds, decision)
+                region = np.uint64(len(scores) - 1 if decision.flags else decision.region)
+                values, length = costs_and_margins[region], typical_input_tokens[region]
+                mask = _compute_outcomes(factors[index], values[0], model_values, model_count, length, entry, outcomes)
+                _choose_model(outcomes, values[1], model_count, entry, mask, bounds, decision)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import MAX_CURVATURE_COUNT, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, round_up
+from fedrouter.policy.table.reference import get_context_sizes
 
 # The fixed-point value of a coordinate of 1. It leaves room for rounding in int16.
 COORDINATE_SCALE = 32000
@@ -38,6 +39,8 @@ class PackedTable(NamedTuple):
     scores: NDArray[np.float32]  # [K + 1, S]
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
     costs_and_margins: NDArray[np.float32]  # [K + 1, 2, M']; costs are at current prices.
+    typical_input_tokens: NDArray[np.float32]  # [K + 1]
+    model_values: NDArray[np.float32]  # [2, M']: the current cost per input token, and the context size.
 
     @property
     def term_count(self) -> int:
@@ -82,13 +85,15 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     linear_slopes = np.concatenate([-arrays.quality_slopes, arrays.cost_slopes, arrays.curvature_directions], axis=2)
     slopes = [_pad_axis(values, SLOPES_PER_PASS, axis=1) for values in (linear_slopes, -arrays.quality_curvatures)]
     padded_slopes = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1)
-    price_factors = np.array([model.price_factor for model in table.header.models], np.float32)
+    costs, token_costs = table.compute_current_costs()
     return (
         _pad_axis(arrays.feature_means, SLOPES_PER_PASS),
         arrays.slope_groups,
         _pad_axis(-arrays.quality_scores, width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
-        _pad_axis(np.stack([arrays.costs * price_factors, arrays.quality_margins], axis=1), padded_model_count),
+        _pad_axis(np.stack([costs, arrays.quality_margins], axis=1), padded_model_count),
+        arrays.typical_input_tokens,
+        _pad_axis(np.stack([token_costs, get_context_sizes(table)]), padded_model_count),
     )
 
 

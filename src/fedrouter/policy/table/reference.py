@@ -8,7 +8,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 
@@ -56,7 +56,8 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(16 * np.sinh(np.log(clipped / (1 - clipped)) / 16))
 
 
-def compute_estimates(table: TableData, embeddings: NDArray[np.float32]) -> Estimates:
+def compute_estimates(table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0) -> Estimates:
+    """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length."""
     arrays = table.arrays
     # Products and sums of int8 values are exact in float64.
     queries = quantize_embeddings(embeddings).astype(np.float64)
@@ -65,7 +66,14 @@ def compute_estimates(table: TableData, embeddings: NDArray[np.float32]) -> Esti
     regions = region_scores.argmax(axis=1)
     is_unfamiliar = region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions]
     features = (queries @ arrays.feature_vectors.T.astype(np.float64)) * inverse_norms[:, None]
-    return _evaluate_regions(table, regions, is_unfamiliar, features.astype(np.float32), has_curvatures=True)
+    features = features.astype(np.float32)
+    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, has_curvatures=True)
+
+
+def compute_overall_estimates(table: TableData, input_tokens: int = 0) -> Estimates:
+    """Return the cooperative-wide estimates, as those of one unfamiliar query."""
+    regions, features = np.zeros(1, np.int64), table.arrays.feature_means[-1:]
+    return _evaluate_regions(table, regions, np.ones(1, bool), features, input_tokens, has_curvatures=False)
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
@@ -75,7 +83,7 @@ def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> 
     """
     regions = (centers @ table.arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
     features = centers @ table.arrays.feature_vectors.T.astype(np.float32)
-    return _evaluate_regions(table, regions, np.zeros(len(centers), bool), features, has_curvatures=False)
+    return _evaluate_regions(table, regions, np.zeros(len(centers), bool), features, 0, has_curvatures=False)
 
 
 def _evaluate_regions(
@@ -83,6 +91,7 @@ def _evaluate_regions(
     regions: NDArray[np.int64],
     is_unfamiliar: NDArray[np.bool_],
     features: NDArray[np.float32],
+    input_tokens: ArrayLike,
     *,
     has_curvatures: bool,
 ) -> Estimates:
@@ -100,9 +109,15 @@ def _evaluate_regions(
     if has_curvatures:
         for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
             quality_scores += (position * position - 1)[:, None] * arrays.quality_curvatures[groups, index]
-    price_factors = np.array([model.price_factor for model in table.header.models], np.float32)
-    cost = arrays.costs[rows] * price_factors * apply_cost_link(cost_scores)
+    costs, token_costs = table.compute_current_costs()
+    lengths = np.asarray(input_tokens, np.float32)
+    lengths = np.where(lengths > 0, lengths, arrays.typical_input_tokens[rows])
+    cost = costs[rows] * apply_cost_link(cost_scores) + lengths[:, None] * token_costs
     return Estimates(regions, is_unfamiliar, apply_quality_link(quality_scores), cost, arrays.quality_margins[rows])
+
+
+def get_context_sizes(table: TableData) -> NDArray[np.float32]:
+    return np.array([model.context_tokens or np.inf for model in table.header.models], np.float32)
 
 
 def choose_models(
@@ -112,6 +127,7 @@ def choose_models(
     allowed_models: Collection[str] | None = None,
     min_quality: float = 0.0,
     max_cost: float = np.inf,
+    input_tokens: ArrayLike = 0,
 ) -> NDArray[np.int64]:
     """Return the index of the eligible model with the highest lower bound on utility, or -1 if there is none.
 
@@ -120,7 +136,8 @@ def choose_models(
     quality, cost = estimates.quality.astype(np.float64), estimates.cost.astype(np.float64)
     is_allowed = [allowed_models is None or model.name in allowed_models for model in table.header.models]
     meets_quality = (quality >= min_quality) & ((estimates.margins < NO_EVIDENCE_MARGIN) | (min_quality <= 0))
-    is_eligible = is_allowed & meets_quality & (cost <= max_cost)
+    fits_context = np.asarray(input_tokens, np.float32).reshape(-1, 1) <= get_context_sizes(table)
+    is_eligible = is_allowed & meets_quality & (cost <= max_cost) & fits_context
     has_evidence = is_eligible & (estimates.margins < NO_EVIDENCE_MARGIN)
     is_candidate = np.where(has_evidence.any(axis=1, keepdims=True), has_evidence, is_eligible)
     utility = quality - np.reshape(cost_weight, (-1, 1)) * cost - estimates.margins

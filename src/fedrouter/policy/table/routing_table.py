@@ -13,6 +13,7 @@ from fedrouter.errors import (
     InvalidInputError,
     InvalidTableError,
     NoEligibleModelError,
+    check_type,
     convert_os_errors,
 )
 from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
@@ -20,8 +21,10 @@ from fedrouter.formats.table import TableData, TableHeader, decode_table
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
+from fedrouter.policy.decision import ModelEstimate, parse_input_tokens
 from fedrouter.policy.decision import check_parameters as check_parameters
 from fedrouter.policy.table import kernels
+from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.packing import PackedTable, pack_table
 from fedrouter.policy.table.prepared import Buffer, PreparedTable, decode_prepared_table, encode_prepared_table
 from fedrouter.policy.table.quantization import load_quantization
@@ -36,6 +39,9 @@ _CHUNK_ROW_COUNT = 256
 # Without 8-bit dot products, a batch is multiplied in full if pruning leaves this share of regions for its first rows.
 _MAX_CANDIDATE_SHARE = 1 / 3
 _SAMPLE_ROW_COUNT = 16
+
+# NumPy copies raw records several times faster than structured ones.
+_RAW_PARAMETER_DTYPE = np.dtype((np.void, kernels.PARAMETER_DTYPE.itemsize))
 
 Kernel = Callable[..., Any]
 
@@ -52,7 +58,9 @@ class DecisionBuffers(NamedTuple):
 def create_status_error(status: int, subject: str = "embedding") -> FedRouterError:
     """Return the exception for a kernel status other than STATUS_OK."""
     if status == kernels.STATUS_NO_ELIGIBLE_MODEL:
-        return NoEligibleModelError(f"no model satisfies allowed_models, min_quality and max_cost for {subject}")
+        return NoEligibleModelError(
+            f"no model satisfies allowed_models, min_quality and max_cost for {subject}, and fits its input_tokens"
+        )
     cause = "is the zero vector" if status == kernels.STATUS_ZERO_VECTOR else "contains NaN or infinity"
     return InvalidInputError(f"{subject} {cause}", "invalid_embedding")
 
@@ -62,9 +70,36 @@ def create_parameters(
     cost_weight: float, min_quality: float, max_cost: float, mask: int, explore: bool
 ) -> NDArray[Any]:
     """Return one read-only PARAMETER_DTYPE record."""
-    parameters = np.array([(cost_weight, min_quality, max_cost, mask, explore)], kernels.PARAMETER_DTYPE)
+    parameters = np.array([(cost_weight, min_quality, max_cost, mask, explore, 0, 0)], kernels.PARAMETER_DTYPE)
     parameters.flags.writeable = False
     return parameters
+
+
+def set_row_parameters(
+    parameters: NDArray[Any], row_count: int, input_tokens: ArrayLike | None, explore: ArrayLike = False
+) -> NDArray[Any]:
+    """Return PARAMETER_DTYPE records with `input_tokens` and `explore`, each given once or once per row."""
+    if input_tokens is None and explore is False:
+        return parameters
+    records = np.broadcast_to(parameters.view(_RAW_PARAMETER_DTYPE), row_count).copy().view(kernels.PARAMETER_DTYPE)
+    records["explore"] = _convert_row_values("explore", explore, row_count, "biu") != 0
+    if input_tokens is not None:
+        lengths = _convert_row_values("input_tokens", input_tokens, row_count, "iu")
+        for extreme in (lengths.min(initial=0), lengths.max(initial=0)):
+            parse_input_tokens(int(extreme))
+        records["input_tokens"] = np.maximum(lengths, 1)
+    return records
+
+
+def _convert_row_values(name: str, values: ArrayLike, row_count: int, dtype_kinds: str) -> NDArray[Any]:
+    expected = f"expected one {'Boolean' if 'b' in dtype_kinds else 'integer'} for each of {row_count} rows"
+    try:
+        array = np.asarray(values)
+    except ValueError:
+        raise InvalidInputError(f"{name} is not a flat sequence, {expected}") from None
+    if array.shape not in ((), (row_count,)) or (array.size and array.dtype.kind not in dtype_kinds):
+        raise InvalidInputError(f"{name} has shape={array.shape} and dtype={array.dtype}, {expected}")
+    return array
 
 
 class RoutingTable:
@@ -124,22 +159,29 @@ class RoutingTable:
         min_quality: float | None = None,
         max_cost: float | None = None,
         explore: bool = False,
+        input_tokens: int | None = None,
     ) -> Decision:
         """Choose the model with the highest lower bound on `quality - cost_weight * cost`.
 
-        With `explore`, choose the eligible model with the highest upper bound instead.
+        `input_tokens` is the length of the prompt; without it, a typical length applies. With `explore`, choose an
+        eligible model to learn about instead.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
-        embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
-        try:
-            buffers = self._idle_buffers.pop()
-        except IndexError:
-            buffers = self.allocate_buffers(1)
-        try:
-            self.decide_into(embeddings, create_parameters(*fields), 1, buffers)
-            return self.create_decision(buffers.decisions)
-        finally:
-            self._idle_buffers.append(buffers)
+        return self._decide_query(embedding, (*fields, False, parse_input_tokens(input_tokens)))
+
+    def route_without_embedding(
+        self,
+        cost_weight: float = DEFAULT_COST_WEIGHT,
+        *,
+        allowed_models: Collection[str] | None = None,
+        min_quality: float | None = None,
+        max_cost: float | None = None,
+        input_tokens: int | None = None,
+    ) -> Decision:
+        """Decide from the cooperative-wide estimates, as for an unfamiliar query."""
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        embedding = np.zeros(self.embedding_space.dimension, np.float32)
+        return self._decide_query(embedding, (*fields, True, parse_input_tokens(input_tokens)))
 
     def route_batch(
         self,
@@ -149,11 +191,36 @@ class RoutingTable:
         allowed_models: Collection[str] | None = None,
         min_quality: float | None = None,
         max_cost: float | None = None,
+        explore: ArrayLike = False,
+        input_tokens: ArrayLike | None = None,
     ) -> BatchDecision:
-        """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch."""
+        """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch.
+
+        `explore` and `input_tokens` each take one value for all rows or one per row.
+        """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
-        _, decisions = self.decide(self.convert_embeddings(embeddings, axis_count=2), create_parameters(*fields))
-        return self.create_batch_decision(decisions)
+        rows = self.convert_embeddings(embeddings, axis_count=2)
+        parameters = set_row_parameters(create_parameters(*fields), len(rows), input_tokens, explore)
+        return self.create_batch_decision(self.decide(rows, parameters)[1])
+
+    def estimate_models(self, embedding: ArrayLike | None, input_tokens: int | None = None) -> dict[str, ModelEstimate]:
+        """Return every model's estimates for one request. Without `embedding`, they are the cooperative-wide ones."""
+        packed = self._pack_table()
+        outcomes = np.empty_like(packed.model_values)
+        fields = 0, 0, math.inf, 0, False, embedding is None, parse_input_tokens(input_tokens)
+        rows = self.convert_embeddings(np.zeros(self.embedding_space.dimension) if embedding is None else embedding, 1)
+        buffers = self.allocate_buffers(1)
+        self.decide_into(rows[None], np.array([fields], kernels.PARAMETER_DTYPE), 1, buffers, outcomes=outcomes)
+        status, flags, region, *_ = buffers.decisions.item(0)
+        if status != kernels.STATUS_NO_ELIGIBLE_MODEL:
+            raise create_status_error(status)
+        margins = packed.costs_and_margins[-1 if flags else region, 1].tolist()
+        return dict(zip(self.models, map(ModelEstimate, *outcomes.tolist(), margins), strict=False))
+
+    def apply_blend(self, blend: Blend) -> "RoutingTable":
+        """Return this table corrected by a firm's own evaluations, from `create_blend`. The version stays the same."""
+        check_type("blend", blend, Blend)
+        return RoutingTable(apply_blend(self.data, blend))
 
     def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return quantized queries (uint8) and DECISION_DTYPE records. `parameters` has 1 record or one per row."""
@@ -186,7 +253,7 @@ class RoutingTable:
 
     def decide_into(
         self, embeddings: NDArray[np.float32], parameters: NDArray[Any], row_count: int,
-        buffers: Sequence[NDArray[Any]], find_regions: Kernel | None = None,
+        buffers: Sequence[NDArray[Any]], find_regions: Kernel | None = None, outcomes: NDArray[Any] | None = None,
     ) -> int:  # fmt: skip
         """Fill the first `row_count` rows of DecisionBuffers, and return the number of regions multiplied.
 
@@ -196,7 +263,7 @@ class RoutingTable:
         queries, inverse_norms, features, decisions = buffers
         quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
         candidate_count: int = (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
-        choose_models(features, parameters, row_count, decisions)
+        choose_models(features, parameters, row_count, decisions, self._outcomes if outcomes is None else outcomes)
         return candidate_count
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
@@ -261,7 +328,7 @@ class RoutingTable:
         allowed_models: Collection[str] | None,
         explore: bool,
     ) -> tuple[float, float, float, int, bool]:
-        """Validate a request's parameters and return the fields of PARAMETER_DTYPE."""
+        """Validate a request's parameters and return the arguments of `create_parameters`."""
         try:
             limits = float(cost_weight), float(min_quality or 0), math.inf if max_cost is None else float(max_cost)
             allowed_mask = self.get_allowed_mask(allowed_models)
@@ -272,13 +339,27 @@ class RoutingTable:
         check_parameters(*limits)
         return *limits, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
 
+    def _decide_query(self, embedding: ArrayLike, fields: tuple[Any, ...]) -> Decision:
+        embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
+        try:
+            buffers, parameters = self._idle_buffers.pop()
+        except IndexError:
+            buffers, parameters = self.allocate_buffers(1), np.empty(1, kernels.PARAMETER_DTYPE)
+        try:
+            parameters[0] = fields
+            self.decide_into(embeddings, parameters, 1, buffers)
+            return self.create_decision(buffers.decisions)
+        finally:
+            self._idle_buffers.append((buffers, parameters))
+
     def _set_header(self, header: TableHeader, region_count: int) -> None:
         self.header, self.version, self.region_count = header, header.version, region_count
         self.models = tuple(model.name for model in header.models)
         self.embedding_space = header.embedding_space
         self.blend_digest = header.blend_digest or None
         self._model_array = np.array(self.models, object)
-        self._idle_buffers: list[DecisionBuffers] = []  # For single queries; one per concurrent call.
+        # Buffers and parameters for single queries; one entry per concurrent call.
+        self._idle_buffers: list[tuple[DecisionBuffers, NDArray[Any]]] = []
         self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
 
     def _pack_table(self) -> PackedTable:
@@ -287,6 +368,7 @@ class RoutingTable:
 
     def _bind_kernels(self) -> tuple[Kernel, Kernel, Kernel]:
         packed = self._pack_table()
+        self._outcomes = np.empty_like(packed.model_values)
         self._kernels = (
             load_quantization(),
             bind_region_search(packed),

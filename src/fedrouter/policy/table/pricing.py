@@ -1,0 +1,48 @@
+"""Input prices for the models whose uploads do not separate the cost of the prompt from the rest.
+
+See journal/prompt-length.md. Nodes repeat this for a derived table, so it rounds identically on every CPU.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays
+
+TOKENS_PER_PRICE_UNIT = 1e6
+# Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
+_DEFAULT_INPUT_SHARE = 0.5
+# Without token counts and list prices. Too high a value halves a cost at most, whereas too low a one multiplies it.
+_DEFAULT_INPUT_TOKENS = 2000.0
+
+
+def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> TableArrays:
+    """Give each model with `input_token_costs` of 0 a cost per token, and subtract that part from its `costs`.
+
+    The cost per token is the list price, or else gives the prompt the same share of the cost as for the other models.
+    The cost at the typical length stays the same unless it is below the cost of the prompt alone.
+    """
+    totals, lengths = arrays.compute_typical_costs().astype(np.float64), arrays.typical_input_tokens.astype(np.float64)
+    is_missing = arrays.input_token_costs == 0
+    list_prices = np.array([model.input_price for model in models], np.float64) / TOKENS_PER_PRICE_UNIT
+    token_costs = np.where(is_missing, list_prices, arrays.input_token_costs)
+    is_known = (token_costs > 0) & (totals[-1] > 0)
+    # The length at which the prompt alone would cost as much as a typical query.
+    if is_known.any():
+        equivalent_length = float(np.median(totals[-1, is_known] / token_costs[is_known]))
+    else:
+        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) / _DEFAULT_INPUT_SHARE
+    token_costs = np.where(np.isnan(token_costs), totals[-1] / equivalent_length, token_costs)
+    if not lengths.any():
+        is_priced = (token_costs > 0) & (totals[-1] > 0)
+        max_lengths = (totals[:, is_priced] / token_costs[is_priced]).min(axis=1, initial=MAX_MAGNITUDE)
+        lengths = np.minimum(_DEFAULT_INPUT_SHARE * equivalent_length, max_lengths)
+    costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)
+    return replace(
+        arrays,
+        costs=costs.astype(np.float32),
+        input_token_costs=token_costs.astype(np.float32),
+        typical_input_tokens=lengths.astype(np.float32),
+    )
