@@ -1,18 +1,19 @@
-"""Text embedders. The client and the gateway share them, so logged and live queries embed identically."""
+"""Text embedders. Clients, nodes and gateways share them, so logged and live queries embed identically."""
 
-from fedrouter.embedders.base import Embedder
+from fedrouter.embedders.base import Embedder, EmbedderError, estimate_token_count
+from fedrouter.embedders.loading import create_embedder, load_embedder, resolve_embedder
 from fedrouter.embedders.messages import extract_query_text
+from fedrouter.embedders.model_files import fetch_embedder_files
 from fedrouter.embedders.settings import EmbedderSettings
 
-__all__ = ["Embedder", "EmbedderSettings", "create_embedder", "extract_query_text"]
-
-
-def create_embedder(settings: EmbedderSettings) -> Embedder:
-    """Return the embedder for an endpoint if `settings.base_url` is set, and a local one otherwise."""
-    if settings.base_url:
-        from fedrouter.embedders.endpoint import EndpointEmbedder
-
-        return EndpointEmbedder(settings, settings.base_url)
-    from fedrouter.embedders.local import LocalEmbedder
-
-    return LocalEmbedder(settings)
+__all__ = [
+    "Embedder",
+    "EmbedderError",
+    "EmbedderSettings",
+    "create_embedder",
+    "estimate_token_count",
+    "extract_query_text",
+    "fetch_embedder_files",
+    "load_embedder",
+    "resolve_embedder",
+]

@@ -1,22 +1,24 @@
-"""What all embedders share: the identity of the space, truncation and normalization."""
+"""The interface of all embedders, and what those of an `[embedder]` table share."""
 
 import abc
 import asyncio
 import functools
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.embedders.messages import TEXT_RULE_NAME
+from fedrouter.embedders.messages import LAST_USER_RULE, extract_query_text, extract_question_text
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.formats.embedder import create_embedding_space
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.formats.signatures import compute_digest
 
 INVALID_VECTOR_MESSAGE = "the embedder returned a zero or non-finite vector"
+BYTES_PER_TOKEN = 4
 
-PendingVectors = Callable[[], Awaitable[Sequence[NDArray[np.float32]]]]
+PendingVectors = Callable[[], Awaitable[NDArray[np.float32]]]
 
 
 class EmbedderError(FedRouterError):
@@ -26,30 +28,60 @@ class EmbedderError(FedRouterError):
     http_status = 502
 
 
-class Embedder(abc.ABC):
-    """Turns texts into unit vectors. Methods are thread-safe."""
+@contextmanager
+def translate_load_errors(model: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:  # tokenizers, safetensors and ONNX Runtime have no common base class below Exception.
+        raise EmbedderError(f"cannot load the embedder model={model!r}: {error}") from error
 
-    def __init__(self, settings: EmbedderSettings, dimension: int, *identity_terms: object) -> None:
-        """`identity_terms` is whatever else changes the vectors; equal names must imply comparable vectors."""
-        self._max_bytes = settings.max_bytes
-        terms = (settings.model, dimension, TEXT_RULE_NAME, settings.max_bytes, *identity_terms)
-        digest = compute_digest("\n".join(map(str, terms)).encode())
-        self.embedding_space = EmbeddingSpace(f"{settings.model}@{digest[:12]}", dimension)
+
+def estimate_token_count(text: str) -> int:
+    """Estimate a language model's input tokens from the UTF-8 size, which varies less by script than the length."""
+    return (len(text) if text.isascii() else len(text.encode(errors="replace"))) // BYTES_PER_TOKEN or 1
+
+
+class Embedder(abc.ABC):
+    """Turns texts into unit vectors. Methods are thread-safe.
+
+    An embedder with `is_inline` takes microseconds for a text, so it needs neither a thread nor a cache.
+    """
+
+    is_inline = False
+
+    def __init__(self, embedding_space: EmbeddingSpace, model_dimension: int) -> None:
+        if embedding_space.dimension > model_dimension:
+            raise EmbedderError(
+                f"dimension={embedding_space.dimension}, expected at most the model's {model_dimension}"
+            )
+        self.embedding_space, self.model_dimension = embedding_space, model_dimension
+
+    def extract_text(self, request: object) -> str:
+        """Return the text to embed for a decoded request or its messages, by the rule of this embedding space."""
+        return extract_question_text(request)
+
+    @abc.abstractmethod
+    def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
+        """Fill the leading rows of the C-contiguous `vectors`, and return each text's estimated input tokens."""
 
     def embed_texts(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        """Return [len(texts), dimension]. Only a copy of a long text is truncated."""
-        return self._normalize(self._compute_vectors(self._truncate_texts(texts)))
+        """Return [len(texts), dimension]."""
+        vectors = self._allocate_vectors(texts)
+        self.embed_into(texts, vectors)
+        return vectors
 
     async def embed_texts_async(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        return self._normalize(await self._start_vectors(self._truncate_texts(texts))())
+        return self.embed_texts(texts) if self.is_inline else await asyncio.to_thread(self.embed_texts, texts)
+
+    async def embed_request(self, request: object) -> NDArray[np.float32]:
+        """Return [dimension] for a decoded request or its messages."""
+        return np.asarray((await self.embed_texts_async([self.extract_text(request)]))[0])
 
     def start_query(self, text: str) -> PendingVectors:
-        """Start to embed a live query, so that the caller can work until it calls `finish_query`."""
-        return self._start_vectors([self._truncate_text(text)])
+        return functools.partial(self.embed_request, text)
 
     async def finish_query(self, pending: PendingVectors) -> NDArray[np.float32]:
-        """Return the vector without normalizing it, because a decision does that itself."""
-        return self._truncate_vector((await pending())[0])
+        return await pending()
 
     def close(self) -> None:  # noqa: B027
         """Close the connections of `embed_texts`."""
@@ -58,34 +90,45 @@ class Embedder(abc.ABC):
         """Close all connections."""
         self.close()
 
+    def _allocate_vectors(self, texts: Sequence[str]) -> NDArray[np.float32]:
+        if isinstance(texts, str) or not all(isinstance(text, str) for text in texts):
+            raise InvalidInputError("texts is not a sequence of strings")
+        return np.empty((len(texts), self.embedding_space.dimension), np.float32)
+
+
+class ConfiguredEmbedder(Embedder):
+    """The embedder of an `[embedder]` table. It reads the leading `max_bytes` of the last user message."""
+
+    def __init__(self, settings: EmbedderSettings, model_dimension: int, *identity_terms: object) -> None:
+        self._max_bytes = settings.max_bytes
+        dimension = settings.dimension or model_dimension
+        space = create_embedding_space(settings.model, dimension, LAST_USER_RULE, settings.max_bytes, *identity_terms)
+        super().__init__(space, model_dimension)
+
+    def extract_text(self, request: object) -> str:
+        return extract_query_text(request)
+
+    def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
+        normalize_into(self._compute_vectors(self._truncate_texts(texts)), vectors)
+        return list(map(estimate_token_count, texts))
+
     @abc.abstractmethod
     def _compute_vectors(self, texts: list[str]) -> Sequence[NDArray[np.float32]]: ...
 
-    def _start_vectors(self, texts: list[str]) -> PendingVectors:
-        return functools.partial(asyncio.to_thread, self._compute_vectors, texts)
-
     def _truncate_texts(self, texts: Sequence[str]) -> list[str]:
-        if isinstance(texts, str) or not all(isinstance(text, str) for text in texts):
-            raise InvalidInputError("texts is not a sequence of strings")
-        return list(map(self._truncate_text, texts))
-
-    def _truncate_text(self, text: str) -> str:
         limit = self._max_bytes
         # Endpoints refuse an empty input, which a request with only an image gives.
-        return text[:limit].encode(errors="replace")[:limit].decode(errors="ignore").strip() or "?"
+        return [text[:limit].encode(errors="replace")[:limit].decode(errors="ignore").strip() or "?" for text in texts]
 
-    def _truncate_vector(self, vector: NDArray[np.float32]) -> NDArray[np.float32]:
-        dimension = self.embedding_space.dimension
+
+def normalize_into(model_vectors: Sequence[NDArray[np.float32]], vectors: NDArray[np.float32]) -> None:
+    """Fill the leading rows of `vectors` with the leading values of `model_vectors`, scaled to unit length."""
+    matrix, dimension = vectors[: len(model_vectors)], vectors.shape[1]
+    for row, vector in enumerate(model_vectors):
         if len(vector) < dimension:
             raise EmbedderError(f"the embedder returned dimension={len(vector)}, expected >= {dimension}")
-        return vector if len(vector) == dimension else vector[:dimension]
-
-    def _normalize(self, vectors: Sequence[NDArray[np.float32]]) -> NDArray[np.float32]:
-        """Keep the leading `dimension` values of each vector, and scale it to unit length."""
-        matrix = np.empty((len(vectors), self.embedding_space.dimension), np.float32)
-        for row, vector in enumerate(vectors):
-            matrix[row] = self._truncate_vector(vector)
-        norms = np.sqrt(np.einsum("ij,ij->i", matrix, matrix))[:, None]
-        if not (np.isfinite(norms) & (norms > 0)).all():
-            raise EmbedderError(INVALID_VECTOR_MESSAGE)
-        return np.asarray(matrix / norms)
+        matrix[row] = vector[:dimension]
+    norms = np.sqrt(np.einsum("ij,ij->i", matrix, matrix))[:, None]
+    if not (np.isfinite(norms) & (norms > 0)).all():
+        raise EmbedderError(INVALID_VECTOR_MESSAGE)
+    matrix /= norms

@@ -1,12 +1,10 @@
 """An embedder behind an OpenAI-compatible embeddings endpoint."""
 
 import asyncio
-import functools
 import time
 import urllib.request
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from email.utils import parsedate_to_datetime
 
 import httpx
 import msgspec
@@ -14,12 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 from yarl import URL
 
-from fedrouter.embedders.base import Embedder, EmbedderError, PendingVectors
+from fedrouter.embedders.base import ConfiguredEmbedder, EmbedderError, normalize_into
 from fedrouter.embedders.length_errors import is_length_error
-from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
+from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url, parse_retry_after
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.errors import RetryLaterError
-from fedrouter.http.client import HttpClient, HttpReply, TransferError, encode_headers
+from fedrouter.http.client import HttpClient, TransferError, encode_headers
 from fedrouter.http.transport import create_client_tls_context, is_loopback_host
 
 # The OpenAI API takes 2,048 inputs and 300,000 tokens per call, and self-hosted servers often only 32 inputs.
@@ -50,7 +48,7 @@ class _Reply(msgspec.Struct):
 _decode_reply_body = msgspec.json.Decoder(_Reply).decode
 
 
-class EndpointEmbedder(Embedder):
+class EndpointEmbedder(ConfiguredEmbedder):
     def __init__(self, settings: EmbedderSettings, base_url: str) -> None:
         super().__init__(settings, settings.dimension or 0)
         url = create_service_url(base_url, "/embeddings", settings.allow_plain_http)
@@ -81,15 +79,15 @@ class EndpointEmbedder(Embedder):
         finally:
             executor.shutdown(cancel_futures=True)
 
-    def _start_vectors(self, texts: list[str]) -> PendingVectors:
-        if len(texts) == 1:
-            return functools.partial(self._read_vectors, texts, self._start_request(texts))
-        return functools.partial(self._send_requests_async, _split_requests(texts))
+    async def embed_texts_async(self, texts: Sequence[str]) -> NDArray[np.float32]:
+        vectors = self._allocate_vectors(texts)
+        normalize_into(await self._send_requests_async(_split_requests(self._truncate_texts(texts))), vectors)
+        return vectors
 
     async def _send_requests_async(self, requests: Iterable[list[str]]) -> list[NDArray[np.float32]]:
         vectors = []
         for inputs in requests:
-            vectors += await self._read_vectors(inputs, self._start_request(inputs))
+            vectors += await self._send_request_async(inputs)
         return vectors
 
     def _send_request(self, texts: list[str]) -> list[NDArray[np.float32]]:
@@ -98,7 +96,7 @@ class EndpointEmbedder(Embedder):
             time.sleep(max(delay_seconds, min(retry_after_seconds, MAX_RETRY_AFTER_SECONDS)))
             try:
                 response = self._client.post(self._url, content=self._encode_request(texts))
-                retry_after_seconds = _parse_retry_after(response.headers.get("retry-after", ""))
+                retry_after_seconds = parse_retry_after(response.headers.get("retry-after", ""))
                 return self._decode_reply(response.status_code, response.content, texts)
             except _InputTooLongError:
                 return [vector for inputs in _shorten_request(texts) for vector in self._send_request(inputs)]
@@ -106,14 +104,11 @@ class EndpointEmbedder(Embedder):
                 failure = self._describe_failure(error)
         raise failure
 
-    def _start_request(self, texts: list[str]) -> HttpReply:
-        return self._async_client.post(self._header_lines, self._encode_request(texts), self._timeout_seconds)
-
-    async def _read_vectors(self, texts: list[str], reply: HttpReply) -> list[NDArray[np.float32]]:
+    async def _send_request_async(self, texts: list[str]) -> list[NDArray[np.float32]]:
         for delay_seconds in (0, *ASYNC_RETRY_DELAYS_SECONDS):
             if delay_seconds:
                 await asyncio.sleep(delay_seconds)
-                reply = self._start_request(texts)
+            reply = self._async_client.post(self._header_lines, self._encode_request(texts), self._timeout_seconds)
             try:
                 body = await reply.read_body()
                 return self._decode_reply(reply.status, body, texts)
@@ -161,14 +156,6 @@ def _get_environment_proxy(url: URL) -> URL | None:
     if not proxy or url.scheme == "http" or is_loopback_host(host) or urllib.request.proxy_bypass(host):
         return None
     return parse_http_url(proxy if "://" in proxy else f"http://{proxy}", "HTTPS_PROXY")
-
-
-def _parse_retry_after(value: str) -> float:
-    """Return the seconds to wait. RFC 9110 permits a number or a date; anything else gives 0."""
-    try:
-        return float(value) if value.isdecimal() else parsedate_to_datetime(value).timestamp() - time.time()
-    except (ValueError, OverflowError):
-        return 0
 
 
 def _decode_vector(embedding: bytes | list[float]) -> NDArray[np.float32]:

@@ -1,15 +1,24 @@
 """A sentence embedding model in ONNX format that runs in this process."""
 
-import hashlib
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import onnxruntime
 from numpy.typing import NDArray
+from tokenizers import Tokenizer
 
-from fedrouter.embedders.base import Embedder, EmbedderError
+from fedrouter.embedders.base import (
+    ConfiguredEmbedder,
+    Embedder,
+    estimate_token_count,
+    normalize_into,
+    translate_load_errors,
+)
+from fedrouter.embedders.model_files import compute_file_digest, fetch_hub_file
 from fedrouter.embedders.settings import EmbedderSettings
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.cores import count_usable_cores
 
 _MODEL_FILES = ("onnx/model.onnx", "tokenizer.json")
@@ -17,35 +26,50 @@ _MODEL_FILES = ("onnx/model.onnx", "tokenizer.json")
 _BATCH_TOKEN_COUNT = 512
 
 
-class LocalEmbedder(Embedder):
-    def __init__(self, settings: EmbedderSettings) -> None:
-        try:
-            from tokenizers import Tokenizer
+class TransformerEmbedder(Embedder):
+    """A federation's pinned model."""
 
-            model_path, tokenizer_path = (_locate_file(settings, name) for name in _MODEL_FILES)
-            self._tokenizer = Tokenizer.from_file(str(tokenizer_path))
-            options = onnxruntime.SessionOptions()
-            # One batch per thread scales better than several threads per batch; see journal/text-embedding.md.
-            options.intra_op_num_threads = 1
-            options.log_severity_level = 4
-            self._session = onnxruntime.InferenceSession(model_path, options, ["CPUExecutionProvider"])
-            self._tokenizer.no_padding()
-            self._tokenizer.enable_truncation(settings.max_tokens)
-            self._pooling = settings.pooling
-            # The longest input shows at once whether the model accepts max_tokens.
-            model_dimension = self._run_model([self._tokenizer.encode("a " * settings.max_tokens).ids]).shape[1]
-        except ImportError as error:
-            raise EmbedderError("a local embedder needs the extra: pip install 'fedrouter[embedder]'") from error
-        except Exception as error:  # tokenizers and ONNX Runtime have no common base class below Exception.
-            raise EmbedderError(f"cannot load the embedder model={settings.model!r}: {error}") from error
-        dimension = settings.dimension or model_dimension
-        if dimension > model_dimension:
-            raise EmbedderError(f"dimension={dimension}, expected at most the model's {model_dimension}")
-        file_digests = map(_compute_file_digest, (model_path, tokenizer_path))
-        super().__init__(settings, dimension, settings.max_tokens, settings.pooling, *file_digests)
-        self._thread_count = settings.thread_count or count_usable_cores()
+    def __init__(self, spec: EmbedderSpec, tokenizer_path: Path, model_path: Path) -> None:
+        self._model = _OnnxModel(EmbedderSettings(model=spec.model), model_path, tokenizer_path)
+        super().__init__(spec.embedding_space, self._model.dimension)
+
+    def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
+        normalize_into(self._model.compute_vectors([text[-4000:] for text in texts]), vectors)
+        return list(map(estimate_token_count, texts))
+
+
+class LocalEmbedder(ConfiguredEmbedder):
+    """The model of an `[embedder]` table."""
+
+    def __init__(self, settings: EmbedderSettings) -> None:
+        paths = [
+            settings.directory / name if settings.directory else fetch_hub_file(settings.model, name, settings.revision)
+            for name in _MODEL_FILES
+        ]
+        self._model = _OnnxModel(settings, *paths)
+        digests = map(compute_file_digest, paths)
+        super().__init__(settings, self._model.dimension, settings.max_tokens, settings.pooling, *digests)
 
     def _compute_vectors(self, texts: list[str]) -> list[NDArray[np.float32]]:
+        return self._model.compute_vectors(texts)
+
+
+class _OnnxModel:
+    def __init__(self, settings: EmbedderSettings, model_path: Path, tokenizer_path: Path) -> None:
+        self._pooling, self._thread_count = settings.pooling, settings.thread_count or count_usable_cores()
+        options = onnxruntime.SessionOptions()
+        # One batch per thread scales better than several threads per batch; see journal/text-embedding.md.
+        options.intra_op_num_threads = 1
+        options.log_severity_level = 4
+        with translate_load_errors(settings.model):
+            self._tokenizer = Tokenizer.from_file(str(tokenizer_path))
+            self._tokenizer.no_padding()
+            self._tokenizer.enable_truncation(settings.max_tokens)
+            self._session = onnxruntime.InferenceSession(model_path, options, ["CPUExecutionProvider"])
+            # The longest input shows at once whether the model accepts max_tokens.
+            self.dimension: int = self._run_model([self._tokenizer.encode("a " * settings.max_tokens).ids]).shape[1]
+
+    def compute_vectors(self, texts: list[str]) -> list[NDArray[np.float32]]:
         if len(texts) == 1:
             return list(self._run_model([self._tokenizer.encode(texts[0]).ids]))
         token_ids = [encoding.ids for encoding in self._tokenizer.encode_batch_fast(texts)]
@@ -72,16 +96,3 @@ class LocalEmbedder(Embedder):
         inputs = {"input_ids": ids, "attention_mask": np.ones_like(ids), "token_type_ids": np.zeros_like(ids)}
         states = self._session.run(None, {entry.name: inputs[entry.name] for entry in self._session.get_inputs()})[0]
         return np.asarray(states if states.ndim == 2 else states[:, 0] if self._pooling == "cls" else states.mean(1))
-
-
-def _locate_file(settings: EmbedderSettings, name: str) -> Path:
-    if settings.directory:
-        return settings.directory / name
-    from huggingface_hub import hf_hub_download
-
-    return Path(hf_hub_download(settings.model, name, revision=settings.revision))
-
-
-def _compute_file_digest(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()

@@ -1,6 +1,8 @@
 """Checks the settings of an OpenAI-compatible service that receives query text: an embedder or a gateway's upstream."""
 
 import os
+import time
+from email.utils import parsedate_to_datetime
 
 from yarl import URL
 
@@ -26,6 +28,14 @@ def create_service_url(base_url: str, path: str, allow_plain_http: bool, has_pro
     if url.scheme == "http" and not allow_plain_http and (has_proxy or not is_loopback_host(url.host or "")):
         raise InvalidInputError(f"base_url with host={url.host} needs https://, or allow_plain_http = true")
     return url.with_path(url.path.rstrip("/") + path, keep_query=True)
+
+
+def parse_retry_after(value: str) -> float:
+    """Return the seconds to wait. RFC 9110 permits a number or a date; anything else gives 0."""
+    try:
+        return float(value) if value.isdecimal() else parsedate_to_datetime(value).timestamp() - time.time()
+    except (ValueError, OverflowError):
+        return 0
 
 
 def create_request_headers(api_key_variable: str | None) -> dict[str, str]:

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedrouter.formats.embedder import EmbedderName
 from fedrouter.formats.federation import MAX_DIMENSION
 
 # A token covers at least one byte, so this many bytes fit the 8,192 tokens of the OpenAI API in any language.
@@ -14,7 +15,7 @@ DEFAULT_MAX_BYTES = 8000
 class EmbedderSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """docs/embedders.md describes each setting. `base_url` selects an endpoint; without it the model runs locally."""
 
-    model: Annotated[str, msgspec.Meta(pattern=r"^[\x21-\x7e]{1,80}\Z")]
+    model: EmbedderName
     dimension: Annotated[int, msgspec.Meta(ge=2, le=MAX_DIMENSION)] | None = None
     max_bytes: Annotated[int, msgspec.Meta(ge=16, le=1_000_000)] = DEFAULT_MAX_BYTES
     # For an endpoint.

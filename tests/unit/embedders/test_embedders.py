@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from aiohttp import web
 
-from fedrouter.embedders import EmbedderSettings, create_embedder, endpoint, extract_query_text
+from fedrouter.embedders import EmbedderSettings, create_embedder, endpoint, extract_query_text, service
 from fedrouter.embedders.base import EmbedderError
 from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache, erase_cached_embeddings
 from fedrouter.errors import InvalidInputError, RetryLaterError
@@ -132,7 +132,8 @@ def test_retry_waits_as_long_as_the_endpoint_asks(monkeypatch):
         return web.Response(status=429, headers={"retry-after": next(retry_after_values)})
 
     retry_after_values, delays = iter(["7", "3600", "soon", "Thu, 01 Jan 1970 00:00:50 GMT", "0"]), []
-    monkeypatch.setattr(endpoint, "time", SimpleNamespace(sleep=delays.append, time=lambda: 20))
+    monkeypatch.setattr(endpoint, "time", SimpleNamespace(sleep=delays.append))
+    monkeypatch.setattr(service, "time", SimpleNamespace(time=lambda: 20))
     with run_mock_upstream() as server, pytest.raises(RetryLaterError, match="http_status=429"):
         server.handlers["mock"] = reply_with_rate_limit
         create_endpoint_embedder(server).embed_texts(["x"])
