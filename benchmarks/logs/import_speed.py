@@ -1,4 +1,4 @@
-"""Times log import against PyArrow and pandas reading the same file into a float32 matrix and three columns.
+"""Times log import against streaming PyArrow reading the same file into a float32 matrix and three columns.
 
 python -m benchmarks.logs.import_speed [--rows 2000000] [--text-rows 100000] [--small-rows 2000]
 
@@ -6,6 +6,7 @@ Each reader runs in its own process: one pass over a small file to load code, th
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import resource
@@ -60,25 +61,30 @@ def read_with_fedrouter(path):
     return sum(compute_checksum(batch.embeddings) for batch in open_log(path).read_batches(MODELS, EmbeddingSpace()))
 
 
-def read_with_pyarrow(path):
-    column = {".parquet": pq.read_table, ".jsonl": pyarrow.json.read_json, ".csv": pyarrow.csv.read_csv}[path.suffix](
-        path
-    )[0]
-    if path.suffix == ".csv":
-        column = pc.split_pattern(pc.utf8_trim(column, "[]"), ",")
-    matrices = (chunk.flatten().cast(pa.float32()).to_numpy().reshape(-1, DIMENSION) for chunk in column.chunks)
-    return sum(map(compute_checksum, matrices))
-
-
 def read_with_streaming(path):
-    """PyArrow in bounded memory, one thread per row group: the design that the page decoder replaced."""
+    """PyArrow in bounded memory, without validation. It reads Parquet on one thread per row group."""
+
+    def convert_batch(batch):
+        lists = pc.split_pattern(pc.utf8_trim(batch[0], "[]"), ",") if path.suffix == ".csv" else batch[0]
+        return compute_checksum(lists.flatten().cast(pa.float32()).to_numpy().reshape(-1, DIMENSION))
 
     def read_row_group(index):
         batches = pq.ParquetFile(path, pre_buffer=False, buffer_size=1 << 20).iter_batches(8192, [index])
-        return sum(compute_checksum(batch[0].flatten().to_numpy().reshape(-1, DIMENSION)) for batch in batches)
+        return sum(map(convert_batch, batches))
 
     with ThreadPoolExecutor(4) as executor:
-        return sum(executor.map(read_row_group, range(pq.read_metadata(path).num_row_groups)))
+        if path.suffix == ".parquet":
+            return sum(executor.map(read_row_group, range(pq.read_metadata(path).num_row_groups)))
+        reader = pyarrow.csv.open_csv(path) if path.suffix == ".csv" else pyarrow.json.open_json(path)
+        chunks = iter(lambda: list(itertools.islice(reader, 32)), [])
+        return sum(sum(executor.map(convert_batch, batches)) for batches in chunks)
+
+
+def read_with_own_decoders(path):
+    from benchmarks.alternatives.log_decoders import map_json_embeddings, map_parquet_embeddings
+
+    map_embeddings = map_parquet_embeddings if path.suffix == ".parquet" else map_json_embeddings
+    return sum(map_embeddings(path, DIMENSION, compute_checksum))
 
 
 def read_with_pandas(path):
@@ -91,7 +97,7 @@ def read_with_pandas(path):
 
 READERS = {
     "fedrouter": read_with_fedrouter,
-    "pyarrow": read_with_pyarrow,
+    "own-decoders": read_with_own_decoders,
     "pandas": read_with_pandas,
     "streaming": read_with_streaming,
 }
@@ -105,7 +111,12 @@ def time_reader(reader, path, small_path, expected_checksum, repeat_count):
         checksum = reader(path)
         durations.append(time.perf_counter() - start)
         assert abs(checksum - expected_checksum) < 1e-3, (reader.__name__, checksum, expected_checksum)
-    return statistics.median(durations), max(durations), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
+    return (
+        statistics.median(durations),
+        min(durations),
+        max(durations),
+        resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10,
+    )
 
 
 def run_in_process(function, *arguments):
@@ -119,7 +130,7 @@ def main():
     parser.add_argument("--text-rows", type=int, default=100_000)
     parser.add_argument("--small-rows", type=int, default=2000)
     parser.add_argument("--formats", nargs="+", default=["parquet", "csv", "jsonl"])
-    parser.add_argument("--readers", nargs="+", default=["fedrouter", "pyarrow", "pandas", "streaming"])
+    parser.add_argument("--readers", nargs="+", default=["fedrouter", "streaming"], choices=READERS)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for suffix in arguments.formats:
@@ -129,11 +140,11 @@ def main():
             for path, row_count in zip(paths, row_counts, strict=True):
                 checksum = run_in_process(write_file, path, row_count)
                 line = f"{path.name} {path.stat().st_size / 1e6:.0f} MB:"
-                for name in (name for name in arguments.readers if name != "streaming" or suffix == "parquet"):
-                    median, worst, memory = run_in_process(
+                for name in (name for name in arguments.readers if name != "own-decoders" or suffix != "csv"):
+                    median, best, worst, memory = run_in_process(
                         time_reader, READERS[name], path, paths[0], checksum, arguments.repeats
                     )
-                    line += f" {name} {median:.4f} s (worst {worst:.4f}) {memory} MiB;"
+                    line += f" {name} {median:.4f} s ({best:.4f} to {worst:.4f}) {memory} MiB;"
                 print(line, flush=True)
 
 

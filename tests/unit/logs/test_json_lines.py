@@ -1,5 +1,3 @@
-"""JSON Lines are read as bytes, and their lists of numbers bypass the JSON decoder."""
-
 import json
 
 import numpy as np
@@ -13,7 +11,6 @@ from fedrouter.client.logs.columns import FieldRequest, Segment
 from tests.support.logs import read_log, write_config
 
 ROW = {"embedding": [0.5, -2e-07, 3, 4, 5, 6, 7, 8], "model": "a", "quality": 0.5, "cost": 0.01}
-# A list with the text of a placeholder, lists inside strings, and lists at other depths.
 VALUES = st.recursive(
     st.sampled_from([[10**13], [10**13 + 1], [], [1], [0.25] * 99, '\\"[1,2,3,4,5,6,7,8,9]', "\\", "]}", "é", 7]),
     lambda values: st.lists(values, max_size=2) | st.dictionaries(st.sampled_from(["x", '"{']), values),

@@ -5,17 +5,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedrouter.client.logs import open_log, parquet_pages, parquet_reader
-from fedrouter.client.logs.parquet_footer import read_column_chunks
-from fedrouter.errors import FedRouterError, InvalidLogError
+from fedrouter.client.logs import open_log, parquet_reader
+from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.logs import MODELS, create_frame, read_log
 
 
 @pytest.fixture(autouse=True)
-def use_small_runs(monkeypatch):
-    monkeypatch.setattr(parquet_pages, "RUN_VALUE_COUNT", 1000)
-    monkeypatch.setattr(parquet_reader, "BATCH_VALUE_COUNT", 3000)
+def use_small_batches(monkeypatch):
+    monkeypatch.setattr(parquet_reader, "BATCH_BYTE_COUNT", 12000)
 
 
 def write_frame(frame, path, list_type=None, **options):
@@ -27,23 +25,22 @@ def write_frame(frame, path, list_type=None, **options):
 
 
 @pytest.mark.parametrize(
-    ("options", "is_decoded_by_page"),
+    "options",
     [
-        ({}, True),
-        ({"row_group_size": 700, "compression": "zstd", "use_dictionary": False}, True),
-        ({"data_page_version": "2.0", "compression": "gzip", "write_page_checksum": True}, True),
-        ({"compression": "none", "version": "1.0", "write_page_index": True}, True),
-        ({"list_type": pa.large_list(pa.float64())}, True),
-        ({"list_type": pa.list_(pa.field("item", pa.float32(), nullable=False), 7)}, True),
-        ({"use_dictionary": False, "use_byte_stream_split": ["embedding.list.element"]}, False),
-        ({"compression": "lz4"}, False),
-        ({"write_statistics": False}, True),
+        {},
+        {"row_group_size": 700, "compression": "zstd", "use_dictionary": False},
+        {"data_page_version": "2.0", "compression": "gzip", "write_page_checksum": True},
+        {"compression": "none", "version": "1.0", "write_page_index": True},
+        {"list_type": pa.large_list(pa.float64())},
+        {"list_type": pa.list_(pa.field("item", pa.float32(), nullable=False), 7)},
+        {"use_dictionary": False, "use_byte_stream_split": ["embedding.list.element"]},
+        {"compression": "lz4"},
+        {"write_statistics": False},
     ],
 )
-def test_writer_options_give_the_same_rows(tmp_path, options, is_decoded_by_page):
+def test_writer_options_give_the_same_rows(tmp_path, options):
     frame = create_frame(2000, dimension=7)
     path = write_frame(frame, tmp_path / "log.parquet", **options)
-    assert bool(parquet_pages.plan_column(parquet_reader.list_row_groups(path)[0], 0)) == is_decoded_by_page
     rows, problems = read_log(path, dimension=7)
     assert problems == {}
     np.testing.assert_array_equal(rows.embeddings, np.stack(frame.embedding))
@@ -68,7 +65,7 @@ def test_null_row_without_statistics_is_not_taken_for_a_shorter_dimension(tmp_pa
 def test_unequal_lengths_with_an_even_total_are_refused(tmp_path):
     frame = create_frame(100)
     frame.at[10, "embedding"], frame.at[20, "embedding"] = np.ones(7, "f4"), np.ones(9, "f4")
-    with pytest.raises(InvalidLogError, match="different dimensions"):
+    with pytest.raises(EmbeddingSpaceError, match=r"log\.parquet:11: embedding has dimension=7"):
         read_log(write_frame(frame, tmp_path / "log.parquet"))
 
 
@@ -101,22 +98,32 @@ def test_damaged_footer_gives_the_same_rows_or_a_product_error(tmp_path):
             refused_count += 1
         else:
             np.testing.assert_array_equal(rows.embeddings, np.stack(frame.embedding))
+            np.testing.assert_array_equal(rows.cost, frame.cost)
     assert refused_count > 100
 
 
-def test_column_chunks_agree_with_pyarrow(tmp_path):
-    frame = create_frame(900).assign(flag=True, tags=[["a", None]] * 900, **{f"c{index}": 1.5 for index in range(20)})
-    path = write_frame(frame, tmp_path / "log.parquet", row_group_size=50, write_page_index=True)
-    metadata = pq.read_metadata(path)
-    row_groups = read_column_chunks(path, 18, metadata.num_columns)
-    for group_index, column_index in itertools.product(range(18), range(metadata.num_columns)):
-        chunk, expected = row_groups[group_index][column_index], metadata.row_group(group_index).column(column_index)
-        assert (chunk.value_count, chunk.null_count) == (expected.num_values, expected.statistics.null_count)
-        assert (chunk.byte_range.start, len(chunk.byte_range), chunk.uncompressed_size) == (
-            expected.dictionary_page_offset or expected.data_page_offset,
-            expected.total_compressed_size,
-            expected.total_uncompressed_size,
-        )
+def test_flipped_bit_in_a_page_with_a_checksum_is_refused(tmp_path):
+    frame = create_frame(300)
+    options = {"compression": "none", "use_dictionary": False, "write_statistics": False, "write_page_checksum": True}
+    content = (path := write_frame(frame, tmp_path / "log.parquet", **options)).read_bytes()
+    for value in (frame.cost[299], frame.embedding[299]):
+        damaged = bytearray(content)
+        damaged[content.index(value.tobytes()) + 6] ^= 1
+        path.write_bytes(damaged)
+        with pytest.raises(InvalidLogError, match="damaged"):
+            read_log(path)
+
+
+def test_null_element_without_statistics_is_one_invalid_row(tmp_path):
+    frame = create_frame(2000)
+    frame["embedding"] = [row.tolist() for row in frame.embedding]
+    frame.embedding[1500][3] = None
+    path = write_frame(frame, tmp_path / "log.parquet", write_statistics=False)
+    with pytest.raises(InvalidLogError, match=r"log\.parquet:1501: embedding contains NaN, infinity or null"):
+        read_log(path)
+    rows, problems = read_log(path, "max_invalid_rows = 100")
+    assert problems == {"non_finite_embedding": 1}
+    np.testing.assert_array_equal(rows.cost, frame.drop(1500).cost)
 
 
 def test_fingerprint_changes_only_for_a_changed_row_group(tmp_path):

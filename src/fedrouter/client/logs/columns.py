@@ -13,8 +13,6 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import TileReader
-from fedrouter.client.logs.parquet_footer import ColumnChunk
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
@@ -26,21 +24,16 @@ class Segment(NamedTuple):
     row_group_index: int = 0
     first_row: int = 0
     metadata: Any = None
-    chunks: tuple[ColumnChunk, ...] = ()
 
 
 @dataclass(frozen=True, repr=False)
 class RawBatch:
-    """Consecutive rows of one file: an Arrow array for each field that the file has.
-
-    With `read_embeddings`, the embedding cells are null, and that function yields the values of the given rows.
-    """
+    """Consecutive rows of one file: an Arrow array for each field that the file has."""
 
     segment: Segment
     row_numbers: NDArray[np.int64]
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)
-    read_embeddings: TileReader | None = None
 
     @property
     def path(self) -> Path:
@@ -61,13 +54,11 @@ def normalize_name(name: str) -> str:
 class FieldRequest:
     """The fields to read, each with its candidate columns in order of preference.
 
-    A candidate `a.b` is the column of that name or else the key `b` inside the column `a`. A reader may defer
-    embeddings that all have `deferred_dimension` values.
+    A candidate `a.b` is the column of that name or else the key `b` inside the column `a`.
     """
 
     candidates: Mapping[str, Sequence[str]]
     required_fields: Sequence[str]
-    deferred_dimension: int | None = None
 
     def find_locations(self, column_names: Iterable[str]) -> dict[str, list[tuple[str, list[str]]]]:
         """Return, for each field that the columns can hold, its (column name, nested keys) pairs."""

@@ -29,10 +29,14 @@ def open_stream(path: Path) -> pa.NativeFile:
     return pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower()))
 
 
+def open_text(path: Path, encoding: str) -> io.TextIOWrapper:
+    return io.TextIOWrapper(open_stream(path), "utf-8-sig" if encoding == "utf-8" else encoding)
+
+
 def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch."""
     path = segment.path
-    with io.TextIOWrapper(open_stream(path), "utf-8-sig" if encoding == "utf-8" else encoding) as file:
+    with open_text(path, encoding) as file:
         lines = list(itertools.islice(iter(partial(file.readline, _MAX_HEADER_LENGTH), ""), MAX_TITLE_LINE_COUNT + 2))
     if not any(line.strip() for line in lines):
         return

@@ -24,7 +24,6 @@ from fedrouter.numerics.cores import count_usable_cores
 ResultT = TypeVar("ResultT")
 
 MAX_THREAD_COUNT = 8
-_MAX_PARQUET_THREAD_COUNT = 2
 # Hashing is spread over threads in pieces, each read through a buffer that stays in the cache. Each read
 # releases the GIL twice, which costs more than cache misses below 4 MiB.
 _PIECE_SIZE, _READ_SIZE = 16 << 20, 4 << 20
@@ -126,12 +125,6 @@ def map_batches(
                     yield partial(run_task, path, read_batch)
 
     thread_count, tasks = _get_thread_count(), create_tasks()
-    if all(segment.metadata for segment in segments):
-        if request.deferred_dimension:
-            yield from (task() for task in tasks)
-            return
-        # Parquet decoding is mostly short calls, and more threads only contend for the GIL with the consumer.
-        thread_count = min(thread_count, _MAX_PARQUET_THREAD_COUNT)
     executor = ThreadPoolExecutor(thread_count, "log-reader")
     try:
         pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count)))

@@ -5,24 +5,22 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import DeferredEmbeddings, LogBatch
+from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
 from fedrouter.client.logs.optional_columns import convert_optional_columns
 from fedrouter.client.logs.presets import PRESETS
-from fedrouter.client.logs.report import Problem, describe_invalid_row, mark_rows
+from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders.messages import extract_query_text
-from fedrouter.errors import EmbeddingSpaceError, InvalidLogError
+from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import IdentifierKind
 
@@ -145,10 +143,6 @@ class RowConverter:
             mark_rows(problems, timestamps == scalars.INVALID_TIMESTAMP, Problem.INVALID_TIMESTAMP)
         optional_fields = convert_optional_columns(batch, problems)
         self._check_space_names(batch, problems)
-        deferred = None
-        if batch.read_embeddings:
-            create_error = partial(_create_embedding_error, batch.path, batch.row_numbers)
-            deferred = DeferredEmbeddings(np.arange(len(problems)), batch.read_embeddings, create_error)
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
         query_ids = scalars.hash_identifiers(batch.cells["query_id"]) if "query_id" in batch.cells else None
@@ -169,7 +163,6 @@ class RowConverter:
                 timestamps,
                 clients,
                 matters,
-                deferred,
                 **optional_fields,
             ),
             problems,
@@ -193,8 +186,6 @@ class RowConverter:
         self, batch: RawBatch, problems: NDArray[np.uint8]
     ) -> tuple[NDArray[np.float32], NDArray[np.uint8], dict[int, str]]:
         """Return the embeddings, `problems` with theirs added, and the text to embed for each row that needs it."""
-        if batch.read_embeddings:
-            return np.empty((len(problems), 0), np.float32), problems, {}
         if self.embedding_join:
             embeddings, vector_problems = self.embedding_join.get_embeddings(batch)
         else:
@@ -258,13 +249,6 @@ class RowConverter:
             raise EmbeddingSpaceError(
                 f"{batch.path}:{numbers[0]} names another embedding_space than {self.embedding_space.name!r}"
             )
-
-
-def _create_embedding_error(
-    path: Path, row_numbers: NDArray[np.int64], row: int, values: NDArray[np.float32]
-) -> InvalidLogError:
-    problem = Problem.NON_FINITE_EMBEDDING if values.any() else Problem.ZERO_EMBEDDING
-    return InvalidLogError(describe_invalid_row(f"{path}:{row_numbers[row]}", problem, max_invalid_rows=0))
 
 
 def _extract_texts(cells: pa.Array, rows: NDArray[np.intp], problems: NDArray[np.uint8]) -> dict[int, str]:

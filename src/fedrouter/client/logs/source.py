@@ -144,7 +144,7 @@ class FileLog:
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
         self._listed_parts = self._list_parts()
-        for _, batch in self._read_embedded_batches(models, embedding_space, None, may_defer=False):
+        for _, batch in self._read_embedded_batches(models, embedding_space, None):
             if self._erased_hashes:
                 batch.problems[batch.find_rows(self._erased_hashes)] = Problem.EXCLUDED
             if len((rows := batch.select_usable_rows()).quality):
@@ -154,9 +154,7 @@ class FileLog:
         self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int] | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
-        # An invalid embedding that is found only after its row was yielded cannot be skipped, but it can end the pass.
-        may_defer = self.config.max_invalid_rows == 0 and not self.config.embedder
-        for index, batch in self._read_embedded_batches(models, embedding_space, segment_indices, may_defer):
+        for index, batch in self._read_embedded_batches(models, embedding_space, segment_indices):
             for rows in (batch.select_usable_rows(), *batch.repeat_rows_per_label()):
                 if len(rows.quality):
                     yield index, rows
@@ -186,7 +184,7 @@ class FileLog:
 
     def check_rows(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> LogReport:
         """Read the whole log, past invalid rows, without embedding any text."""
-        for _ in self._convert_batches(models, embedding_space, None, may_defer=False):
+        for _ in self._convert_batches(models, embedding_space, None):
             pass
         return self.report
 
@@ -195,9 +193,8 @@ class FileLog:
         models: Sequence[str],
         embedding_space: EmbeddingSpace,
         segment_indices: Container[int] | None,
-        may_defer: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
-        for index, batch in self._convert_batches(models, embedding_space, segment_indices, may_defer):
+        for index, batch in self._convert_batches(models, embedding_space, segment_indices):
             if self.report.invalid_row_count > self.config.max_invalid_rows:
                 raise self._create_invalid_row_error(batch, embedding_space)
             if self._embedder and batch.texts:
@@ -225,7 +222,6 @@ class FileLog:
         models: Sequence[str],
         embedding_space: EmbeddingSpace,
         segment_indices: Container[int] | None,
-        may_defer: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
         self._check_embedding_space(embedding_space)
         self.report, counter = LogReport(), itertools.count()
@@ -239,8 +235,6 @@ class FileLog:
             if not any(map(is_selected, part.segments)):
                 continue
             config, request, found_fields = part.config, create_field_request(part.config), set()
-            if may_defer:
-                request = dataclasses.replace(request, deferred_dimension=embedding_space.dimension)
             scores, embedding_join = config.scores, self._create_embedding_join(config)
             score_join = ScoreJoin(scores.path, scores, config, part.files) if scores and scores.path else None
             if embedding_join:

@@ -8,7 +8,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.file_reads import read_bytes
+from benchmarks.alternatives.log_decoders.file_reads import read_bytes
 
 _MAX_HEADER_SIZE = 512
 _MAX_HEADERS_PER_CALL = 256

@@ -1,4 +1,4 @@
-"""Parquet embeddings that the encoding threads read, and the order of those threads."""
+"""Embeddings on their way from a log through the encoding threads, and the order of those threads."""
 
 import os
 import threading
@@ -9,17 +9,15 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.identity.file_reads import read_rows
 from fedrouter.client.identity.int8_product import multiply_rows
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.client.logs import parquet_pages
+from fedrouter.client.logs import parquet_reader
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.parquet_reader import list_row_groups
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize import windows
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
-from fedrouter.errors import InvalidLogError
+from fedrouter.errors import EmbeddingSpaceError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.numerics.ordered_tasks import map_ordered_tasks
 from fedrouter.numerics.product_session import ProductSession
@@ -30,7 +28,7 @@ ROWS = create_rows(6000, dimension=32)
 
 @pytest.fixture(autouse=True)
 def use_small_sizes(monkeypatch):
-    monkeypatch.setattr(parquet_pages, "RUN_VALUE_COUNT", 5000)
+    monkeypatch.setattr(parquet_reader, "BATCH_BYTE_COUNT", 20000)
     monkeypatch.setattr(windows, "_MAX_WINDOW_ROW_COUNT", 700)
     monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 4096)
 
@@ -66,19 +64,6 @@ def test_invalid_embedding_is_located_and_leaves_no_state(tmp_path, index, value
     assert not (tmp_path / "ledger").exists() and not list(tmp_path.glob("blocks/*"))
 
 
-def test_plain_pages_are_located_and_give_the_same_rows(tmp_path):
-    path = ROWS.write_parquet(
-        tmp_path / "log.parquet", data_page_size=8192, compression="none", data_page_version="2.0", use_dictionary=False
-    )
-    column = parquet_pages.plan_column(list_row_groups(path)[0], 0)
-    rows = np.array([0, 1, 1, 700, 5000, 5899])
-    tiles = column.read_tiles(rows, may_locate=True, first_row=100)
-    descriptor, offsets = next(tiles)
-    values = np.empty((len(rows), 32), np.float32)
-    assert read_rows(descriptor, offsets, values)
-    np.testing.assert_array_equal(values, ROWS.embedding[rows + 100].astype(np.float32))
-
-
 def test_unequal_lengths_in_a_later_page_are_refused(tmp_path):
     table = pq.read_table(ROWS.write_parquet(tmp_path / "log.parquet"))
     offsets = np.arange(len(ROWS) + 1, dtype=np.int32) * 32
@@ -92,7 +77,7 @@ def test_unequal_lengths_in_a_later_page_are_refused(tmp_path):
         data_page_version="2.0",
         use_dictionary=False,
     )
-    with pytest.raises(InvalidLogError, match="different dimensions"):
+    with pytest.raises(EmbeddingSpaceError, match="5000: embedding has dimension=33"):
         summarize_log(tmp_path / "log.parquet", firm_id="firm", models=MODELS, state_directory=tmp_path)
 
 

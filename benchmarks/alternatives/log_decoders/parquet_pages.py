@@ -9,23 +9,22 @@ Any other column is left to PyArrow.
 
 import itertools
 import os
-import threading
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any
 
-import numba
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.file_reads import has_bytes_at
-from fedrouter.client.log_source import FileRows
+from benchmarks.alternatives.log_decoders.parquet_format import (
+    Page,
+    decode_dictionary_values,
+    decode_runs,
+    read_page_headers,
+)
 from fedrouter.client.logs.columns import Segment
-from fedrouter.client.logs.file_errors import translate_errors
-from fedrouter.client.logs.parquet_format import Page, decode_dictionary_values, decode_runs, read_page_headers
 from fedrouter.errors import InvalidLogError
 
 # 2 MiB of float32 values, which stay in the cache between reading and encoding.
@@ -35,8 +34,6 @@ _MAX_IOVEC_COUNT = 1024
 _VALUE_TYPES: dict[str, np.dtype[Any]] = {"FLOAT": np.dtype("<f4"), "DOUBLE": np.dtype("<f8")}
 # By their value of CompressionCodec in parquet.thrift.
 _CODECS = {0: "UNCOMPRESSED", 1: "SNAPPY", 2: "GZIP", 4: "BROTLI", 6: "ZSTD"}
-
-_thread_state = threading.local()
 
 
 @dataclass(frozen=True)
@@ -60,55 +57,6 @@ class PagedColumn:
         return pa.FixedSizeListArray.from_arrays(
             pa.Array.from_buffers(pa.float32(), len(values), [None, buffer]), self.dimension
         )
-
-    def read_tiles(
-        self, rows: NDArray[np.intp], *, may_locate: bool, first_row: int = 0
-    ) -> Iterator[NDArray[np.float32] | FileRows]:
-        """The TileReader of the ascending rows `first_row + rows`. Decoded tiles are in a buffer of the thread."""
-        bounds = np.searchsorted(rows, [start - first_row for start in self.run_starts]).tolist()
-        run_indices = [index for index in range(len(self.runs)) if bounds[index] < bounds[index + 1]]
-        with translate_errors(self.path), self.path.open("rb", buffering=0) as file:
-            for is_raw, group in itertools.groupby(run_indices, lambda index: may_locate and self._is_raw_run(index)):
-                indices = list(group)
-                if is_raw and self._has_uniform_raw_runs(file.fileno(), indices):
-                    yield FileRows(
-                        file.fileno(),
-                        self._locate_rows(indices, rows[bounds[indices[0]] : bounds[indices[-1] + 1]], first_row),
-                    )
-                    continue
-                for index in indices:
-                    start, end = self.run_starts[index : index + 2]
-                    values = _get_tile_buffer((end - start) * self.dimension)
-                    self._decode_pages(file.fileno(), self.runs[index], values)
-                    tile = values.reshape(-1, self.dimension)
-                    yield _select_rows(tile, rows[bounds[index] : bounds[index + 1]], first_row - start)
-
-    def _is_raw_run(self, index: int) -> bool:
-        return all(self._is_raw(page) and page.value_count % self.dimension == 0 for page in self.runs[index])
-
-    def _has_uniform_raw_runs(self, descriptor: int, run_indices: list[int]) -> bool:
-        """Verify the levels of one page of each shape, and compare those of the others with them."""
-        pages_by_shape: dict[tuple[Any, ...], list[Page]] = {}
-        for page in itertools.chain(*(self.runs[index] for index in run_indices)):
-            pages_by_shape.setdefault((page.value_count, page.level_sizes), []).append(page)
-        for first, *others in pages_by_shape.values():
-            levels = os.pread(descriptor, sum(first.level_sizes or ()), first.offset)
-            offsets = np.array([page.offset for page in others], np.int64)
-            if not self._split_page(first, memoryview(levels), 0)[0]:
-                return False
-            if others and not has_bytes_at(descriptor, offsets, np.frombuffer(levels, np.uint8)):
-                return False
-        return True
-
-    def _locate_rows(self, run_indices: list[int], rows: NDArray[np.intp], first_row: int) -> NDArray[np.int64]:
-        page_ends, zero_offsets, row_size = [], [], 4 * self.dimension
-        for index in run_indices:
-            end = self.run_starts[index] - first_row
-            for page in self.runs[index]:
-                end += page.value_count // self.dimension
-                page_ends.append(end)
-                zero_offsets.append(page.offset + page.compressed_size - end * row_size)
-        return _compute_offsets(rows, np.array(page_ends), np.array(zero_offsets), row_size)
 
     def has_uniform_first_page(self) -> bool:
         with self.path.open("rb", buffering=0) as file:
@@ -183,34 +131,6 @@ class PagedColumn:
         return _has_uniform_levels(*levels, *layout), body
 
 
-@numba.njit(cache=True)
-def _compute_offsets(
-    rows: NDArray[np.intp], page_ends: NDArray[np.int64], zero_offsets: NDArray[np.int64], row_size: int
-) -> NDArray[np.int64]:
-    """A page holds the rows before its end, and row 0 would be at its entry of `zero_offsets`."""
-    offsets, page = np.empty(len(rows), np.int64), 0
-    for position in range(len(rows)):
-        while rows[position] >= page_ends[page]:
-            page += 1
-        offsets[position] = zero_offsets[page] + rows[position] * row_size
-    return offsets
-
-
-@numba.njit(cache=True)
-def _is_range(rows: NDArray[np.intp]) -> bool:
-    return bool((rows[1:] - rows[:-1] == 1).all())
-
-
-def _select_rows(tile: NDArray[np.float32], rows: NDArray[np.intp], shift: int) -> NDArray[np.float32]:
-    return tile[rows[0] + shift : rows[-1] + shift + 1] if _is_range(rows) else tile.take(rows + shift, axis=0)
-
-
-def _get_tile_buffer(value_count: int) -> NDArray[np.float32]:
-    if len(getattr(_thread_state, "values", ())) < value_count:
-        _thread_state.values = np.empty(max(value_count, 2 * RUN_VALUE_COUNT), np.float32)
-    return np.asarray(_thread_state.values[:value_count])
-
-
 def _read_page(descriptor: int, page: Page) -> memoryview:
     return memoryview(os.pread(descriptor, page.compressed_size, page.offset))
 
@@ -229,9 +149,9 @@ def _has_uniform_levels(
     return bool((levels == max_level).all())
 
 
-def plan_column(segment: Segment, column_index: int) -> PagedColumn | None:
+def plan_column(segment: Segment, column_index: int, chunk) -> PagedColumn | None:
     """Return the pages of one row group's column, or None unless it holds float lists of one length and no null."""
-    path, chunk, schema = segment.path, segment.chunks[column_index], segment.metadata.schema.column(column_index)
+    path, schema = segment.path, segment.metadata.schema.column(column_index)
     row_count = segment.metadata.row_group(segment.row_group_index).num_rows
     dimension, remainder = divmod(chunk.value_count, max(row_count, 1))
     is_supported = schema.physical_type in _VALUE_TYPES and chunk.codec in _CODECS

@@ -12,7 +12,17 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.parquet_format import ABSENT, BINARY, DOUBLE, FALSE, I16, I64, LIST, STRUCT, read_varint
+from benchmarks.alternatives.log_decoders.parquet_format import (
+    ABSENT,
+    BINARY,
+    DOUBLE,
+    FALSE,
+    I16,
+    I64,
+    LIST,
+    STRUCT,
+    read_varint,
+)
 
 # The footer's size and the magic number.
 _TRAILER_SIZE = 8
