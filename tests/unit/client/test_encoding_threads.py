@@ -82,7 +82,7 @@ def test_unequal_lengths_in_a_later_page_are_refused(tmp_path):
 
 
 def test_file_that_is_truncated_during_the_pass_is_refused(tmp_path):
-    path = ROWS.write_parquet(tmp_path / "log.parquet", data_page_size=8192, use_dictionary=False)
+    path = ROWS.write_parquet(tmp_path / "log.parquet", row_group_size=2500, use_dictionary=False)
     settings = ReleaseSettings(thread_count=1, report_progress=lambda *_: os.truncate(path, 32 * 4 * 1100))
     with pytest.raises(InvalidLogError, match="truncated"):
         summarize_log(path, firm_id="firm", models=MODELS, state_directory=tmp_path, settings=settings)

@@ -80,5 +80,10 @@ def _list_byte_ranges(segment: Segment) -> list[range]:
         start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
         if not 0 < start <= start + chunk.total_compressed_size <= file_size:
             raise ValueError(f"the column chunk at offset={start} is outside the file")
+        if chunk.compression == "UNCOMPRESSED" and chunk.total_uncompressed_size not in (
+            0,
+            chunk.total_compressed_size,
+        ):
+            raise ValueError(f"the column chunk at offset={start} is compressed, but names no codec")
         byte_ranges.append(range(start, start + chunk.total_compressed_size))
     return byte_ranges
