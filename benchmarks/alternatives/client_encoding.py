@@ -18,9 +18,9 @@ import numpy as np
 import onnxruntime
 from numba import njit
 
-from fedrouter.client.identity import encoding_kernels as kernels
-from fedrouter.client.identity.encoding import CenterAssigner, RowEncoder, compute_origin
-from fedrouter.client.identity.int8_product import multiply_rows
+from benchmarks.alternatives.client_kernels import encoding_kernels as kernels
+from benchmarks.alternatives.client_kernels.int8_product import multiply_rows
+from fedrouter.client.identity.encoding import CenterAssigner, compute_origin, encode_rows
 from fedrouter.numerics.clustering import fit_clusters
 from fedrouter.numerics.product_session import ProductSession, encode_product_model
 from fedrouter.simulation.world import create_world
@@ -40,7 +40,7 @@ def measure_single_calls(rng):
     matrix = rng.integers(-62, 63, (1024, DIMENSION), np.int8)
     session = create_python_session(matrix)
     functions = {
-        "C API (chosen)": ProductSession(matrix).multiply_rows,
+        "C API": ProductSession(matrix).multiply_rows,
         "Python binding": lambda rows: session.run(["products"], {"queries": rows}),
     }
     for row_count, (name, function) in itertools.product((64, 256), functions.items()):
@@ -160,9 +160,18 @@ def main():
         [create_python_session(matrix) for matrix in matrices],
         np.zeros(256, np.float32),
     )
-    designs = {
-        "encoding, C API, 256 rows (chosen)": lambda rows: RowEncoder(origin, len(rows)).encode_rows([rows], assigner)
-    }
+    products = [ProductSession(matrix) for matrix in matrices]
+
+    def encode_with_numpy(rows):
+        assigner.assign_rows(encode_rows([rows], origin).embeddings, np.arange(len(rows)), None)
+
+    def encode_through_c_api(rows):
+        outputs = np.empty(rows.shape, np.int16), np.empty((len(rows), 4), np.uint64)
+        assignment = np.empty(len(rows), np.intp), np.empty(len(rows), np.float32), np.zeros((256, DIMENSION), "i4")
+        scoring = (products[1].handle, np.float32(1), biases)
+        kernels.encode_rows(rows, origin, products[0].handle, scoring, outputs, assignment)
+
+    designs = {"encoding, NumPy (chosen)": encode_with_numpy, "encoding, C API, 256 rows": encode_through_c_api}
     for count in (256, 2048):
         designs[f"encoding, Python binding, {count} rows"] = lambda rows, count=count: encode_through_python_binding(
             rows, origin, sessions, biases, count

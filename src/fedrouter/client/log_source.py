@@ -1,8 +1,8 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
-from typing import Any, NamedTuple, Protocol, Self, runtime_checkable
+from collections.abc import Container, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,38 +13,6 @@ UNKNOWN_TIMESTAMP = -1
 UNKNOWN_TOKEN_COUNT = -1
 # The `table_versions` entry of a row that no table routed.
 NOT_ROUTED = -1
-
-
-class FileRows(NamedTuple):
-    """Rows that an open file holds as plain float32 values, each at one of `offsets`."""
-
-    descriptor: int
-    offsets: NDArray[np.int64]
-
-
-class TileReader(Protocol):
-    def __call__(self, rows: NDArray[np.intp], *, may_locate: bool) -> Iterator[NDArray[np.float32] | FileRows]:
-        """Yield `rows` in consecutive tiles, each valid until the next. FileRows are yielded only if `may_locate`."""
-        ...
-
-
-@dataclass(frozen=True, repr=False)
-class DeferredEmbeddings:
-    """The ascending `rows` of a matrix that is still in its file. Their values have not been validated.
-
-    The thread that encodes them reads them, one tile at a time, so the floats never leave its cache.
-    """
-
-    rows: NDArray[np.intp]
-    read_tiles: TileReader
-    # Returns the error for a row, given its values, which are not finite or all zero.
-    create_error: Callable[[int, NDArray[np.float32]], Exception]
-
-    def __len__(self) -> int:
-        return len(self.rows)
-
-    def __getitem__(self, selection: slice | NDArray[Any]) -> Self:
-        return replace(self, rows=self.rows[selection])
 
 
 @dataclass(frozen=True, repr=False)
@@ -59,8 +27,6 @@ class LogBatch:
     timestamps_ms: NDArray[np.int64] | None = None  # [n]; Unix time, or UNKNOWN_TIMESTAMP.
     client_hashes: NDArray[np.uint64] | None = None  # [n]
     matter_hashes: NDArray[np.uint64] | None = None  # [n]
-    # Only from `read_segments`. It replaces `embeddings`, which then has no columns.
-    deferred_embeddings: DeferredEmbeddings | None = None
     input_tokens: NDArray[np.int64] | None = None  # [n]; or UNKNOWN_TOKEN_COUNT.
     output_tokens: NDArray[np.int64] | None = None  # [n]; or UNKNOWN_TOKEN_COUNT.
     # The remaining fields are those of the decision that routed the row.

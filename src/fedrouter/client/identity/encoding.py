@@ -1,36 +1,29 @@
-"""Embeddings in the three forms that the client computes with: fixed point, int8 and signature."""
+"""Embeddings in the three forms that the client computes with: fixed point, int8 and signature.
+
+Products are taken of small integers, so they are exact and do not depend on how the rows are divided.
+"""
 
 import hashlib
-import itertools
-from collections.abc import Iterator
 from concurrent.futures import Executor
-from functools import cache, reduce
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity import encoding_kernels as kernels
-from fedrouter.client.identity.encoding_kernels import SCORE_SCALE, Centers
-from fedrouter.client.identity.int8_product import NO_PRODUCT
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT, allocate_aligned
-from fedrouter.client.log_source import DeferredEmbeddings, FileRows
-from fedrouter.client.summarize.windows import EmbeddingPart
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
 from fedrouter.numerics.ordered_tasks import map_row_ranges
-from fedrouter.numerics.product_session import ProductSession
 
 SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 # Subtracting the origin magnifies the angle between two copies of a query by at most 1 / (1 - _MAX_ORIGIN_NORM).
 _MAX_ORIGIN_NORM = 0.6
-# Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to this, that cannot saturate.
-_MAX_WEIGHT = 63
+_MAX_VALUE, _MAX_WEIGHT = 127, 63
 _ORIGIN_SAMPLE_SIZE = 1024
-# The rows of one task, when threads share a window.
-_TASK_ROW_COUNT = 4096
-_NO_FILE_ROWS = FileRows(-1, np.empty(0, np.int64))
-_NO_CENTERS: Centers = (NO_PRODUCT, np.float32(0), np.empty(0, np.float32))
+# The arrays of these rows stay in the cache between NumPy's passes.
+_TILE_ROW_COUNT = 1024
 
 
 class Assignment(NamedTuple):
@@ -41,152 +34,113 @@ class Assignment(NamedTuple):
     distances: Array  # float32 [n]; squared.
     sums: Array  # int32 [center_count, dimension]; of each center's fixed-point embeddings.
 
-    def select_rows(self, embeddings: Array, indices: NDArray[np.intp]) -> "Assignment":
-        """Return the assignment of the rows at the ascending `indices`, given that of all `embeddings`."""
-        if len(indices) == len(embeddings):
-            return self
-        sums, other_indices = self.sums.copy(), np.delete(np.arange(len(embeddings)), indices)
-        kernels.add_rows(sums, embeddings, other_indices, self.labels[other_indices], -1)
-        return Assignment(self.assigner, self.labels[indices], self.distances[indices], sums)
-
-    def add_totals(self, sums: Array, masses: Array) -> tuple[Array, Array]:
+    def add_totals(self, old_sums: Array, old_masses: Array) -> tuple[Array, Array]:
         """Return each center's sum of unit embeddings and number of rows, given earlier ones of the leading centers."""
-        return kernels.add_totals(self.sums, self.labels, sums, masses)
+        sums, masses = self.sums / FIXED_POINT_SCALE, np.bincount(self.labels, minlength=len(self.sums)).astype(float)
+        sums[: len(old_sums)] += old_sums
+        masses[: len(old_masses)] += old_masses
+        return sums, masses
 
 
 class EncodedRows(NamedTuple):
     embeddings: Array  # int16 [n, dimension]; of unit length.
     signatures: Array  # uint64 [n, SIGNATURE_WORD_COUNT]
-    assignment: Assignment | None
 
 
-def _read_tiles(part: EmbeddingPart, *, may_locate: bool) -> Iterator[tuple[Array, FileRows]]:
-    """Yield the arguments of `kernels.encode_rows`, of which one is empty."""
-    for tile in part.read_tiles(part.rows, may_locate=may_locate) if isinstance(part, DeferredEmbeddings) else [part]:
-        # One array type for writable and read-only input, so that Numba compiles the kernel once.
-        values = np.ascontiguousarray(np.empty((0, 0)) if isinstance(tile, FileRows) else tile, np.float32).view()
-        values.flags.writeable = False
-        yield values, tile if isinstance(tile, FileRows) else _NO_FILE_ROWS
-
-
-def _allocate_sums(shape: tuple[int, ...]) -> Array:
-    sums = allocate_aligned(shape, np.int32)
-    sums.fill(0)
-    return sums
-
-
-def _allocate_assignment(row_count: int, center_count: int, dimension: int) -> kernels.AssignmentArrays:
-    return np.empty(row_count, np.intp), np.empty(row_count, np.float32), np.zeros((center_count, dimension), np.int32)
-
-
-def compute_origin(parts: list[EmbeddingPart]) -> NDArray[np.int16]:
+def compute_origin(parts: list[Array]) -> NDArray[np.int16]:
     """Return the shortened mean direction of a sample. Without it, a large shared mean fixes most signature bits."""
     starts = np.cumsum([0, *map(len, parts)])
     step = 1 + starts[-1] // _ORIGIN_SAMPLE_SIZE
-    sampled_parts = (part[-start % step :: step] for part, start in zip(parts, starts, strict=False))
-    tiles = (tile for part in sampled_parts for tile in _read_tiles(part, may_locate=False))
-    sample = np.concatenate([values.astype(np.float64) for values, _ in tiles])
-    norms = np.linalg.norm(sample, axis=1, keepdims=True)
-    # Encoding reports an invalid row with its location.
-    mean = np.divide(sample, norms, np.zeros_like(sample), where=(norms > 0) & np.isfinite(norms)).mean(axis=0)
+    sample = np.concatenate([part[-start % step :: step] for part, start in zip(parts, starts, strict=False)])
+    mean = (sample / _compute_norms(sample)[:, None]).mean(axis=0)
     mean *= _MAX_ORIGIN_NORM / max(float(np.linalg.norm(mean)), _MAX_ORIGIN_NORM)
     return np.asarray(np.rint(mean * FIXED_POINT_SCALE), np.int16)
 
 
-class RowEncoder:
-    """Encodes rows into buffers that the next call reuses."""
+def encode_rows(parts: list[Array], origin: NDArray[np.int16], executor: Executor | None = None) -> EncodedRows:
+    """Encode the rows of consecutive float32 matrices."""
+    row_count, projection = sum(map(len, parts)), _get_projection(len(origin))
+    embeddings = np.empty((row_count, len(origin)), np.int16)
+    signatures = np.empty((row_count, SIGNATURE_WORD_COUNT), np.uint64)
 
-    def __init__(self, origin: NDArray[np.int16], max_row_count: int) -> None:
-        self._origin = origin
-        self._embeddings = allocate_aligned((max_row_count, len(origin)), np.int16)
-        self._signatures = np.empty((max_row_count, SIGNATURE_WORD_COUNT), np.uint64)
-        self._projection = _get_projection(len(origin))
+    def encode_tile(values: Array, start: int) -> None:
+        rows, factors = slice(start, start + len(values)), FIXED_POINT_SCALE / _compute_norms(values)[:, None]
+        is_float32_factor = factors.max() < np.finfo(np.float32).max
+        embeddings[rows] = np.rint(values * (factors.astype(np.float32) if is_float32_factor else factors))
+        products = _quantize_rows(embeddings[rows], origin)[0] @ projection
+        signatures[rows] = np.packbits(products < 0, axis=1).view(np.uint64)
 
-    def encode_rows(
-        self, parts: list[EmbeddingPart], assigner: "CenterAssigner | None" = None, executor: Executor | None = None
-    ) -> EncodedRows:
-        """With `assigner`, also assign each tile while it is in the cache."""
-        centers = assigner.centers if assigner else _NO_CENTERS
-        if executor:
-            step = _TASK_ROW_COUNT
-            parts = [part[start : start + step] for part in parts for start in range(0, len(part), step)]
-        *starts, row_count = itertools.accumulate(map(len, parts), initial=0)
-        labels, distances, sums = _allocate_assignment(row_count, len(centers[2]), len(self._origin))
-
-        def encode_part(part: EmbeddingPart, start: int) -> Array:
-            outputs = (labels[start:], distances[start:], _allocate_sums(sums.shape))
-            if not self._encode_tiles(part, start, centers, outputs, may_locate=True):
-                # The reader reports the cause of a failed read, and the values tell why a row is invalid.
-                outputs[2].fill(0)
-                self._encode_tiles(part, start, centers, outputs, may_locate=False)
-            return outputs[2]
-
-        sums = reduce(np.add, (executor.map if executor and len(parts) > 1 else map)(encode_part, parts, starts))
-        assignment = Assignment(assigner, labels, distances, sums) if assigner else None
-        return EncodedRows(self._embeddings[:row_count], self._signatures[:row_count], assignment)
-
-    def _encode_tiles(
-        self,
-        part: EmbeddingPart,
-        start: int,
-        centers: Centers,
-        assignment: kernels.AssignmentArrays,
-        *,
-        may_locate: bool,
-    ) -> bool:
-        """Encode `part` into the buffers from row `start` on. Return False if a row that was located is unusable."""
-        (labels, distances, sums), end = assignment, 0
-        embeddings, signatures = self._embeddings[start:], self._signatures[start:]
-        for values, file_rows in _read_tiles(part, may_locate=may_locate):
-            rows = slice(end, end + len(values) + len(file_rows.offsets))
-            outputs = (embeddings[rows], signatures[rows]), (labels[rows], distances[rows], sums)
-            invalid_row = kernels.encode_rows(
-                values, file_rows, self._origin, self._projection.handle, centers, *outputs
-            )
-            if invalid_row != NO_INDEX:
-                if not len(values):
-                    return False
-                if isinstance(part, DeferredEmbeddings):
-                    raise part.create_error(part.rows[end + invalid_row], values[invalid_row])
-                raise InvalidLogError("the log source yielded an embedding that is zero or not finite")
-            end = rows.stop
-        return True
+    tiles = [part[start : start + _TILE_ROW_COUNT] for part in parts for start in range(0, len(part), _TILE_ROW_COUNT)]
+    list((executor.map if executor else map)(encode_tile, tiles, np.cumsum([0, *map(len, tiles)]).tolist()))
+    return EncodedRows(embeddings, signatures)
 
 
 def compute_signatures(embeddings: NDArray[np.float32], origin: NDArray[np.int16]) -> NDArray[np.uint64]:
     """Return the [n, SIGNATURE_WORD_COUNT] signatures of `embeddings` in a ledger with `origin`."""
-    return RowEncoder(origin, len(embeddings)).encode_rows([embeddings]).signatures
+    return encode_rows([embeddings], origin).signatures
+
+
+def _compute_norms(values: Array) -> NDArray[np.float64]:
+    squared_norms = compute_squared_norms(values)
+    # The square of a finite float32 can overflow or underflow.
+    if not ((squared_norms > 1e-24) & (squared_norms < 1e24)).all():
+        squared_norms = compute_squared_norms(values.astype(np.float64))
+    if not ((squared_norms > 0) & np.isfinite(squared_norms)).all():
+        raise InvalidLogError("the log source yielded an embedding that is zero or not finite")
+    return np.asarray(np.sqrt(squared_norms, dtype=np.float64))
+
+
+def _quantize_rows(embeddings: Array, origin: Array) -> tuple[Array, Array, Array]:
+    """Return integers [n, dimension] as float32, scales [n] and squared norms [n].
+
+    A row's integers times its scale approximate its unit embedding minus the origin, which has that squared norm.
+    """
+    offsets = np.subtract(embeddings, origin, dtype=np.float32)
+    squared_norms = compute_squared_norms(offsets) / np.float32(FIXED_POINT_SCALE**2)
+    largest = np.abs(offsets).max(axis=1, initial=1)
+    offsets *= (_MAX_VALUE / largest)[:, None]
+    return np.rint(offsets, out=offsets), largest / (_MAX_VALUE * FIXED_POINT_SCALE), squared_norms
+
+
+def _create_weights(matrix: Array) -> Array:
+    """Return the transpose of the integer `matrix` in a type that holds each product with a quantized row exactly."""
+    is_float32_exact = matrix.shape[1] * _MAX_VALUE * _MAX_WEIGHT <= 2**24
+    return np.ascontiguousarray(matrix.T, np.float32 if is_float32_exact else np.float64)
 
 
 @cache
-def _get_projection(dimension: int) -> ProductSession:
-    """Return the product with random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
+def _get_projection(dimension: int) -> Array:
+    """Return the weights of random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
     content = hashlib.shake_256(b"fedrouter signature hyperplanes 1").digest(4 * SIGNATURE_BIT_COUNT * dimension)
     # A sum of four uniform variates is close to normal, so the directions are close to isotropic.
     variates = np.frombuffer(content, np.uint8).reshape(SIGNATURE_BIT_COUNT, dimension, 4) % 32
-    return ProductSession((variates.sum(axis=2, dtype=np.int32) - 62).astype(np.int8))
+    return _create_weights(variates.sum(axis=2, dtype=np.int32) - 62)
 
 
 class CenterAssigner:
-    """Finds the nearest of at most MAX_CENTER_COUNT fixed centers through an int8 product."""
+    """Finds the nearest of fixed centers."""
 
     def __init__(self, centers: Array, origin: NDArray[np.int16]) -> None:
         offsets = centers - origin / FIXED_POINT_SCALE
-        scale = max(float(np.abs(offsets).max()), 1e-12) / _MAX_WEIGHT
-        matrix = np.rint(offsets / scale).astype(np.int8)
-        biases = (SCORE_SCALE / 2 * ((matrix * scale) ** 2).sum(axis=1)).astype(np.float32)
-        self._origin, self._product = origin, ProductSession(matrix)
-        self.centers: Centers = (self._product.handle, np.float32(scale * SCORE_SCALE), biases)
+        self._scale = max(float(np.abs(offsets).max()), 1e-12) / _MAX_WEIGHT
+        matrix = np.rint(offsets / self._scale)
+        self._origin, self._weights = origin, _create_weights(matrix)
+        self._biases = (compute_squared_norms(matrix * self._scale) / 2).astype(np.float32)
 
     def assign_rows(self, embeddings: Array, indices: NDArray[np.intp], executor: Executor | None) -> Assignment:
         """Assign the fixed-point `embeddings[indices]`."""
-        labels, distances, sums = _allocate_assignment(len(indices), len(self.centers[2]), len(self._origin))
+        labels, distances = np.empty(len(indices), np.intp), np.empty(len(indices), np.float32)
 
-        def assign_range(rows: slice) -> Array:
-            outputs = (labels[rows], distances[rows], _allocate_sums(sums.shape))
-            kernels.assign_rows(embeddings, indices[rows], self._origin, self.centers, outputs)
-            return outputs[2]
+        def assign_tile(rows: slice) -> Array:
+            tile = embeddings[indices[rows]]
+            values, scales, squared_norms = _quantize_rows(tile, self._origin)
+            scores = values @ self._weights
+            scores *= (scales * self._scale)[:, None]
+            scores -= self._biases
+            labels[rows] = scores.argmax(axis=1)
+            distances[rows] = squared_norms - 2 * scores[np.arange(len(tile)), labels[rows]]
+            membership = create_membership_matrix(labels[rows], len(self._biases), np.ones(len(tile), np.int32))
+            return np.asarray(membership @ tile)
 
-        for own_sums in map_row_ranges(assign_range, len(indices), _TASK_ROW_COUNT, executor):
-            sums += own_sums
-        return Assignment(self, labels, distances, sums)
+        sums = np.sum(map_row_ranges(assign_tile, len(indices), _TILE_ROW_COUNT, executor), axis=0, dtype=np.int32)
+        return Assignment(self, labels, distances, np.asarray(sums))

@@ -9,19 +9,18 @@ from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import Assignment, CenterAssigner
-from fedrouter.client.identity.encoding_kernels import MAX_CENTER_COUNT
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarize.topic_probe import OutlierClusters, cluster_outliers, has_new_topic
+from fedrouter.client.summarize.topic_probe import OutlierClusters, cluster_outliers, select_points
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters
 
 # The norm of a mean of unit vectors is their mean cosine to it. Above this, too many members fail the 0.99 rule.
 _MAX_CENTER_NORM = 0.9885
+_MAX_CENTER_COUNT = 512
 _SPARE_CENTER_FRACTION = 0.25
 _SAMPLE_ROWS_PER_CENTER = 24
 _MIN_ROWS_PER_SEED = 4
@@ -72,14 +71,22 @@ class ClusterSet:
             if (
                 (has_doubled and not self._has_fitted)
                 or self._get_target_count(total_mass) > 1.05 * target_count
-                or has_new_topic(*proposal.outliers, self._sums, self._masses, len(self._masses) < target_count)
+                or self._has_new_topic(proposal.outliers, target_count)
             ):
                 labels = self._fit_clusters(embeddings, indices, distances)
             else:
                 self._sums, self._masses = proposal.assignment.add_totals(self._sums, self._masses)
                 if has_doubled:
                     self.assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
-        _set_cluster_ids(self._ledger.queries.values, query_indices, labels, self._ledger.cluster_indices.values)
+        # Any ID that maps to a cluster's index identifies it. This takes the lowest.
+        cluster_ids = np.unique(self._ledger.cluster_indices.values, return_index=True)[1]
+        self._ledger.queries.values["cluster"][query_indices] = cluster_ids[labels]
+
+    def _has_new_topic(self, outliers: OutlierClusters, target_count: int) -> bool:
+        """Return whether a new cluster would remove more inertia than the merge that makes room for it adds."""
+        centers = (self._sums / self._masses[:, None]).astype(np.float32)
+        gain = outliers.compute_gain(centers)
+        return gain > 0 and (len(centers) < target_count or gain > _compute_merge_costs(centers, self._masses).min())
 
     def save_clusters(self, *, enforce_floor: bool = False) -> None:
         """Merge the clusters that are empty or violate a limit that has changed, and store the result."""
@@ -107,7 +114,7 @@ class ClusterSet:
         max_seed_count = 1 + len(indices) // _MIN_ROWS_PER_SEED
         spare_count = 1 + int(_SPARE_CENTER_FRACTION * min(target_count, max_seed_count))
         growth_count = max(target_count - old_count, int(target_count * len(indices) / total_mass))
-        growth_count = min(growth_count, max_seed_count, MAX_CENTER_COUNT - old_count - spare_count)
+        growth_count = min(growth_count, max_seed_count, _MAX_CENTER_COUNT - old_count - spare_count)
         centers = self._sums / self._masses[:, None]
         for seed_count, is_for_outliers in ((growth_count, False), (spare_count, True)):
             if seed_count:
@@ -142,9 +149,7 @@ class ClusterSet:
 
     def _create_seeds(self, embeddings: Array, indices: Array, priorities: Array, seed_count: int) -> Array:
         """Return the centers of clusters among the rows of the highest priority."""
-        sample_size = min(_SAMPLE_ROWS_PER_CENTER * seed_count, len(indices))
-        sample = indices[np.sort(np.argpartition(-priorities, sample_size - 1)[:sample_size])]
-        points = embeddings[sample] * np.float32(1 / FIXED_POINT_SCALE)
+        points = select_points(embeddings, indices, priorities, _SAMPLE_ROWS_PER_CENTER * seed_count)
         seed = int(self._rng.integers(2**32))
         return fit_clusters(points, seed_count, iteration_count=2, seed=seed).centers
 
@@ -162,16 +167,6 @@ class ClusterSet:
 def create_proposal(embeddings: Array, indices: NDArray[np.intp], assignment: Assignment) -> Proposal:
     """`assignment` is that of `embeddings[indices]`."""
     return Proposal(assignment, cluster_outliers(embeddings, indices, assignment.distances))
-
-
-@njit(cache=True)
-def _set_cluster_ids(queries: Array, query_indices: Array, labels: Array, cluster_indices: Array) -> None:
-    """Any ID that maps to a cluster's index identifies it. This takes the lowest."""
-    cluster_ids = np.empty(len(cluster_indices), np.int32)
-    for cluster_id in range(len(cluster_indices) - 1, -1, -1):
-        cluster_ids[cluster_indices[cluster_id]] = cluster_id
-    for position in range(len(query_indices)):
-        queries[query_indices[position]].cluster = cluster_ids[labels[position]]
 
 
 def _sum_by_target(values: Array, targets: Array) -> Array:

@@ -1,7 +1,6 @@
 """One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
 
 import ctypes
-import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import closing
@@ -11,7 +10,7 @@ from typing import Any
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
-from fedrouter.client.identity.encoding import RowEncoder, compute_origin
+from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.registration import Candidates, find_present_queries, register_rows, select_candidates
@@ -21,7 +20,7 @@ from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.segments import read_changed_segments
-from fedrouter.client.summarize.windows import Window, get_window_row_count, read_windows
+from fedrouter.client.summarize.windows import Window, read_windows
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
@@ -96,14 +95,13 @@ class _Ingestion:
         bar_queries: bool,
     ) -> None:
         self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
-        self._bar_queries, self._executor, self._thread_state = bar_queries, executor, threading.local()
+        self._bar_queries, self._executor = bar_queries, executor
         self._dimension = ledger.group_means.buffer.shape[1]
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
         self._clusters = ClusterSet(ledger, settings, executor)
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
-        self._expects_new_rows = True
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
         self._erased_hashes = np.array(ledger.header.erased_hashes, np.uint64)
@@ -123,12 +121,9 @@ class _Ingestion:
 
     def add_window(self, window: Window, ticket: Ticket) -> int:
         """Return the number of rows in the ledger up to this window's last."""
-        ledger, state = self._ledger, self._thread_state
-        if not hasattr(state, "encoder"):
-            state.encoder = RowEncoder(ledger.origin.values, get_window_row_count(self._dimension))
-        assigner = self._clusters.assigner if self._expects_new_rows else None
+        ledger = self._ledger
         # Every later window waits for the first, which in most later rounds is the only one.
-        rows = state.encoder.encode_rows(window.embedding_parts, assigner, self._executor if ticket.is_first else None)
+        rows = encode_rows(window.embedding_parts, ledger.origin.values, self._executor if ticket.is_first else None)
         window.embedding_parts.clear()
         with ticket.enter_section(_REGISTERING):
             if ledger.queries.count + len(window.cost) > len(ledger.queries.buffer):
@@ -137,14 +132,9 @@ class _Ingestion:
             candidates, row_count = self._register_window(window, rows.signatures), ledger.rows.count
             for array in (ledger.signatures, ledger.rows, ledger.query_ids, ledger.clients_and_matters):
                 array.mark_settled()
-        new_rows = candidates.new_row_indices
-        self._expects_new_rows, proposal = 2 * len(new_rows) > len(rows.embeddings), None
+        new_rows, proposal = candidates.new_row_indices, None
         if len(new_rows) and (assigner := self._clusters.assigner):
-            if rows.assignment and rows.assignment.assigner is assigner:
-                assignment = rows.assignment.select_rows(rows.embeddings, new_rows)
-            else:
-                assignment = assigner.assign_rows(rows.embeddings, new_rows, None)
-            proposal = create_proposal(rows.embeddings, new_rows, assignment)
+            proposal = create_proposal(rows.embeddings, new_rows, assigner.assign_rows(rows.embeddings, new_rows, None))
         with ticket.enter_section(_CLUSTERING):
             if len(new_rows):
                 self._clusters.assign_queries(rows.embeddings, new_rows, candidates.new_query_indices, proposal)

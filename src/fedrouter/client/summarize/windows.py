@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DeferredEmbeddings, LogBatch
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogBatch
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
 
@@ -14,13 +14,11 @@ _WINDOW_VALUE_COUNT = 1 << 23
 # The int32 sums of this many fixed-point embeddings cannot overflow.
 _MIN_WINDOW_ROW_COUNT, _MAX_WINDOW_ROW_COUNT = 8192, 32768
 
-EmbeddingPart = Array | DeferredEmbeddings
-
 
 class Window(NamedTuple):
     """Consecutive rows, with the fields of LogBatch. Identifier hashes are None if no batch has them."""
 
-    embedding_parts: list[EmbeddingPart]
+    embedding_parts: list[Array]
     model_indices: Array
     quality: Array
     cost: Array
@@ -40,7 +38,7 @@ def read_windows(batches: Iterable[LogBatch], dimension: int) -> Iterator[Window
     free_count = row_count = get_window_row_count(dimension)
     for batch in batches:
         # The kernels do not check bounds.
-        if batch.deferred_embeddings is None and batch.embeddings.shape != (shape := (len(batch.quality), dimension)):
+        if batch.embeddings.shape != (shape := (len(batch.quality), dimension)):
             raise InvalidLogError(
                 f"the log source yielded embeddings with shape={batch.embeddings.shape}, expected {shape}"
             )
@@ -66,7 +64,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         return None if all(getattr(batch, name) is None for batch, _ in parts) else join_column(name, np.uint64)
 
     return Window(
-        [(batch.deferred_embeddings or batch.embeddings)[rows] for batch, rows in parts],
+        [batch.embeddings[rows] for batch, rows in parts],
         join_column("model_indices", np.int32),
         join_column("quality", np.float32),
         join_column("cost", np.float64),

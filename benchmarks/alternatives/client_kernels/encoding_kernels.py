@@ -3,8 +3,7 @@
 import numpy as np
 from numba import njit
 
-from fedrouter.client.identity.file_reads import read_rows
-from fedrouter.client.identity.int8_product import multiply_rows
+from benchmarks.alternatives.client_kernels.int8_product import multiply_rows
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.numerics.product_session import ProductHandle
@@ -33,7 +32,6 @@ AssignmentArrays = tuple[Array, Array, Array]
 @njit(cache=True, nogil=True)
 def encode_rows(
     values: Array,
-    file_rows: tuple[int, Array],
     origin: Array,
     projection: ProductHandle,
     centers: Centers,
@@ -42,20 +40,15 @@ def encode_rows(
 ) -> int:
     """Fill the fixed-point embeddings and the signatures in `outputs`, and `assignment` if there are `centers`.
 
-    The rows are `values`, or else `file_rows`. Returns NO_INDEX, or a row that is unreadable, zero or not finite.
+    Returns NO_INDEX, or a row that is zero or not finite.
     """
     embeddings, signatures = outputs
     labels, distances, sums = assignment
-    descriptor, offsets = file_rows
     tile, products = _allocate_scratch(len(origin))
-    file_values = np.empty((_TILE_ROW_COUNT, len(origin)), np.float32)
     bit_count, indices = 64 * signatures.shape[1], np.arange(len(embeddings))
     for start in range(0, len(embeddings), _TILE_ROW_COUNT):
         end = min(start + _TILE_ROW_COUNT, len(embeddings))
-        if not read_rows(descriptor, offsets[start:end], file_values):
-            return start
-        source = values[start:end] if len(values) else file_values[: end - start]
-        invalid_row = normalize_rows(source, origin, embeddings[start:end], tile)
+        invalid_row = normalize_rows(values[start:end], origin, embeddings[start:end], tile)
         if invalid_row != NO_INDEX:
             return start + invalid_row
         projections = products[: (end - start) * bit_count]
@@ -65,21 +58,6 @@ def encode_rows(
             tile_assignment = (labels[start:end], distances[start:end], sums)
             _assign_tile(embeddings, indices[start:end], tile, centers, products, tile_assignment)
     return NO_INDEX
-
-
-@njit(cache=True, nogil=True)
-def assign_rows(
-    embeddings: Array, indices: Array, origin: Array, centers: Centers, assignment: AssignmentArrays
-) -> None:
-    """Fill `assignment` for the fixed-point `embeddings[indices]`."""
-    labels, distances, sums = assignment
-    tile, products = _allocate_scratch(embeddings.shape[1])
-    for start in range(0, len(indices), _TILE_ROW_COUNT):
-        end = min(start + _TILE_ROW_COUNT, len(indices))
-        for position in range(start, end):
-            _quantize_row(embeddings, indices[position], origin, tile, position - start)
-        tile_assignment = (labels[start:end], distances[start:end], sums)
-        _assign_tile(embeddings, indices[start:end], tile, centers, products, tile_assignment)
 
 
 @njit(cache=True)
@@ -195,19 +173,3 @@ def add_rows(sums: Array, embeddings: Array, indices: Array, labels: Array, sign
         label, row = np.uint64(labels[position]), np.uint64(indices[position])
         for column in range(embeddings.shape[1]):
             sums[label, column] += sign * embeddings[row, column]
-
-
-@njit(cache=True)
-def add_totals(fixed_point_sums: Array, labels: Array, old_sums: Array, old_masses: Array) -> tuple[Array, Array]:
-    sums: Array = np.empty(fixed_point_sums.shape)
-    masses = np.zeros(len(sums))
-    for label in labels:
-        masses[label] += 1
-    for center in range(len(sums)):
-        for column in range(sums.shape[1]):
-            sums[center, column] = fixed_point_sums[center, column] / FIXED_POINT_SCALE
-        if center < len(old_sums):
-            masses[center] += old_masses[center]
-            for column in range(sums.shape[1]):
-                sums[center, column] += old_sums[center, column]
-    return sums, masses
