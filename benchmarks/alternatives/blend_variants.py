@@ -9,7 +9,7 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.logs.quality import summarize_firm
-from fedrouter.client.evaluation.sampling import create_blend
+from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.policy.builder import build_table
 from fedrouter.policy.table import blend
 from fedrouter.policy.table.routing_table import RoutingTable

@@ -10,8 +10,8 @@ from functools import partial
 import numpy as np
 import xxhash
 
+from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
-from fedrouter.client.evaluation.sampling import create_blend
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.settings import ReleaseSettings

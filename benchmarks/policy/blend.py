@@ -7,7 +7,7 @@ from scipy.special import expit, logit
 
 from benchmarks.policy.context import Context
 from benchmarks.policy.results import check_target
-from fedrouter.client.evaluation.sampling import create_blend
+from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.policy.table.blend import apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation import scoring

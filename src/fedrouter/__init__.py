@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from fedrouter.errors import FedRouterError
 
 if TYPE_CHECKING:
-    from fedrouter.client.evaluation.sampling import create_blend
+    from fedrouter.client.evaluation.blend_sample import create_blend
     from fedrouter.client.summarize.summarizer import summarize_log
     from fedrouter.formats.federation import ModelSpec
     from fedrouter.formats.summary import Summary
@@ -49,7 +49,7 @@ _MODULES_BY_NAME = {
     "RoutingTable": "policy.table.routing_table",
     "Summary": "formats.summary",
     "build_table": "policy.builder",
-    "create_blend": "client.evaluation.sampling",
+    "create_blend": "client.evaluation.blend_sample",
     "load_table": "policy.table.routing_table",
     "summarize_log": "client.summarize.summarizer",
 }

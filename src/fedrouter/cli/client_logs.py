@@ -130,7 +130,7 @@ def write_blend(
     as_json: JsonOption = False,
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
-    from fedrouter.client.evaluation.sampling import create_blend
+    from fedrouter.client.evaluation.blend_sample import create_blend
     from fedrouter.policy.table.routing_table import RoutingTable
 
     table = RoutingTable(_load_table(table_path, credentials))

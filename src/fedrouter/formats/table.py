@@ -116,8 +116,8 @@ class TableArrays:
     quality_deviations: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     # Of one firm's offsets from `quality_scores`, its grader's leniency included.
     firm_covariance: NDArray[np.float32] = _define_array(np.float32, "M M", is_optional=True)
-    # 0 for an ordinary model, up to 1 for one that needs new evidence.
-    exploration_priorities: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
+    # The evaluations of the latest period, from all firms. Exploration favors the models with few.
+    recent_sample_counts: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
 
     def __post_init__(self) -> None:
         stored_arrays = _get_stored_arrays(self)
@@ -142,7 +142,7 @@ _EXTENSION_FORMAT = ContainerFormat("table extension", b"FRTABLEX", FORMAT_VERSI
 _CURVATURE_ARRAYS = ("curvature_directions", "quality_curvatures")
 _NON_NEGATIVE_ARRAYS = (
     "quality_margins", "costs", "region_weights", "input_token_costs", "typical_input_tokens", "quality_deviations",
-    "exploration_priorities",
+    "recent_sample_counts",
 )  # fmt: skip
 
 

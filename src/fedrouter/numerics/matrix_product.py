@@ -6,7 +6,7 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.numerics.arrays import QUERY_ZERO_POINT
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, get_exact_product_dtype
 from fedrouter.numerics.product_session import ProductSession
 
 MatrixProduct = Callable[[NDArray[np.uint8]], NDArray[np.int32]]
@@ -32,7 +32,6 @@ def is_onnx_product_exact(is_signed: bool) -> bool:
 
 
 def create_numpy_product(matrix: NDArray[np.int8]) -> MatrixProduct:
-    # Float32 sums of integers are exact up to 2**24, in any order.
-    dtype = "float32" if matrix.shape[1] * 127 * 128 <= 2**24 else "float64"
+    dtype = get_exact_product_dtype(matrix.shape[1])
     weights = matrix.T.astype(dtype)
     return lambda queries: ((queries.astype(dtype) - QUERY_ZERO_POINT) @ weights).astype(np.int32)

@@ -3,10 +3,10 @@ import pandas as pd
 import pytest
 from threadpoolctl import threadpool_limits
 
+from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
 from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
 from fedrouter.client.evaluation.estimator import OutcomeEstimator
-from fedrouter.client.evaluation.sampling import create_blend
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, InvalidLogError
 from fedrouter.policy.table.reference import choose_models, compute_estimates

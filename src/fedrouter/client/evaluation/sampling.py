@@ -1,7 +1,5 @@
 """Samples of a log's queries, in bounded memory."""
 
-import os
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -11,15 +9,10 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource
-from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.files import PathLike
-from fedrouter.policy.table.blend import Blend, BlendHeader
 from fedrouter.policy.table.reference import quantize_embeddings
-from fedrouter.policy.table.routing_table import RoutingTable
 
-BLEND_ROW_COUNT = 32768
 _CHUNK_ROW_COUNT = 512
 
 
@@ -50,12 +43,17 @@ def _concatenate_rows(parts: Sequence[Rows]) -> Rows:
     return Rows(*map(np.concatenate, zip(*(vars(part).values() for part in parts), strict=True)))
 
 
+def encode_queries(embeddings: NDArray[np.float32]) -> tuple[NDArray[np.int8], NDArray[np.uint64]]:
+    """Return the quantized queries and their hashes."""
+    chunks = np.array_split(embeddings, len(embeddings) // _CHUNK_ROW_COUNT + 1)
+    queries = np.concatenate([quantize_embeddings(chunk) for chunk in chunks])
+    return queries, np.fromiter(map(xxhash.xxh3_64_intdigest, queries), np.uint64, len(queries))
+
+
 def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> Iterator[Rows]:
     """Yield the log's rows. A row without a timestamp counts as being at the latest price."""
     for batch in source.read_batches([model.name for model in pool], space):
-        starts = range(0, len(batch.cost), _CHUNK_ROW_COUNT)
-        queries = np.concatenate([quantize_embeddings(batch.embeddings[i : i + _CHUNK_ROW_COUNT]) for i in starts])
-        keys = np.fromiter(map(xxhash.xxh3_64_intdigest, queries), np.uint64, len(queries))
+        queries, keys = encode_queries(batch.embeddings)
         times = np.full(len(keys), UNKNOWN_TIMESTAMP) if batch.timestamps_ms is None else batch.timestamps_ms
         cost = batch.cost.copy()
         for index, model in enumerate(pool):
@@ -87,29 +85,3 @@ class RowSampler:
             raise InvalidLogError("the log has no usable row; `fedrouter client check` shows why")
         rows = _concatenate_rows(self._parts)
         return rows.select(np.argsort(rows.keys, kind="stable")[: self._max_row_count])
-
-
-def create_blend(log: PathLike | LogSource, table: RoutingTable, max_row_count: int = BLEND_ROW_COUNT) -> Blend:
-    """Sample the log. One row per query and model is kept, because repeats are not independent evidence.
-
-    Each model may claim an equal part of a quarter of the sample, so a calibration run survives in a large log.
-    """
-    source = open_log(log) if isinstance(log, str | os.PathLike) else log
-    pool, space = table.header.models, table.embedding_space
-    sampler, model_row_count = RowSampler(max_row_count), max(max_row_count // (4 * len(pool)), 1)
-    model_samplers: defaultdict[int, RowSampler] = defaultdict(lambda: RowSampler(model_row_count))
-    for rows in read_rows(source, pool, space):
-        sampler.add_rows(rows)
-        for index in np.unique(rows.model_indices).tolist():
-            model_samplers[index].add_rows(rows.select(rows.model_indices == index))
-    rows = _concatenate_rows([entry.get_rows() for entry in (*model_samplers.values(), sampler)])
-    indices = np.unique(rows.keys + rows.model_indices.astype(np.uint64), return_index=True)[1]
-    rows = rows.select(indices[indices <= np.sort(indices)[:max_row_count][-1]])
-    price_factors = np.array([model.price_factor for model in pool])
-    return Blend(
-        BlendHeader(tuple(model.name for model in pool), space),
-        rows.queries,
-        rows.model_indices.astype(np.uint8),
-        rows.quality.astype(np.float32),
-        (rows.cost / price_factors[rows.model_indices]).astype(np.float32),
-    )

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.arrays import get_exact_product_dtype
 
 # Larger scores are clipped, which keeps both link functions finite.
 MAX_LINK_SCORE = 32.0
@@ -59,13 +60,13 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
 def compute_estimates(table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0) -> Estimates:
     """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length."""
     arrays = table.arrays
-    # Products and sums of int8 values are exact in float64.
-    queries = quantize_embeddings(embeddings).astype(np.float64)
-    inverse_norms = 1 / np.sqrt((queries * queries).sum(axis=1))
-    region_scores = queries @ arrays.region_vectors.T.astype(np.float64)
+    dtype = get_exact_product_dtype(embeddings.shape[1])
+    queries = quantize_embeddings(embeddings).astype(dtype)
+    inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries), dtype=np.float64)
+    region_scores = queries @ arrays.region_vectors.T.astype(dtype)
     regions = region_scores.argmax(axis=1)
     is_unfamiliar = region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions]
-    features = (queries @ arrays.feature_vectors.T.astype(np.float64)) * inverse_norms[:, None]
+    features = (queries @ arrays.feature_vectors.T.astype(dtype)) * inverse_norms[:, None]
     features = features.astype(np.float32)
     return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, has_curvatures=True)
 

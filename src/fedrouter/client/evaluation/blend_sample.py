@@ -1,0 +1,89 @@
+"""Selects the rows of a firm's blend, in bounded memory."""
+
+import os
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from fedrouter.client.evaluation.sampling import encode_queries
+from fedrouter.client.log_source import LogBatch, LogSource
+from fedrouter.client.logs import open_log
+from fedrouter.errors import InvalidInputError, check_type
+from fedrouter.formats.federation import ModelSpec, parse_model_pool
+from fedrouter.formats.files import PathLike
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
+from fedrouter.policy.table.routing_table import RoutingTable
+
+BLEND_ROW_COUNT = 32768
+# Rows of one period count as equally recent, so that one busy day does not fill the sample.
+_PERIOD_MS = 30 * 86_400_000
+
+# The hash of each query, the four columns of Blend, and those of RowDetails.
+Columns = list[Array]
+
+
+def create_blend(
+    log: PathLike | LogSource, table: RoutingTable, max_row_count: int = BLEND_ROW_COUNT, *,
+    prices: Iterable[ModelSpec] = (),
+) -> Blend:  # fmt: skip
+    """Sample a firm's log for `RoutingTable.apply_blend`. The result also applies to later tables.
+
+    `prices` states what the firm pays for the models for which that is not the list price.
+    """
+    check_type("table", table, RoutingTable)
+    source = open_log(log) if isinstance(log, str | os.PathLike) else log
+    if not hasattr(source, "read_batches"):
+        raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
+    header = BlendHeader(table.models, table.embedding_space, _parse_prices(prices, table.header.models))
+    no_embeddings = np.zeros((0, table.embedding_space.dimension), np.float32)
+    parts = [_convert_batch(LogBatch(no_embeddings, np.zeros(0, np.int32), np.zeros(0), np.zeros(0)))]
+    for batch in source.read_batches(table.models, table.embedding_space):
+        parts.append(_convert_batch(batch))
+        if sum(len(part[0]) for part in parts) > 4 * max_row_count:
+            parts = [_select_rows(parts, max_row_count)]
+    _, queries, models, quality, costs, *details = _select_rows(parts, max_row_count)
+    return Blend(header, queries, models, quality, costs, RowDetails(*details))
+
+
+def _parse_prices(prices: Iterable[ModelSpec], pool: Sequence[ModelSpec]) -> tuple[ModelSpec, ...]:
+    parsed_prices = parse_model_pool(prices) if prices else ()
+    priced_names = [model.name for model in pool if model.input_price and model.output_price]
+    for model in parsed_prices:
+        if model.name not in priced_names:
+            raise InvalidInputError(
+                f"prices has model={model.name!r}, expected one of the pool's models with list prices: {priced_names}"
+            )
+    return parsed_prices
+
+
+def _convert_batch(batch: LogBatch) -> Columns:
+    queries, keys = encode_queries(batch.embeddings)
+    columns = (
+        batch.input_tokens, batch.timestamps_ms, batch.table_versions, batch.query_id_hashes, batch.client_hashes,
+        batch.matter_hashes,
+    )  # fmt: skip
+    details = RowDetails(
+        *(np.zeros_like(keys) if column is None else np.maximum(column, 0).astype(np.uint64) for column in columns)
+    )
+    # A table's version is about the time of its publication.
+    details = details._replace(times_ms=np.where(details.times_ms > 0, details.times_ms, details.table_versions))
+    values = batch.quality.astype(np.float32), batch.cost.astype(np.float32)
+    return [keys, queries, batch.model_indices.astype(np.uint8), *values, *details]
+
+
+def _select_rows(parts: Sequence[Columns], max_row_count: int) -> Columns:
+    """Keep equally many of each model's routed and other rows, so that a short calibration run survives.
+
+    Within such a stratum, later periods come first, then lower hashes: the order of the log does not matter.
+    """
+    columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
+    keys, _, models, _, _, *detail_columns = columns
+    details = RowDetails(*detail_columns)
+    strata = 2 * models + (details.table_versions > 0)
+    order = np.lexsort((keys, ~(details.times_ms // _PERIOD_MS), strata))
+    # Repeats of a query are not independent evidence.
+    order = order[np.sort(np.unique((keys + strata)[order], return_index=True)[1])]
+    ranks = np.arange(len(order)) - np.searchsorted(strata[order], strata[order])
+    rows = order[np.argsort(ranks, kind="stable")[:max_row_count]]
+    return [column[rows] for column in columns]

@@ -1,0 +1,21 @@
+"""Linear algebra on small matrices with the same result on every CPU, which BLAS and LAPACK do not guarantee."""
+
+import numpy as np
+
+from fedrouter.numerics.arrays import Floats
+
+
+def sum_in_order(values: Floats) -> Floats:
+    """Sum along the last axis from left to right. Unlike that of `sum`, this order is the same in every release."""
+    return np.cumsum(values, axis=-1)[..., -1] if values.shape[-1] else np.zeros(values.shape[:-1])
+
+
+def invert_matrix(matrix: Floats) -> Floats:
+    """Invert a positive definite matrix by Gauss-Jordan elimination."""
+    size = len(matrix)
+    rows = np.hstack([matrix, np.eye(size)])
+    for index in range(size):
+        pivot_row = rows[index] / rows[index, index]
+        rows -= rows[:, index, None] * pivot_row
+        rows[index] = pivot_row
+    return rows[:, size:]

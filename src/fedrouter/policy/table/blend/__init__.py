@@ -1,0 +1,33 @@
+"""The blend: a shared table corrected, inside a firm, by its errors on a sample of the firm's log.
+
+A blend holds rows and no region, so it applies to any table of its embedding space. This package uses only operations
+that round identically on every CPU, in a fixed order, so audit replay reproduces its decisions. A change to its
+arithmetic therefore needs a new format version. See journal/local-blend.md.
+"""
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.table import TableData
+from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
+from fedrouter.policy.table.blend.predictions import predict_rows
+from fedrouter.policy.table.blend.quality import correct_quality
+from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
+from fedrouter.policy.table.blend.version_1 import correct_arrays
+
+__all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
+
+
+def apply_blend(table: TableData, blend: Blend) -> TableData:
+    """Return `table` with the firm's offsets in quality, factors in cost and own prices. The version stays the same."""
+    table.header.embedding_space.check_match(blend.header.embedding_space, "the blend")
+    if table.header.blend_digest:
+        raise InvalidInputError(f"table already has blend_digest={table.header.blend_digest}, expected a shared table")
+    header = msgspec.structs.replace(table.header, blend_digest=blend.digest)
+    predictions = predict_rows(table, blend)
+    if blend.details is None:
+        return TableData(header, correct_arrays(table, predictions))
+    table = TableData(msgspec.structs.replace(header, format_version=3), table.arrays)
+    details = blend.details.select_rows(predictions.blend_rows)
+    table = correct_costs(correct_quality(table, predictions, details), predictions, details, blend.header.prices)
+    return apply_prices(table, blend.header.prices)

@@ -1,0 +1,118 @@
+"""How much better or worse each model serves this firm than the cooperative, apart from the firm's way of grading."""
+
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.arrays import Floats
+from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.policy.table.blend.predictions import Predictions, estimate_topic_effects, find_current_rows
+from fedrouter.policy.table.blend.regression import Posterior, fit_effects
+from fedrouter.policy.table.blend.rows import RowDetails
+from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
+
+# Prior variances of the terms that describe the grader, none of which changes a decision: leniency and a further
+# offset of routed rows, both in log-odds, then an offset and a factor on the scale of quality.
+_GRADER_VARIANCES = np.array([0.5, 0.2, 0.05, 0.1]) ** 2
+# For a table that does not state how firms differ.
+_DEFAULT_PREFERENCE_VARIANCE = 0.1**2
+_MIN_PREFERENCE_VARIANCE = 0.02**2
+# Standard deviations by which an uncertain preference lowers a bound. With feedback, trying a model corrects its
+# estimate. Without, a poor choice would persist, and could leave the firm behind its own router.
+_MARGIN_DEVIATIONS, _MARGIN_DEVIATIONS_WITH_FEEDBACK = 1.0, 0.0
+# This many of the firm's own rows halve the margin of a model that rests on few firms.
+_PROVISIONAL_ROW_COUNT = 20
+_NEWTON_STEP_COUNT = 4
+# Limits the weight of a row whose predicted quality is near 0 or 1.
+_MIN_SLOPE = 0.03
+_MAX_STEP = 4.0
+_INVERSION_Z_SCORE = 3
+
+
+def correct_quality(table: TableData, predictions: Predictions, details: RowDetails) -> TableData:
+    arrays, names = table.arrays, [model.name for model in table.header.models]
+    is_current = find_current_rows(table, "quality", predictions, details)
+    rows = _reverse_inverted_scores(predictions.select_rows(is_current))
+    posterior, residuals, slopes = _fit_preferences(table, rows, details.table_versions[is_current] > 0)
+
+    scores, dispersion = arrays.quality_scores + posterior.effects, _estimate_dispersion(residuals, slopes)
+    for topics in (arrays.slope_groups, np.arange(len(scores))):
+        effects = estimate_topic_effects(
+            topics[rows.table_rows], rows.models, residuals, slopes, dispersion, (topics.max() + 1, len(names))
+        )[topics]
+        scores, residuals = scores + effects, residuals - slopes * effects[rows.table_rows, rows.models]
+
+    # Only differences between models matter, so the uncertainty is relative to the mix that the firm has tried.
+    row_counts = np.bincount(rows.models, minlength=len(names))
+    variances = _center_covariance(posterior.covariance, (row_counts + 1) / (row_counts + 1).sum()).diagonal()
+    quality = apply_quality_link(scores.astype(np.float32))
+    deviations = quality * (1 - quality) * np.sqrt(np.maximum(variances, 0))
+    is_provisional = np.isin(names, table.header.provisional_models) & (arrays.quality_margins < NO_EVIDENCE_MARGIN)
+    own_shares = is_provisional * row_counts / (row_counts + _PROVISIONAL_ROW_COUNT)
+    margins = arrays.quality_margins - own_shares * np.maximum(arrays.quality_margins - arrays.quality_deviations, 0)
+    margins += deviations * (_MARGIN_DEVIATIONS_WITH_FEEDBACK if details.table_versions.any() else _MARGIN_DEVIATIONS)
+    arrays = replace(
+        arrays,
+        quality_scores=scores.astype(np.float32),
+        quality_margins=margins.astype(np.float32),
+        quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(deviations)).astype(np.float32),
+    )
+    return TableData(table.header, arrays)
+
+
+def _fit_preferences(
+    table: TableData, rows: Predictions, is_routed: NDArray[np.bool_]
+) -> tuple[Posterior, Floats, Floats]:
+    """Fit a logistic regression by iteratively reweighted least squares. Also return the rows' residuals and slopes."""
+    prior_covariance, model_count = _compute_prior_covariance(table), len(table.header.models)
+    posterior = Posterior(np.zeros(model_count), np.zeros(len(_GRADER_VARIANCES)), prior_covariance)
+    for step in range(_NEWTON_STEP_COUNT + 1):
+        leniency, routed_offset, offset, factor = posterior.coefficients
+        shifts = np.clip(posterior.effects[rows.models] + leniency + routed_offset * is_routed, -_MAX_STEP, _MAX_STEP)
+        odds = rows.predicted_quality * apply_cost_link(shifts.astype(np.float32))
+        quality = odds / (odds + (1 - rows.predicted_quality))
+        slopes, errors = np.maximum(quality * (1 - quality), _MIN_SLOPE), rows.observed_quality - quality
+        residuals = errors - offset - factor * (quality - 0.5)
+        if step < _NEWTON_STEP_COUNT:
+            covariates = np.array([np.ones_like(slopes), is_routed, 1 / slopes, (quality - 0.5) / slopes])
+            weights = slopes / _estimate_dispersion(residuals, slopes)
+            targets = shifts + errors / slopes
+            posterior = fit_effects(rows.models, covariates, targets, weights, prior_covariance, _GRADER_VARIANCES)
+    return posterior, residuals, slopes
+
+
+def _estimate_dispersion(residuals: Floats, slopes: Floats) -> float:
+    """Return the variance of the firm's scores as a share of that of binary scores."""
+    return float((sum_in_order(residuals * residuals) + 1) / (sum_in_order(slopes) + 1))
+
+
+def _compute_prior_covariance(table: TableData) -> Floats:
+    """Return the covariance [M, M] of a firm's preferences. It carries a result over to models that were not tried."""
+    arrays, model_count = table.arrays, len(table.header.models)
+    if not arrays.firm_covariance.any():
+        return _DEFAULT_PREFERENCE_VARIANCE * np.eye(model_count)
+    covariance = _center_covariance(arrays.firm_covariance.astype(np.float64), np.full(model_count, 1 / model_count))
+    # The table's level for a model is itself a mean over the firms that tried it.
+    table_variances = covariance.diagonal() / np.maximum(arrays.firm_counts[-1], 1)
+    return covariance + np.diag(table_variances + _MIN_PREFERENCE_VARIANCE)
+
+
+def _center_covariance(covariance: Floats, shares: Floats) -> Floats:
+    """Return the covariance of the variables less their mean with the weights `shares`."""
+    with_mean = sum_in_order(covariance * shares)
+    return covariance - with_mean - with_mean[:, None] + sum_in_order(with_mean * shares)
+
+
+def _reverse_inverted_scores(rows: Predictions) -> Predictions:
+    """Reverse scores that fall, within each model, where the table's rise. The builder does the same."""
+    counts = np.maximum(np.bincount(rows.models), 1)
+    predicted, observed = (
+        values - (np.bincount(rows.models, values) / counts)[rows.models]
+        for values in (rows.predicted_quality, rows.observed_quality)
+    )
+    products = predicted * observed
+    if sum_in_order(products) >= -_INVERSION_Z_SCORE * np.sqrt(sum_in_order(products * products) + 1e-6):
+        return rows
+    return rows._replace(observed_quality=1 - rows.observed_quality)

@@ -1,0 +1,108 @@
+"""The content and the bytes of a blend."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, replace
+from functools import cached_property
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
+from fedrouter.formats.files import PathLike, write_file_atomically
+from fedrouter.formats.signatures import compute_digest
+
+
+class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
+    models: tuple[ModelName, ...]
+    embedding_space: EmbeddingSpace
+    prices: tuple[ModelSpec, ...] = ()  # What the firm pays, where that is not the list price.
+
+
+class RowDetails(NamedTuple):
+    """The columns [n] that format version 2 added. 0 stands for an unknown value."""
+
+    input_tokens: NDArray[np.uint64]
+    times_ms: NDArray[np.uint64]
+    table_versions: NDArray[np.uint64]  # Of the table that routed the row.
+    query_id_hashes: NDArray[np.uint64]
+    client_hashes: NDArray[np.uint64]
+    matter_hashes: NDArray[np.uint64]
+
+    def select_rows(self, selection: NDArray[Any]) -> "RowDetails":
+        return RowDetails(*(column[selection] for column in self))
+
+
+_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 2, BlendHeader, InvalidInputError)
+_VERSION_1_FORMAT = replace(_FORMAT, format_version=1)
+_COLUMN_DTYPES = {"queries": np.int8, "model_indices": np.uint8, "quality": np.float32, "costs": np.float32}
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Blend:
+    """n rows of a firm's log. They are per-query records and stay inside the firm."""
+
+    header: BlendHeader
+    queries: NDArray[np.int8]  # [n, dimension]; from `quantize_embeddings`.
+    model_indices: NDArray[np.uint8]  # [n]; into `header.models`.
+    quality: NDArray[np.float32]  # [n]
+    costs: NDArray[np.float32]  # [n]; USD as paid. In format version 1, at the price at registration.
+    details: RowDetails | None = None  # None in format version 1.
+
+    def __post_init__(self) -> None:
+        arrays, shape = self._get_arrays(), (self.quality.size,)
+        shapes = {"queries": (*shape, self.header.embedding_space.dimension)}
+        _FORMAT.check_arrays(
+            arrays, {name: (_COLUMN_DTYPES.get(name, np.uint64), shapes.get(name, shape)) for name in arrays}
+        )
+        is_valid = (self.model_indices < len(self.header.models)) & (self.quality >= 0) & (self.quality <= 1)
+        if not (is_valid & (self.costs >= 0) & self.queries.any(axis=1)).all():
+            raise InvalidInputError("blend has a row with a zero query or a value out of range")
+        for model in self.header.prices:
+            if model.input_price is None or model.output_price is None:
+                raise InvalidInputError(f"prices has model={model.name!r} without both input_price and output_price")
+
+    @classmethod
+    def from_bytes(cls, content: bytes) -> "Blend":
+        container = _VERSION_1_FORMAT if content.startswith(_FORMAT.magic + b"\1\0") else _FORMAT
+        header, arrays = container.decode(content)
+        detail_names = RowDetails._fields if container is _FORMAT else ()
+        if arrays.keys() != {*_COLUMN_DTYPES, *detail_names}:
+            raise InvalidInputError(f"blend has {len(arrays)} arrays, expected {[*_COLUMN_DTYPES, *detail_names]}")
+        details = RowDetails(*map(arrays.pop, detail_names)) if detail_names else None
+        return cls(header, **arrays, details=details)
+
+    @cached_property
+    def digest(self) -> str:
+        return compute_digest(self.to_bytes())
+
+    def to_bytes(self) -> bytes:
+        return (_FORMAT if self.details else _VERSION_1_FORMAT).encode(self.header, self._get_arrays())
+
+    def save(self, path: PathLike) -> None:
+        write_file_atomically(path, self.to_bytes())
+
+    def select_rows(self, selection: NDArray[Any]) -> "Blend":
+        columns = {name: getattr(self, name)[selection] for name in _COLUMN_DTYPES}
+        return Blend(self.header, **columns, details=self.details and self.details.select_rows(selection))
+
+    def find_rows(self, hashes: Collection[int]) -> NDArray[np.bool_]:
+        """Return whether each row's query ID, client or matter is among the `hash_identifier` values `hashes`."""
+        if self.details is None:
+            return np.zeros(len(self.quality), bool)
+        columns = self.details.query_id_hashes, self.details.client_hashes, self.details.matter_hashes
+        return np.asarray(np.isin(columns, np.fromiter(hashes, np.uint64)).any(axis=0))
+
+    def _get_arrays(self) -> dict[str, NDArray[Any]]:
+        return {name: getattr(self, name) for name in _COLUMN_DTYPES} | (self.details._asdict() if self.details else {})
+
+
+def load_blend(path: PathLike) -> Blend:
+    try:
+        return Blend.from_bytes(Path(path).read_bytes())
+    except (OSError, TypeError) as error:
+        raise InvalidInputError(f"cannot read blend file: {error}") from error
