@@ -10,6 +10,8 @@ import numpy as np
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.policy.table import reference
 from fedrouter.policy.table.blend import apply_blend, load_blend
+from fedrouter.policy.table.reference_decisions import decide_rows
+from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
 from tests.faults.decision_checks import decode_tables, get_answered_decisions
 from tests.faults.history import (
     BATCH_REGION,
@@ -121,10 +123,15 @@ def _get_blocked_masks(history, blocks, decisions):
     return required_masks, possible_masks
 
 
+def draw_explored_models(table, queries, options):
+    fields = RoutingTable(table).parse_parameters(**{"min_quality": None, "max_cost": None} | options, explore=True)
+    return decide_rows(table, queries, create_parameters(*fields))[1]["ranking"].astype(np.int8)
+
+
 def compute_expected_decisions(history, table, excluded_mask=0):
     """Return {field of DECISION_DTYPE: values [is_exploration, option index, query index]}.
 
-    An exploration takes the eligible model with the highest upper bound, if that is not the usual choice. The usual
+    An exploration takes the model that the reference draws for the query, if that is not the usual choice. The usual
     choice is then the first fallback. A model without evidence is no fallback of one with evidence.
     """
     estimates, names = reference.compute_estimates(table, history.queries), [m.name for m in table.header.models]
@@ -133,11 +140,8 @@ def compute_expected_decisions(history, table, excluded_mask=0):
     option_list = [
         entry | {"allowed_models": models & set(entry.get("allowed_models", names))} for entry in ROUTE_OPTIONS
     ]
-    # With negated margins every model counts as having evidence, and the lower bounds become the upper ones.
-    choices, explorations = (
-        np.stack([reference.choose_models(table, bounds, **options) for options in option_list])
-        for bounds in (estimates, estimates._replace(margins=-estimates.margins))
-    )
+    choices = np.stack([reference.choose_models(table, estimates, **options) for options in option_list])
+    explorations = np.stack([draw_explored_models(table, history.queries, options) for options in option_list])
     fallbacks = np.full_like(choices, -1)
     for (option_index, options), (index, name) in itertools.product(enumerate(option_list), enumerate(names)):
         other_options = options | {"allowed_models": options["allowed_models"] - {name}}

@@ -58,6 +58,9 @@ class TableHeader(_BaseHeader, frozen=True, kw_only=True):
     format_version: Annotated[int, msgspec.Meta(ge=2)] = FORMAT_VERSION
     provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.
     model_changes: tuple[ModelChange, ...] = ()
+    # A blend sets these two, so that a small firm explores few models at a time.
+    exploration_seed: Annotated[int, msgspec.Meta(ge=0, lt=2**32)] = 0
+    exploration_draw_count: Annotated[int, msgspec.Meta(ge=1, le=2**32)] = 2**32
 
 
 class _StoredHeader(TableHeader, frozen=True, kw_only=True):

@@ -9,11 +9,12 @@ import numpy as np
 import pytest
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, convert_to_version_2
 from fedrouter.numerics import matrix_product
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT
 from fedrouter.policy.table import kernels, packing, reference
 from fedrouter.policy.table import routing_table as table_module
+from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 from tests.support.samples import add_input_costs, create_table_data
@@ -193,3 +194,24 @@ def test_every_fallback_product_is_exact(monkeypatch, saturating_kinds):
     queries[0] = 255
     expected = (queries.astype(np.int64) - QUERY_ZERO_POINT) @ matrix.T.astype(np.int64)
     assert np.array_equal(matrix_product.create_matrix_product(matrix)(queries), expected)
+
+
+@pytest.mark.parametrize("model_count", [1, 14, 64])
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_records_equal_the_reference_for_random_parameters(batch_path, model_count, format_version):
+    rng, row_count = np.random.default_rng(model_count), 3000
+    data = add_input_costs(create_difficult_table(model_count, 48, 5))
+    data = convert_to_version_2(data) if format_version == 2 else data
+    embeddings, parameters = create_embeddings(row_count, 48), np.zeros(row_count, kernels.PARAMETER_DTYPE)
+    embeddings[:20], embeddings[20:40, 3] = 0, np.nan
+    choices = {
+        "cost_weight": [0, 3, 30], "min_quality": [0, 0, 0.6], "max_cost": [np.inf, 0.02, 0.002],
+        "explore": [0, 1], "ignores_embedding": [0, 0, 0, 1], "input_tokens": [0, 1, 5000],
+    }  # fmt: skip
+    for name, values in choices.items():
+        parameters[name] = rng.choice(values, row_count)
+    parameters["allowed_mask"] = np.bitwise_and.reduce(rng.integers(2**64, size=(2, row_count), dtype=np.uint64))
+    queries, decisions = RoutingTable(data).decide(embeddings, parameters)
+    expected_queries, expected_decisions, _ = decide_rows(data, embeddings, parameters)
+    assert np.array_equal(queries, expected_queries)
+    assert decisions.tobytes() == expected_decisions.tobytes()

@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.table import MAX_CURVATURE_COUNT, TableData
+from fedrouter.formats.table import FORMAT_VERSION, MAX_CURVATURE_COUNT, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, round_up
+from fedrouter.policy.table.exploration import compute_priorities
 from fedrouter.policy.table.reference import get_context_sizes
 
 # The fixed-point value of a coordinate of 1. It leaves room for rounding in int16.
@@ -38,9 +39,11 @@ class PackedTable(NamedTuple):
     # The S columns are M negated quality scores, M cost scores, and the positions along the curvature directions.
     scores: NDArray[np.float32]  # [K + 1, S]
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
-    costs_and_margins: NDArray[np.float32]  # [K + 1, 2, M']; costs are at current prices.
+    costs_and_margins: NDArray[np.float32]  # [K + 1, 3, M']: costs at current prices, margins and deviations.
     typical_input_tokens: NDArray[np.float32]  # [K + 1]
-    model_values: NDArray[np.float32]  # [2, M']: the current cost per input token, and the context size.
+    model_values: NDArray[np.float32]  # [3, M']: current cost per input token, context size and monitoring priority.
+    # The seed and the draw count. A count of 0 selects the rule of format version 2, the highest upper bound.
+    exploration: NDArray[np.int64]  # [2]
 
     @property
     def term_count(self) -> int:
@@ -79,7 +82,7 @@ def _pack_regions(table: TableData) -> tuple[Array, ...]:
 
 def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     """Negation is exact, and lets one link function serve quality and cost."""
-    arrays, model_count = table.arrays, len(table.header.models)
+    header, arrays, model_count = table.header, table.arrays, len(table.header.models)
     padded_model_count = round_up(model_count, _MODEL_ALIGNMENT)
     width = round_up(model_count + max(model_count + MAX_CURVATURE_COUNT, padded_model_count), _MODEL_ALIGNMENT)
     linear_slopes = np.concatenate([-arrays.quality_slopes, arrays.cost_slopes, arrays.curvature_directions], axis=2)
@@ -91,9 +94,10 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
         arrays.slope_groups,
         _pad_axis(-arrays.quality_scores, width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
-        _pad_axis(np.stack([costs, arrays.quality_margins], axis=1), padded_model_count),
+        _pad_axis(np.stack([costs, arrays.quality_margins, arrays.quality_deviations], axis=1), padded_model_count),
         arrays.typical_input_tokens,
-        _pad_axis(np.stack([token_costs, get_context_sizes(table)]), padded_model_count),
+        _pad_axis(np.stack([token_costs, get_context_sizes(table), compute_priorities(table)]), padded_model_count),
+        np.array([header.exploration_seed, header.exploration_draw_count * (header.format_version >= FORMAT_VERSION)]),
     )
 
 

@@ -5,7 +5,7 @@ a fixed order, so the result is the same on every CPU and at every batch size.
 """
 
 from collections.abc import Collection
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -57,24 +57,23 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(16 * np.sinh(np.log(clipped / (1 - clipped)) / 16))
 
 
-def compute_estimates(table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0) -> Estimates:
-    """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length."""
+def compute_estimates(
+    table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0, is_unfamiliar: Any = False
+) -> Estimates:
+    """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length.
+
+    A query for which `is_unfamiliar` holds gets the cooperative-wide estimates, whatever its embedding.
+    """
     arrays = table.arrays
     dtype = get_exact_product_dtype(embeddings.shape[1])
     queries = quantize_embeddings(embeddings).astype(dtype)
     inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries), dtype=np.float64)
     region_scores = queries @ arrays.region_vectors.T.astype(dtype)
     regions = region_scores.argmax(axis=1)
-    is_unfamiliar = region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions]
     features = (queries @ arrays.feature_vectors.T.astype(dtype)) * inverse_norms[:, None]
-    features = features.astype(np.float32)
+    features = np.where(np.reshape(is_unfamiliar, (-1, 1)), arrays.feature_means[-1], features.astype(np.float32))
+    is_unfamiliar = is_unfamiliar | (region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions])
     return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, has_curvatures=True)
-
-
-def compute_overall_estimates(table: TableData, input_tokens: int = 0) -> Estimates:
-    """Return the cooperative-wide estimates, as those of one unfamiliar query."""
-    regions, features = np.zeros(1, np.int64), table.arrays.feature_means[-1:]
-    return _evaluate_regions(table, regions, np.ones(1, bool), features, input_tokens, has_curvatures=False)
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
@@ -121,6 +120,19 @@ def get_context_sizes(table: TableData) -> NDArray[np.float32]:
     return np.array([model.context_tokens or np.inf for model in table.header.models], np.float32)
 
 
+def find_candidates(
+    table: TableData, estimates: Estimates, is_allowed: NDArray[np.bool_], min_quality: Any, max_cost: Any,
+    input_tokens: ArrayLike,
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:  # fmt: skip
+    """Return whether each model is eligible [n, M], and whether it also has evidence, unless no eligible model has."""
+    has_evidence = estimates.margins < NO_EVIDENCE_MARGIN
+    meets_quality = (estimates.quality.astype(np.float64) >= min_quality) & (has_evidence | (min_quality <= 0))
+    fits_context = np.asarray(input_tokens, np.float32).reshape(-1, 1) <= get_context_sizes(table)
+    is_eligible = is_allowed & meets_quality & (estimates.cost.astype(np.float64) <= max_cost) & fits_context
+    is_candidate = is_eligible & has_evidence
+    return is_eligible, np.where(is_candidate.any(axis=1, keepdims=True), is_candidate, is_eligible)
+
+
 def choose_models(
     table: TableData,
     estimates: Estimates,
@@ -134,12 +146,7 @@ def choose_models(
 
     `cost_weight` is a number or one number per query. Ties go to the lowest index.
     """
-    quality, cost = estimates.quality.astype(np.float64), estimates.cost.astype(np.float64)
-    is_allowed = [allowed_models is None or model.name in allowed_models for model in table.header.models]
-    meets_quality = (quality >= min_quality) & ((estimates.margins < NO_EVIDENCE_MARGIN) | (min_quality <= 0))
-    fits_context = np.asarray(input_tokens, np.float32).reshape(-1, 1) <= get_context_sizes(table)
-    is_eligible = is_allowed & meets_quality & (cost <= max_cost) & fits_context
-    has_evidence = is_eligible & (estimates.margins < NO_EVIDENCE_MARGIN)
-    is_candidate = np.where(has_evidence.any(axis=1, keepdims=True), has_evidence, is_eligible)
-    utility = quality - np.reshape(cost_weight, (-1, 1)) * cost - estimates.margins
+    is_allowed = np.array([allowed_models is None or model.name in allowed_models for model in table.header.models])
+    _, is_candidate = find_candidates(table, estimates, is_allowed, min_quality, max_cost, input_tokens)
+    utility = estimates.quality - np.reshape(cost_weight, (-1, 1)) * estimates.cost.astype(float) - estimates.margins
     return np.where(is_candidate.any(axis=1), np.where(is_candidate, utility, -np.inf).argmax(axis=1), -1)

@@ -215,7 +215,7 @@ class RoutingTable:
         if status != kernels.STATUS_NO_ELIGIBLE_MODEL:
             raise create_status_error(status)
         margins = packed.costs_and_margins[-1 if flags else region, 1].tolist()
-        return dict(zip(self.models, map(ModelEstimate, *outcomes.tolist(), margins), strict=False))
+        return dict(zip(self.models, map(ModelEstimate, *outcomes[:2].tolist(), margins), strict=False))
 
     def apply_blend(self, blend: Blend) -> "RoutingTable":
         """Return this table corrected by a firm's own evaluations, from `create_blend`. The version stays the same."""
@@ -263,7 +263,8 @@ class RoutingTable:
         queries, inverse_norms, features, decisions = buffers
         quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
         candidate_count: int = (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
-        choose_models(features, parameters, row_count, decisions, self._outcomes if outcomes is None else outcomes)
+        outcomes = self._outcomes if outcomes is None else outcomes
+        choose_models(queries, features, parameters, row_count, decisions, outcomes)
         return candidate_count
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:

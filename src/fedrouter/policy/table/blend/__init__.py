@@ -6,9 +6,11 @@ arithmetic therefore needs a new format version. See journal/local-blend.md.
 """
 
 import msgspec
+import numpy as np
+import xxhash
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.blend.quality import correct_quality
@@ -16,6 +18,9 @@ from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, lo
 from fedrouter.policy.table.blend.version_1 import correct_arrays
 
 __all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
+
+# At the default exploration rate, this many graded requests yield about one cell of explored rows.
+_ROW_COUNT_PER_DRAW = 1000
 
 
 def apply_blend(table: TableData, blend: Blend) -> TableData:
@@ -27,7 +32,19 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     predictions = predict_rows(table, blend)
     if blend.details is None:
         return TableData(header, correct_arrays(table, predictions))
-    table = TableData(msgspec.structs.replace(header, format_version=3), table.arrays)
+    header = msgspec.structs.replace(
+        header,
+        format_version=FORMAT_VERSION,
+        exploration_seed=xxhash.xxh32_intdigest(blend.quality.tobytes()),
+        exploration_draw_count=1 + _count_period_rows(blend.details) // _ROW_COUNT_PER_DRAW,
+    )
+    table = TableData(header, table.arrays)
     details = blend.details.select_rows(predictions.blend_rows)
     table = correct_costs(correct_quality(table, predictions, details), predictions, details, blend.header.prices)
     return apply_prices(table, blend.header.prices)
+
+
+def _count_period_rows(details: RowDetails) -> int:
+    """Return the largest number of rows that one table has routed."""
+    versions = details.table_versions
+    return int(np.unique(versions[versions > 0], return_counts=True)[1].max(initial=0))

@@ -96,7 +96,7 @@ def _compute_prior_covariance(table: TableData) -> Floats:
     covariance = _center_covariance(arrays.firm_covariance.astype(np.float64), np.full(model_count, 1 / model_count))
     # The table's level for a model is itself a mean over the firms that tried it.
     table_variances = covariance.diagonal() / np.maximum(arrays.firm_counts[-1], 1)
-    return covariance + np.diag(table_variances + _MIN_PREFERENCE_VARIANCE)
+    return np.asarray(covariance + np.diag(table_variances + _MIN_PREFERENCE_VARIANCE))
 
 
 def _center_covariance(covariance: Floats, shares: Floats) -> Floats:

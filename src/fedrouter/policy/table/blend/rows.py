@@ -39,7 +39,12 @@ class RowDetails(NamedTuple):
 
 _FORMAT = ContainerFormat("blend", b"FRBLEND\0", 2, BlendHeader, InvalidInputError)
 _VERSION_1_FORMAT = replace(_FORMAT, format_version=1)
-_COLUMN_DTYPES = {"queries": np.int8, "model_indices": np.uint8, "quality": np.float32, "costs": np.float32}
+_COLUMN_DTYPES: dict[str, Any] = {
+    "queries": np.int8,
+    "model_indices": np.uint8,
+    "quality": np.float32,
+    "costs": np.float32,
+}
 
 
 @dataclass(frozen=True, eq=False, repr=False)

@@ -1,0 +1,74 @@
+"""Whole decision records in plain NumPy. They specify the kernels' output, and replace it while the kernels compile."""
+
+import numpy as np
+
+from fedrouter.formats.table import FORMAT_VERSION, TableData
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.policy.table import exploration, kernels, reference
+
+
+def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple[Array, Array, reference.Estimates]:
+    """Return the quantized queries, DECISION_DTYPE records and estimates. `parameters` has 1 record or one per row."""
+    row_count, model_count = len(embeddings), len(table.header.models)
+    parameters, decisions = np.broadcast_to(parameters, row_count), np.zeros(row_count, kernels.DECISION_DTYPE)
+    is_finite, ignores_embedding = np.all(np.isfinite(embeddings), axis=1), parameters["ignores_embedding"] != 0
+    is_valid: Array = is_finite & embeddings.any(axis=1)
+    embeddings = np.where(is_valid[:, None], embeddings, np.float32(1))
+    queries = reference.quantize_embeddings(embeddings).astype(np.int64) * is_valid[:, None] + QUERY_ZERO_POINT
+    estimates = reference.compute_estimates(table, embeddings, parameters["input_tokens"], ignores_embedding)
+    is_valid |= ignores_embedding
+
+    is_allowed = parameters["allowed_mask"][:, None] >> np.arange(model_count, dtype=np.uint64) & 1 != 0
+    limits = (parameters[name][:, None] for name in ("min_quality", "max_cost", "input_tokens"))
+    is_eligible, is_candidate = reference.find_candidates(table, estimates, is_allowed & is_valid[:, None], *limits)
+    utility = estimates.quality - parameters["cost_weight"][:, None] * estimates.cost
+    bounds = np.where(is_candidate, utility - estimates.margins, -np.inf)
+    best_models, rows = bounds.argmax(axis=1), np.arange(row_count)
+    if table.header.format_version < FORMAT_VERSION:
+        models = np.where(is_eligible, utility + estimates.margins, -np.inf).argmax(axis=1)
+    else:
+        weights = is_eligible * compute_exploration_weights(table, estimates, utility, best_models)
+        models = _draw_models(table, weights, queries, best_models)
+    is_explored = (parameters["explore"] != 0) & (models != best_models)
+    bounds[rows[is_explored], models[is_explored]] = np.inf
+
+    bounds = np.pad(bounds, ((0, 0), (0, kernels.RANKING_LENGTH)), constant_values=-np.inf)
+    order = np.argsort(-bounds, axis=1, kind="stable")[:, : kernels.RANKING_LENGTH]
+    ranking = np.where(np.take_along_axis(bounds, order, axis=1) > -np.inf, order, kernels.NO_MODEL)
+    has_model = is_eligible.any(axis=1)
+    decisions["status"] = np.select(
+        [has_model, is_valid, is_finite],
+        [kernels.STATUS_OK, kernels.STATUS_NO_ELIGIBLE_MODEL, kernels.STATUS_ZERO_VECTOR],
+        kernels.STATUS_NOT_FINITE,
+    )
+    is_unfamiliar = is_valid & estimates.is_unfamiliar
+    decisions["flags"] = kernels.FLAG_UNFAMILIAR * is_unfamiliar + kernels.FLAG_EXPLORED * is_explored
+    decisions["region"] = estimates.regions * (is_valid & ~ignores_embedding)
+    decisions["ranking"] = is_valid * (ranking << 8 * np.arange(kernels.RANKING_LENGTH)).sum(axis=1)
+    decisions["quality"] = has_model * estimates.quality[rows, order[:, 0]]
+    decisions["cost"] = has_model * estimates.cost[rows, order[:, 0]]
+    return queries.astype(np.uint8), decisions, estimates
+
+
+def compute_exploration_weights(
+    table: TableData, estimates: reference.Estimates, utility: Array, best_models: Array
+) -> Array:
+    best_cells = np.arange(len(utility)), best_models
+    deviations = table.arrays.quality_deviations[np.where(estimates.is_unfamiliar, -1, estimates.regions)]
+    values = estimates.quality, estimates.margins, deviations, exploration.compute_priorities(table)
+    gaps = utility[best_cells][:, None] - utility
+    weights: Array = exploration.compute_weight(gaps, *(array.astype(np.float64) for array in values))
+    weights[best_cells] = 0
+    return weights
+
+
+def _draw_models(table: TableData, weights: Array, queries: Array, best_models: Array) -> Array:
+    """Return each row's explored model, or its entry of `best_models` if the row does not explore."""
+    seed = table.header.exploration_seed
+    hashes = exploration.mix_bits(queries @ exploration.mix_bits(np.arange(1, queries.shape[1] + 1)) + seed)
+    draws = exploration.mix_bits(hashes) % table.header.exploration_draw_count
+    draw_hashes = exploration.mix_bits(draws + seed)
+    model_hashes = exploration.mix_bits(draw_hashes[:, None] + np.arange(weights.shape[1]))
+    is_accepted = hashes < exploration.HASH_RANGE * sum_in_order(weights)
+    return np.where(is_accepted, exploration.compute_draw_score(weights, model_hashes).argmax(axis=1), best_models)
