@@ -27,6 +27,8 @@ class Rows:
     query_id: np.ndarray
     client: np.ndarray
     timestamp: np.ndarray
+    input_tokens: np.ndarray
+    table_version: np.ndarray
 
     def __len__(self):
         return len(self.model)
@@ -58,10 +60,15 @@ class Rows:
             query_id_hashes=hash_column("query_id"),
             timestamps_ms=rows.timestamp,
             client_hashes=hash_column("client"),
+            input_tokens=rows.input_tokens,
+            table_versions=rows.table_version,
         )
 
     def write_parquet(self, path, **options):
         columns = {name: values for name, values in vars(self).items() if name != "timestamp"}
+        for name in ("input_tokens", "table_version"):
+            if (is_known := columns.pop(name) >= 0).any():
+                columns[name] = pa.array(getattr(self, name), mask=~is_known)
         flat_embeddings = pa.array(self.embedding.astype(np.float32).reshape(-1))
         columns["embedding"] = pa.FixedSizeListArray.from_arrays(flat_embeddings, self.embedding.shape[1])
         pq.write_table(pa.table(columns), path, **options)
@@ -82,6 +89,8 @@ def create_rows(row_count, seed=0, topics=range(4), models=MODELS, dimension=256
         query_id=np.array([f"query-{seed}-{index}" for index in range(row_count)]),
         client=np.array([f"client-{label}" for label in labels]),
         timestamp=np.full(row_count, -1),
+        input_tokens=np.full(row_count, -1),
+        table_version=np.full(row_count, -1),
     )
 
 
@@ -90,13 +99,14 @@ def get_topic_centers(topic_count, dimension=256):
     return centers / np.linalg.norm(centers, axis=1, keepdims=True)
 
 
-def summarize_rows(rows, ledger=None, models=MODELS, **settings):
+def summarize_rows(rows, ledger=None, models=MODELS, table=None, **settings):
     space = EmbeddingSpace(dimension=rows.embedding.shape[1])
     return summarize_with_ledger(
         ledger or Ledger(),
         rows,
         firm_id="firm",
         models=models,
+        table=table,
         embedding_space=space,
         settings=ReleaseSettings(**settings),
     )

@@ -20,6 +20,8 @@ TRACEABLE_MODELS = tuple(f"model-{index}" for index in range(2 * TOPIC_COUNT))
 # A float64 sum of distinct powers of two is exact over this many bits.
 _BIT_COUNT = 53
 _QUALITY_UNIT, _COST_UNIT = 2.0 ** (1 - _BIT_COUNT), 2.0**-40
+# At this list price, half of a row's cost is for its input.
+INPUT_PRICE = 1e6 * _COST_UNIT / 2
 _TOLERANCE = 1e-7
 
 
@@ -59,6 +61,8 @@ class TraceableRows:
             query_id=np.array([f"query-{query}" for query in queries], str),
             client=np.array([f"client-{query // 16}" for query in queries], str),
             timestamp=np.full(len(queries), -1),
+            input_tokens=np.where(queries % 23, np.array(values, np.int64), -1),
+            table_version=np.full(len(queries), -1),
         )
 
     def decode_sums(self, content):
@@ -69,25 +73,51 @@ class TraceableRows:
             queries = np.flatnonzero(votes > 0.5)
             assert np.abs(votes - (votes > 0.5)).max() < 0.1 and len(queries) == size, "a query must have one vote"
             sums["embedding"].append({(query,) for query in queries.tolist()})
-        for field, values, unit in (
-            ("quality", summary.quality_sums, _QUALITY_UNIT),
-            ("cost", summary.cost_sums, _COST_UNIT),
-        ):
-            for row, column in np.argwhere(summary.counts):
-                model, bits = summary.models[column], int(values[row, column] / unit)
-                variables = {
-                    (query, model, bit) for bit, query in enumerate(self._queries_by_bit[model]) if bits >> bit & 1
-                }
-                assert len({variable[0] for variable in variables}) == len(variables) == summary.counts[row, column]
-                sums[field].append(variables)
+        totals = {"count": summary.counts, "quality": summary.quality_sums, "cost": summary.cost_sums}
+        entries = [dict(zip(entry.dtype.names, entry, strict=True)) for entry in summary.period_sums]
+        for entry in entries:
+            entry["input_cost"] = entry["cost"] - entry["net_cost"]
+        for row, column in np.argwhere(summary.counts):
+            entries.append({"model": column} | {name: values[row, column] for name, values in totals.items()})
+        for field, unit in (("quality", _QUALITY_UNIT), ("cost", _COST_UNIT), ("input_cost", _COST_UNIT / 2)):
+            for entry in entries:
+                if not np.isnan(entry.get(field, np.nan)):
+                    sums[field].append(self._decode_sum(summary, entry, entry[field] / unit))
         return sums
+
+    def _decode_sum(self, summary, entry, bits):
+        model = summary.models[entry["model"]]
+        variables = {
+            (query, model, bit) for bit, query in enumerate(self._queries_by_bit[model]) if int(bits) >> bit & 1
+        }
+        assert len({variable[0] for variable in variables}) == len(variables) == entry["count"]
+        return variables
+
+    def compute_offset_error(self, uploads, field):
+        """Return how far the sums of `field` are from being sums of one constant per evaluation.
+
+        At 0, they add no equation to those of the quality sums, however many tables the observer knows.
+        """
+        equations = [
+            (
+                {variable[:2] for variable in self._decode_sum(summary, entry, entry["quality"] / _QUALITY_UNIT)},
+                entry[field],
+            )
+            for summary in map(Summary.from_bytes, uploads)
+            for entry in summary.period_sums[~np.isnan(summary.period_sums[field])]
+        ]
+        if not equations:
+            return 0.0
+        sums, values = zip(*equations, strict=True)
+        matrix = np.array([[variable in entry for entry in sums] for variable in set().union(*sums)], float).T
+        return np.abs(matrix @ np.linalg.lstsq(matrix, values)[0] - values).max()
 
     def find_covered_queries(self, content):
         return {variable[0] for sums in self.decode_sums(content).values() for entry in sums for variable in entry}
 
     def find_leaks(self, uploads, min_centroid_size=MIN_CENTROID_SIZE, min_cell_size=MIN_CELL_SIZE):
         decoded = [self.decode_sums(content) for content in uploads]
-        floors = {"embedding": min_centroid_size, "quality": min_cell_size, "cost": min_cell_size}
+        floors = {"embedding": min_centroid_size} | dict.fromkeys(("quality", "cost", "input_cost"), min_cell_size)
         return [
             Leak(field, queries)
             for field, floor in floors.items()

@@ -130,7 +130,8 @@ def _format_preview(preview: "Preview") -> str:
     fields = msgspec.to_builtins(preview)
     centroids, statistics = fields.pop("centroids"), fields.pop("statistics")
     local_fields = {name: fields.pop(name) for name in ("byte_count", "upload_digest", "content_digest")}
-    rows = []
+    rows, period_sums = [], fields.pop("period_sums")
+    period_text = f"And these sums by period:\n{format_value(period_sums)}\n\n" if period_sums else ""
     for index, entry in enumerate(centroids):
         start = " ".join(f"{value:+.3f}" for value in entry["centroid"][:3])
         leading = {"centroid": index, "queries": entry["size"], "mean_embedding": f"{start} ..."}
@@ -139,7 +140,7 @@ def _format_preview(preview: "Preview") -> str:
             leading = dict.fromkeys(leading, "")
     return (
         f"These {len(centroids)} centroids would leave the firm (--json prints every coordinate):\n"
-        f"{format_value(rows)}\n\nWith these identifiers, and nothing else:\n{format_value(fields)}\n\n"
+        f"{format_value(rows)}\n\n{period_text}With these identifiers, and nothing else:\n{format_value(fields)}\n\n"
         f"Not transmitted:\n{format_value({**local_fields, **(statistics or {})})}"
     )
 

@@ -8,6 +8,7 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.numerics.cores import count_usable_cores
 
+DEFAULT_EXPIRED_ROUND_COUNT = 26
 _MAX_DEFAULT_THREAD_COUNT = 8
 _DAY_MS = 86_400_000
 
@@ -23,6 +24,9 @@ class ReleaseSettings:
     has the same effect, and a default would silently drop an archive. Set it for a log that is never rotated. See
     journal/release-ledger.md.
 
+    `expired_round_count` is the number of uploads that repeat a released sum after a log with routed rows has dropped
+    its rows by rotation.
+
     `thread_count` defaults to OMP_NUM_THREADS, or else to the available CPUs, at most 8. It does not affect results.
     """
 
@@ -31,6 +35,7 @@ class ReleaseSettings:
     max_centroid_count: int = MAX_CENTROID_COUNT
     queries_per_centroid: int = 40
     max_age_days: float | None = None
+    expired_round_count: int = DEFAULT_EXPIRED_ROUND_COUNT
     thread_count: int | None = None
     report_progress: ProgressCallback | None = None
 
@@ -40,6 +45,7 @@ class ReleaseSettings:
             "min_cell_size": MIN_CELL_SIZE,
             "max_centroid_count": 1,
             "queries_per_centroid": 1,
+            "expired_round_count": 0,
             "thread_count": 1,
         }
         for name, lower_bound in lower_bounds.items():

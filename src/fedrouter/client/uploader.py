@@ -20,13 +20,13 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
-from fedrouter.client.upload.session import LedgerSession, fetch_status, open_session
+from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.summary import Summary
+from fedrouter.formats.summary import SUMMARY_FORMAT_VERSION, Summary
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
 
 # A round that closed, or an earlier attempt that arrived after all, makes the client look at the status again.
@@ -168,7 +168,12 @@ def create_round_summary(
     """Update `ledger` in memory and return the summary for the open round, or with round_id=0 if none is open."""
     status, open_round = session.status, session.status.open_round
     firm_id, pool = session.connection.credentials.name, (open_round or status).models
-    summary, statistics = create_summary(ledger, source, firm_id, pool, status.embedding_space, settings)
+    version = min(SUMMARY_FORMAT_VERSION, status.summary_format_version)
+    # Version 1 cannot hold the cells that a table would pool, so their rows wait in their clusters instead.
+    table = fetch_table(session.connection, status) if version > 1 else None
+    summary, statistics = create_summary(
+        ledger, source, firm_id, pool, status.embedding_space, settings, table, version
+    )
     round_id = open_round.round_id if open_round else 0
     return replace(summary, round_id=round_id, latest_receipt=session.find_latest_receipt(ledger.header)), statistics
 
@@ -226,7 +231,7 @@ def _check_approval(summary: Summary, approved_digest: str | None) -> None:
     if approved_digest is not None and approved_digest != (digest := compute_content_digest(summary)):
         raise ConflictError(
             f"the upload has content_digest={digest}, but approved_digest={approved_digest}; nothing was sent. "
-            "The log or the settings changed after the preview",
+            "The log, the table or the settings changed after the preview",
             "not_approved",
         )
 

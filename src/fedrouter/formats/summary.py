@@ -1,6 +1,6 @@
 """A firm's summary: the only data derived from queries that leaves a firm."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import msgspec
@@ -19,10 +19,15 @@ from fedrouter.formats.federation import (
     NonNegativeInteger,
     parse_model_pool,
 )
+from fedrouter.formats.period_sums import MAX_OFFSET, OPTIONAL_SUM_FIELDS, PERIOD_SUM_DTYPE, SumFlag, is_in_totals
 from fedrouter.formats.proofs import Receipt
 
-# Above 256 centroids of MAX_DIMENSION floats with MAX_MODEL_COUNT models.
-MAX_SUMMARY_SIZE = 5 << 20
+SUMMARY_FORMAT_VERSION = 2
+# A summary lists this many of its latest periods separately.
+RECENT_PERIOD_COUNT = 6
+MAX_PERIOD_SUM_COUNT = 150_000
+# Above 256 centroids of MAX_DIMENSION floats with MAX_MODEL_COUNT models and MAX_PERIOD_SUM_COUNT entries.
+MAX_SUMMARY_SIZE = 16 << 20
 MAX_COUNT = 2**40
 MAX_MEAN_COST = 10_000.0
 _ROUNDING_TOLERANCE = 1e-3
@@ -38,7 +43,9 @@ class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     latest_receipt: Receipt | None
 
 
-_FORMAT = ContainerFormat("summary", b"FRSUMMRY", 1, _Header, InvalidSummaryError)
+_FORMAT = ContainerFormat("summary", b"FRSUMMRY", SUMMARY_FORMAT_VERSION, _Header, InvalidSummaryError)
+# Version 1 lacks `period_sums`. A summary without any is always encoded in it, so a stored one keeps its digest.
+_TOTALS_FORMAT = replace(_FORMAT, format_version=1)
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +55,9 @@ class Summary:
     `centroids` [k, dimension] are means of unit-length embeddings of `sizes` [k] distinct queries. `counts`,
     `quality_sums` and `cost_sums` (USD) are [k, model_count], in the order of `models`, and all zero for a
     withheld cell. `round_id` is 0 for a summary that was not made for a round.
+
+    `period_sums` (PERIOD_SUM_DTYPE) lists the parts of those totals about which more is known, and the pooled and
+    expired sums, which the totals omit.
     """
 
     firm_id: str
@@ -61,6 +71,7 @@ class Summary:
     round_id: int = 0
     ledger_sequence: int = 0
     latest_receipt: Receipt | None = None
+    period_sums: NDArray[Any] = field(default_factory=lambda: np.empty(0, PERIOD_SUM_DTYPE), repr=False)
 
     @property
     def summarized_weight(self) -> int:
@@ -69,7 +80,10 @@ class Summary:
 
     def to_bytes(self) -> bytes:
         header = _Header(**{name: getattr(self, name) for name in _Header.__struct_fields__})
-        return _FORMAT.encode(header, self._get_arrays())
+        if not len(self.period_sums):
+            return _TOTALS_FORMAT.encode(header, self._get_arrays())
+        records = np.frombuffer(self.period_sums.tobytes(), np.uint8).reshape(len(self.period_sums), -1)
+        return _FORMAT.encode(header, {**self._get_arrays(), "period_sums": records})
 
     @classmethod
     def from_bytes(cls, content: bytes) -> "Summary":
@@ -77,9 +91,16 @@ class Summary:
         check_type("content", content, bytes | bytearray)
         if len(content) > MAX_SUMMARY_SIZE:
             raise InputTooLargeError(f"summary has size={len(content)} bytes, expected <= {MAX_SUMMARY_SIZE}")
-        header, arrays = _FORMAT.decode(content)
-        if arrays.keys() != set(_ARRAY_NAMES):
-            raise InvalidSummaryError(f"summary has {len(arrays)} arrays, expected exactly {list(_ARRAY_NAMES)}")
+        is_version_1 = content.startswith(_TOTALS_FORMAT.magic + b"\1\0")
+        header, arrays = (_TOTALS_FORMAT if is_version_1 else _FORMAT).decode(content)
+        expected_names = [*_ARRAY_NAMES] if is_version_1 else [*_ARRAY_NAMES, "period_sums"]
+        if arrays.keys() != set(expected_names):
+            raise InvalidSummaryError(f"summary has {len(arrays)} arrays, expected exactly {expected_names}")
+        if not is_version_1:
+            records = arrays["period_sums"]
+            shape = (max(records.size // PERIOD_SUM_DTYPE.itemsize, 1), PERIOD_SUM_DTYPE.itemsize)
+            _FORMAT.check_arrays({"period_sums": records}, {"period_sums": (np.uint8, shape)})
+            arrays["period_sums"] = np.frombuffer(records.tobytes(), PERIOD_SUM_DTYPE)
         summary = cls(**{**msgspec.structs.asdict(header), **arrays})
         summary.validate()
         return summary
@@ -102,19 +123,74 @@ class Summary:
             },
         )
         min_size, min_count = max(min_centroid_size, MIN_CENTROID_SIZE), max(min_cell_size, MIN_CELL_SIZE)
-        sizes, counts, quality_sums, cost_sums = self.sizes, self.counts, self.quality_sums, self.cost_sums
+        sizes = self.sizes
         norms = np.sqrt(np.einsum("ij,ij->i", self.centroids, self.centroids, dtype=np.float64))
         _require((norms > 0) & (norms <= 1 + _ROUNDING_TOLERANCE), "centroid norm", norms, "above 0 and at most 1")
         _require((sizes >= min_size) & (sizes <= MAX_COUNT), "sizes", sizes, f"{min_size} to {MAX_COUNT}")
-        is_count_valid = (counts == 0) | ((counts >= min_count) & (counts <= MAX_COUNT))
-        _require(is_count_valid, "counts", counts, f"0 or {min_count} to {MAX_COUNT}")
-        is_quality_valid = (quality_sums >= 0) & (quality_sums <= counts * (1 + _ROUNDING_TOLERANCE))
-        _require(is_quality_valid, "quality_sums", quality_sums, "0 to the cell's count")
-        is_cost_valid = (cost_sums >= 0) & (cost_sums <= counts * MAX_MEAN_COST)
-        _require(is_cost_valid, "cost_sums", cost_sums, f"0 to {MAX_MEAN_COST:g} USD per evaluation")
+        _check_sums("", self.counts, self.quality_sums, self.cost_sums, min_count)
+        self._check_period_sums(min_count)
+        _check_sums("totals less period_sums: ", *self._compute_unlisted_sums(), min_count)
+
+    def list_entries(self) -> NDArray[Any]:
+        """Return `period_sums` and the rest of the totals as entries, which cover each evaluation once."""
+        counts, quality_sums, cost_sums = self._compute_unlisted_sums()
+        indices = np.nonzero(counts)
+        entries = np.zeros(len(indices[0]), PERIOD_SUM_DTYPE)
+        entries["centroid"], entries["model"] = indices
+        for name, values in (("count", counts), ("quality", quality_sums), ("cost", cost_sums)):
+            entries[name] = values[indices]
+        for name in OPTIONAL_SUM_FIELDS:
+            entries[name] = np.nan
+        return np.concatenate([entries, self.period_sums])
+
+    def _compute_unlisted_sums(self) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any]]:
+        """Return the counts, quality sums and cost sums [k, model_count] that `period_sums` does not cover."""
+        entries = self.period_sums[is_in_totals(self.period_sums)]
+        counts, quality_sums, cost_sums = self.counts.copy(), self.quality_sums.copy(), self.cost_sums.copy()
+        for name, totals in (("count", counts), ("quality", quality_sums), ("cost", cost_sums)):
+            np.subtract.at(totals, (entries["centroid"], entries["model"]), entries[name])
+        # Clipping removes the rounding errors of the subtraction.
+        return counts, np.clip(quality_sums, 0, counts), np.clip(cost_sums, 0, counts * MAX_MEAN_COST)
+
+    def _check_period_sums(self, min_count: int) -> None:
+        entries = self.period_sums
+        if entries.dtype != PERIOD_SUM_DTYPE or entries.ndim != 1 or len(entries) > MAX_PERIOD_SUM_COUNT:
+            raise InvalidSummaryError(
+                f"period_sums has shape={entries.shape}, expected at most {MAX_PERIOD_SUM_COUNT} of PERIOD_SUM_DTYPE"
+            )
+        for name, minimum, maximum in (
+            ("centroid", 0, self.sizes.size - 1),
+            ("model", 0, len(self.models) - 1),
+            ("period", 0, 2**53),
+            ("flags", 0, sum(SumFlag)),
+            ("count", min_count, MAX_COUNT),
+        ):
+            values = entries[name]
+            is_valid = (values >= minimum) & (values <= maximum)
+            _require(is_valid, f"period_sums.{name}", values, f"{minimum} to {maximum}")
+        _check_sums("period_sums.", entries["count"], entries["quality"], entries["cost"], min_count)
+        offset_limits = MAX_OFFSET * entries["count"]
+        for name, lower, upper, expected in (
+            ("net_cost", -MAX_MEAN_COST * entries["count"], entries["cost"], "at most the cost"),
+            ("quality_offset", -offset_limits, offset_limits, f"within {MAX_OFFSET:g} per evaluation"),
+            ("cost_offset", -offset_limits, offset_limits, f"within {MAX_OFFSET:g} per evaluation"),
+        ):
+            values = entries[name]
+            _require(~((values < lower) | (values > upper)), f"period_sums.{name}", values, f"NaN or {expected}")
 
     def _get_arrays(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in _ARRAY_NAMES}
+
+
+def _check_sums(
+    prefix: str, counts: NDArray[Any], quality_sums: NDArray[Any], cost_sums: NDArray[Any], min_count: int
+) -> None:
+    is_count_valid = (counts == 0) | ((counts >= min_count) & (counts <= MAX_COUNT))
+    _require(is_count_valid, f"{prefix}counts", counts, f"0 or {min_count} to {MAX_COUNT}")
+    is_quality_valid = (quality_sums >= 0) & (quality_sums <= counts * (1 + _ROUNDING_TOLERANCE))
+    _require(is_quality_valid, f"{prefix}quality_sums", quality_sums, "0 to the cell's count")
+    is_cost_valid = (cost_sums >= 0) & (cost_sums <= counts * MAX_MEAN_COST)
+    _require(is_cost_valid, f"{prefix}cost_sums", cost_sums, f"0 to {MAX_MEAN_COST:g} USD per evaluation")
 
 
 def _require(is_valid: NDArray[np.bool_], name: str, values: NDArray[Any], expected: str) -> None:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from unittest import mock
 
 import numpy as np
+import pytest
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
@@ -15,11 +16,16 @@ from fedrouter import summarize_log
 from fedrouter.client.erasure.erase import bar_existing_queries, erase_rows
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidLogError
-from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
-from tests.support.leak_checker import QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
+from fedrouter.formats.summary import Summary
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.leak_checker import INPUT_PRICE, QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
+from tests.support.samples import create_table_data
 
 
 class SimulatedCrashError(Exception):
@@ -36,6 +42,7 @@ class History:
         self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(thread_count=1)
         self.first_sequence = 0
         self.upload_settings = []
+        self.table = None
 
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
@@ -124,7 +131,8 @@ class History:
 
     def release_summary(self):
         with suppress(InvalidLogError):
-            options = {"models": self.models, "state_directory": self.directory, "settings": self.settings}
+            options = {"state_directory": self.directory, "settings": self.settings, "table": self.table}
+            options["models"] = [ModelSpec(name, input_price=self.table and INPUT_PRICE) for name in self.models]
             self.uploads.append(summarize_log(self.log, firm_id="firm", **options).to_bytes())
             self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
@@ -132,7 +140,8 @@ class History:
     def _append_evaluations(self, queries, models):
         for query, model in zip(queries, models, strict=True):
             if self.tracer.has_free_value(model):
-                self.log += self.tracer.create_rows([query], [model])
+                version = self.table.version if self.table and query % 7 else NOT_ROUTED
+                self.log += self.tracer.create_rows([query], [model]).replace_columns(table_version=version)
 
     def _remove_rows(self, is_removed):
         self.log, self.removed_rows = self.log[~is_removed], self.removed_rows + self.log[is_removed]
@@ -140,6 +149,20 @@ class History:
     @staticmethod
     def _get_queries(rows):
         return rows.embedding[:, :QUERY_COUNT].argmax(axis=1).tolist()
+
+
+class RoutedHistory(History):
+    """Each release is followed by a new table, which routes most later rows, some to another topic's model."""
+
+    def append_queries(self, size, rng):
+        queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
+        self._append_evaluations(queries, rng.choice(TRACEABLE_MODELS[size % 6 :], len(queries)).tolist())
+        self.next_query = queries.stop
+
+    def release_summary(self):
+        super().release_summary()
+        version = self.table.version + 1 if self.table else 10
+        self.table = RoutingTable(create_table_data(version, self.models, seed=version))
 
 
 OPERATIONS = [name for name in vars(History) if not name.startswith("_") and name != "release_summary"]
@@ -151,6 +174,7 @@ STEPS = st.tuples(
 )
 
 
+@pytest.mark.parametrize("history_class", [History, RoutedHistory])
 @settings(
     max_examples=int(os.environ.get("FEDROUTER_PRIVACY_EXAMPLES", 100)),
     derandomize=True,
@@ -160,9 +184,9 @@ STEPS = st.tuples(
     suppress_health_check=list(HealthCheck),
 )
 @given(st.integers(60, 200), st.lists(STEPS, min_size=6, max_size=20))
-def test_no_combination_of_uploads_isolates_too_few_queries(initial_count, steps):
+def test_no_combination_of_uploads_isolates_too_few_queries(history_class, initial_count, steps):
     with tempfile.TemporaryDirectory() as directory:
-        history = History(directory, initial_count)
+        history = history_class(directory, initial_count)
         history.release_summary()
         for operation, size, seed, is_released in steps:
             getattr(history, operation)(size, np.random.default_rng(seed))
@@ -170,6 +194,20 @@ def test_no_combination_of_uploads_isolates_too_few_queries(initial_count, steps
                 history.release_summary()
     assert history.tracer.find_covered_queries(history.uploads[0]) == set(range(initial_count))
     assert history.tracer.find_leaks(history.uploads) == []
+    for field in ("quality_offset", "cost_offset"):
+        assert history.tracer.compute_offset_error(history.uploads, field) < 1e-6
     for floors, run in itertools.groupby(zip(history.upload_settings, history.uploads, strict=True), lambda x: x[0]):
         uploads = [content for _, content in run]
         assert history.tracer.find_leaks(uploads, floors.min_centroid_size, floors.min_cell_size) == []
+
+
+def test_routed_history_transmits_every_kind_of_sum(tmp_path):
+    history, rng = RoutedHistory(tmp_path, 100), np.random.default_rng(0)
+    for operation in (*[history.append_queries] * 8, history.rotate_log, history.append_one_query):
+        history.release_summary()
+        operation(17 if operation == history.append_queries else 50, rng)
+
+    entries = Summary.from_bytes(history.uploads[-1]).period_sums
+    assert all(has_flag(entries, flag).any() for flag in SumFlag)
+    assert all(np.nan_to_num(entries[name]).any() for name in ("net_cost", "quality_offset", "cost_offset"))
+    assert history.tracer.find_leaks(history.uploads) == []

@@ -7,14 +7,17 @@ A sum that stays below the floor is withheld until it can merge. See journal/pri
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import GrowableArray, Ledger
+from fedrouter.client.ledger.state import GrowableArray, Ledger, is_in_last_release
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
 
 def merge_released_sums(ledger: Ledger, settings: ReleaseSettings) -> None:
     """Call before a pass changes the clusters. Erased sums take part, because they would otherwise leave alone."""
-    merge_small_sums(ledger, settings, _is_in_last_release(ledger.groups), _is_in_last_release(ledger.cells))
+    merge_small_sums(
+        ledger, settings, is_in_last_release(ledger.groups.values), is_in_last_release(ledger.cells.values)
+    )
 
 
 def merge_small_sums(
@@ -35,18 +38,14 @@ def merge_small_sums(
     return group_targets is not None or cell_targets is not None
 
 
-def _is_in_last_release(records: GrowableArray) -> NDArray[np.bool_]:
-    return np.asarray((records.values["first_sequence"] > 0) & (records.values["end_sequence"] == 0))
-
-
 def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, min_size: int) -> Array | None:
     """Return each record's index after the merge, or None if nothing merges. Runs are cut in log order."""
     values = records.values
     if not (is_eligible & (values["size"] < min_size)).any():
         return None
-    buckets = 2 * ledger.cluster_indices.values[values["cluster"]].astype(np.int64) + _is_in_last_release(records)
+    buckets = 2 * ledger.cluster_indices.values[values["cluster"]].astype(np.int64) + is_in_last_release(values)
     if records is ledger.cells:
-        buckets = buckets * len(ledger.header.models) + values["model"]
+        buckets = 2 * (buckets * len(ledger.header.models) + values["model"]) + has_flag(values, SumFlag.ROUTED)
     targets, sizes = np.arange(len(values)), values["size"].tolist()
     open_runs: dict[int, int] = {}
     complete_runs: dict[int, int] = {}
@@ -75,8 +74,11 @@ def _merge_records(records: GrowableArray, targets: Array, memberships: Array) -
     np.maximum.at(merged["first_sequence"], targets, values["first_sequence"])
     was_released = values["first_sequence"] > 0
     np.minimum.at(merged["first_sequence"], targets[was_released], values["first_sequence"][was_released])
-    for name in {"is_erased", "corrected_fields"}.intersection(values.dtype.names or ()):
+    for name in {"is_erased", "corrected_fields", "flags"}.intersection(values.dtype.names or ()):
         np.bitwise_or.at(merged[name], targets, values[name])
+    if "offsets" in (values.dtype.names or ()):
+        merged["offsets"] = 0
+        np.add.at(merged["offsets"], targets, values["offsets"])
     records.replace(merged)
     is_member = memberships >= 0
     memberships[is_member] = targets[memberships[is_member]]

@@ -7,7 +7,9 @@ from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.summarize.windows import Window
+from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.numerics.arrays import Array
 
 
@@ -23,19 +25,19 @@ class Candidates(NamedTuple):
 def find_present_queries(ledger: Ledger) -> NDArray[np.bool_]:
     """Return which queries have a row in `ledger.rows`."""
     is_present = np.zeros(ledger.queries.count, np.bool_)
-    _mark_queries(ledger.rows.values, ledger.evaluations.values, is_present)
+    is_present[ledger.evaluations.values["query"][ledger.rows.values["evaluation"]]] = True
     return is_present
 
 
-@njit(cache=True, nogil=True)
-def _mark_queries(rows: Array, evaluations: Array, is_present: Array) -> None:
-    for row in rows:
-        is_present[evaluations[row.evaluation].query] = True
+def register_rows(
+    ledger: Ledger, window: Window, query_indices: Array, now_ms: int, period: int
+) -> tuple[Array, Array]:
+    """Return the appended records of `ledger.rows`, and whether each row introduced its query.
 
-
-def register_rows(ledger: Ledger, window: Window, query_indices: Array, now_ms: int) -> tuple[Array, Array]:
-    """Return the appended records of `ledger.rows`, and whether each row introduced its query."""
+    New evaluations that no table routed get `period`.
+    """
     queries, evaluations = ledger.queries, ledger.evaluations
+    old_evaluation_count = evaluations.count
     queries.reserve(len(query_indices))
     evaluations.reserve(len(query_indices))
     records, is_new = ledger.rows.extend(len(query_indices)), np.empty(len(query_indices), np.bool_)
@@ -45,7 +47,19 @@ def register_rows(ledger: Ledger, window: Window, query_indices: Array, now_ms: 
         now_ms,
         (records, is_new),
     )
+    new_evaluations = evaluations.values[old_evaluation_count:]
+    records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
+    new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = 0
+    versions = window.table_versions[find_first_rows(records, old_evaluation_count)]
+    new_evaluations["is_routed"], new_evaluations["offsets"] = versions != NOT_ROUTED, np.nan
+    new_evaluations["period"] = np.where(versions == NOT_ROUTED, period, np.clip(versions, INITIAL_PERIOD + 1, 2**53))
     return records, is_new
+
+
+def find_first_rows(records: Array, old_evaluation_count: int) -> NDArray[np.intp]:
+    """Return the position in `records` of the first row of each evaluation from `old_evaluation_count` on."""
+    last_indices = np.maximum.accumulate(np.append(old_evaluation_count - 1, records["evaluation"]))
+    return np.flatnonzero(np.diff(last_indices))
 
 
 def select_candidates(ledger: Ledger, query_indices: Array, is_new: Array) -> Candidates:

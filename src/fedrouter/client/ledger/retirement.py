@@ -2,28 +2,29 @@
 
 Erasure is permanent. Every other retirement is decided anew in each pass: releasing a frozen sum again reveals
 nothing, so a pass over an incomplete or wrong log loses no evidence.
+
+Routed rows hold only the chosen model, so they cannot replace the rows that a rotation drops. In a ledger that has
+any, the released sums of the oldest rows therefore expire instead of retiring: for a limited number of rounds they
+stay in the uploads, outside the totals. See journal/learning-in-operation.md.
 """
 
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.ledger.state import Ledger, is_in_last_release
 from fedrouter.numerics.arrays import Array
 
+_ABSENT_ROWS_PER_REMAINING_ROW = 2
 
-class LiveEvidence(NamedTuple):
-    """The groups and cells that are not retired, and the sums of every cell."""
 
-    is_group_live: NDArray[np.bool_]
-    is_cell_live: NDArray[np.bool_]
-    quality_sums: NDArray[np.float64]
-    cost_sums: NDArray[np.float64]
-    distinct_query_count: int
-    evaluation_count: int
+class Liveness(NamedTuple):
+    """The groups or cells that are not retired, and those of them whose rows were rotated out of the log."""
+
+    is_live: NDArray[np.bool_]
+    is_expired: NDArray[np.bool_]
 
 
 def find_tagged_queries(ledger: Ledger, hashes: Sequence[int]) -> NDArray[np.intp]:
@@ -56,46 +57,66 @@ def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Arra
     return groups, cells
 
 
-def find_live_evidence(ledger: Ledger, row_counts: Array, edited_fields: Array, min_time_ms: int) -> LiveEvidence:
-    """A sum retires if it is erased, if a member is too old, or if most members are absent or edited."""
-    groups, cells = ledger.groups.values, ledger.cells.values
-    group_votes, cell_votes = np.zeros(len(groups), np.int64), np.zeros(len(cells), np.int64)
-    sums = np.zeros((len(cells), 2))
-    is_present = np.zeros(ledger.queries.count, np.bool_)
-    _tally_members(
-        (ledger.queries.values, ledger.evaluations.values, row_counts, edited_fields),
-        min_time_ms,
-        (is_present, group_votes, cell_votes, sums),
+def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
+    """Update, once per pass, the number of consecutive passes in which each evaluation had no row."""
+    counts = ledger.evaluations.values["absent_pass_count"]
+    counts[:] = np.where(row_counts > 0, 0, np.minimum(counts, np.iinfo(counts.dtype).max - 1) + 1)
+
+
+class LogCoverage:
+    """Which evaluations and queries the log still has, and which of the others a rotation dropped.
+
+    A sum retires if it is erased, if a member is too old, or if most members are deleted or edited.
+    """
+
+    def __init__(self, ledger: Ledger, is_edited: Array, min_time_ms: int, expired_round_count: int) -> None:
+        self._ledger, self._is_edited, self._min_time_ms = ledger, is_edited, min_time_ms
+        absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
+        self.is_evaluation_present = absent_pass_counts == 0
+        self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
+        self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
+        self.is_query_present = self._find_queries(self.is_evaluation_present)
+        self._is_query_rotated = self._find_queries(self._is_evaluation_rotated)
+
+    def classify_groups(self) -> Liveness:
+        queries = self._ledger.queries.values
+        is_too_old = queries["time_seconds"] < self._min_time_ms // 1000
+        groups = self._ledger.groups.values
+        return _classify_sums(groups, queries["group"], self.is_query_present, self._is_query_rotated, is_too_old)
+
+    def classify_cells(self) -> Liveness:
+        evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values
+        is_unchanged = self.is_evaluation_present & ~self._is_edited
+        is_too_old = evaluations["time_ms"] < self._min_time_ms
+        return _classify_sums(cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_too_old)
+
+    def _find_queries(self, is_evaluation_selected: Array) -> NDArray[np.bool_]:
+        is_selected = np.zeros(self._ledger.queries.count, np.bool_)
+        is_selected[self._ledger.evaluations.values["query"][is_evaluation_selected]] = True
+        return is_selected
+
+
+def _find_rotated_evaluations(evaluations: Array, is_present: Array) -> NDArray[np.bool_]:
+    """Return the absent evaluations before the point in time that best separates the absent from the present ones."""
+    is_rotated = np.zeros(len(evaluations), np.bool_)
+    if evaluations["is_routed"].any() and not is_present.all():
+        order = np.lexsort((evaluations["time_ms"], evaluations["period"]))
+        # Few rows of a rotated span remain, such as those of a query that was asked again.
+        balances = np.cumsum(np.where(is_present[order], -_ABSENT_ROWS_PER_REMAINING_ROW, 1))
+        is_rotated[order[: np.append(0, balances).argmax()]] = True
+    return np.asarray(is_rotated & ~is_present)
+
+
+def _classify_sums(
+    records: Array, memberships: Array, is_present: Array, is_rotated: Array, is_too_old: Array
+) -> Liveness:
+    """`memberships` holds each member's index into `records`, or a negative value."""
+    bins = np.maximum(memberships + 1, 0).astype(np.intp)
+    member_counts, present_counts, retained_counts, old_counts = (
+        np.bincount(bins, weights, len(records) + 1)[1:]
+        for weights in (None, is_present, is_present | is_rotated, is_too_old)
     )
-    return LiveEvidence(
-        (group_votes >= 0) & (groups["is_erased"] == 0),
-        (cell_votes >= 0) & ~cells["is_erased"],
-        sums[:, 0],
-        sums[:, 1],
-        int(np.count_nonzero(is_present)),
-        int(np.count_nonzero(row_counts)),
-    )
-
-
-_VETO = -(2**31)
-
-
-@njit(cache=True, nogil=True)
-def _tally_members(
-    inputs: tuple[Array, Array, Array, Array], min_time_ms: int, outputs: tuple[Array, Array, Array, Array]
-) -> None:
-    queries, evaluations, row_counts, edited_fields = inputs
-    is_present, group_votes, cell_votes, sums = outputs
-    for index in range(len(evaluations)):
-        evaluation = evaluations[index]
-        is_present[evaluation.query] |= row_counts[index] > 0
-        if evaluation.cell != NO_INDEX:
-            vote = 1 if row_counts[index] > 0 and edited_fields[index] == 0 else -1
-            cell_votes[evaluation.cell] += vote if evaluation.time_ms >= min_time_ms else _VETO
-            sums[evaluation.cell, 0] += evaluation.quality
-            sums[evaluation.cell, 1] += evaluation.cost
-    for index in range(len(queries)):
-        query = queries[index]
-        if query.group >= 0:
-            vote = 1 if is_present[index] else -1
-            group_votes[query.group] += vote if query.time_seconds >= min_time_ms // 1000 else _VETO
+    is_allowed = (records["is_erased"] == 0) & (old_counts == 0)
+    is_in_log = 2 * present_counts >= member_counts
+    is_expired = ~is_in_log & (2 * retained_counts >= member_counts) & is_in_last_release(records)
+    return Liveness(is_allowed & (is_in_log | is_expired), is_allowed & is_expired)

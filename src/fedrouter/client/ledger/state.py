@@ -34,19 +34,30 @@ _CACHE_LINE_SIZE = 64
 QUERY_DTYPE = np.dtype(
     [("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4"), ("is_barred", "<u4")]
 )
-# `quality` and `cost` are the means of `row_count` rows when the cell was frozen or corrected.
+# `cost` is at the registered price, and `input_tokens` is NaN if unknown.
+VALUE_FIELDS = ("quality", "cost", "input_tokens")
+# VALUE_FIELDS are the means of `row_count` rows when the cell was frozen or corrected. `offsets` is the predicted
+# score minus that at the cluster's center, or NaN; see `summarize.predictions`.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
         *[("quality", "<f4"), ("cost", "<f4"), ("row_count", "<u2"), ("model", "<u2")],
+        *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
+        ("offsets", "<2f4"),
     ]
 )
-# The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. `cost` is at the registered price.
-ROW_DTYPE = np.dtype([("evaluation", "<i4"), ("quality", "<f4"), ("cost", "<f4")])
+# The rows of the log at the latest pass, in the order of `LedgerHeader.segments`.
+ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in VALUE_FIELDS]])
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
 _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
 GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
-CELL_DTYPE = np.dtype([*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")])
+# `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag.
+CELL_DTYPE = np.dtype(
+    [
+        *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
+        *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4")],
+    ]
+)
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
 
 
@@ -140,6 +151,11 @@ def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
     return content[-content.ctypes.data % _CACHE_LINE_SIZE :][:size].view(dtype).reshape(shape)
 
 
+def is_in_last_release(records: Array) -> NDArray[np.bool_]:
+    """`records` are groups or cells."""
+    return np.asarray((records["first_sequence"] > 0) & (records["end_sequence"] == 0))
+
+
 def get_bytes(array: Array) -> NDArray[np.uint8]:
     """Return a writable view of a contiguous array's bytes. NumPy copies these faster than packed records."""
     return array.reshape(-1).view(np.uint8)
@@ -175,6 +191,10 @@ class Ledger:
 
     def get_arrays(self) -> dict[str, GrowableArray]:
         return {name: value for name, value in vars(self).items() if isinstance(value, GrowableArray)}
+
+    def get_query_clusters(self, query_indices: Array) -> Array:
+        """Return the queries' indices into `cluster_centers`."""
+        return np.asarray(self.cluster_indices.values[self.queries.values["cluster"][query_indices]])
 
     def bind_identity(self, firm_id: str, embedding_space: EmbeddingSpace) -> None:
         """Record the firm and space of a new ledger, and require the same ones afterwards."""

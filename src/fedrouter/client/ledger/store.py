@@ -15,6 +15,7 @@ import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -23,6 +24,7 @@ import numpy as np
 import xxhash
 
 from fedrouter.client.ledger.mapped_blocks import map_block, reserve_address_range
+from fedrouter.client.ledger.migration import create_version_1_ledger, upgrade_ledger
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
 from fedrouter.errors import LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
@@ -40,9 +42,11 @@ class _Manifest(msgspec.Struct):
     header: LedgerHeader
     block_size: int
     block_digests: dict[str, list[str]]
+    format_version: int = 1
 
 
-_FORMAT = ContainerFormat("ledger", b"FRLEDGER", 1, _Manifest, LedgerError)
+_FORMAT = ContainerFormat("ledger", b"FRLEDGER", 2, _Manifest, LedgerError)
+_VERSION_1_FORMAT = replace(_FORMAT, format_version=1)
 
 
 def _split_blocks(values: Array) -> tuple[Array, Array]:
@@ -81,7 +85,7 @@ class LedgerStore:
         if not self._has_ledger():
             return Ledger()
         manifest, tails = self._load_manifest()
-        ledger = Ledger(manifest.header)
+        ledger = create_version_1_ledger(manifest.header) if manifest.format_version == 1 else Ledger(manifest.header)
         blocks: list[tuple[str, Array]] = []
         for name, array in ledger.get_arrays().items():
             digests, block_size = manifest.block_digests[name], manifest.block_size
@@ -95,6 +99,8 @@ class LedgerStore:
             blocks += zip(digests, content[:tail_offset].reshape(-1, block_size), strict=True)
         with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
             list(executor.map(lambda block: self._read_block(*block), blocks))
+        if manifest.format_version == 1:
+            upgrade_ledger(ledger)
         return ledger
 
     @contextmanager
@@ -143,7 +149,7 @@ class LedgerStore:
         if stored_digests:
             # A killed run may have renamed a reused block without syncing the directory.
             sync_directory(self._block_directory)
-        manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests), tails)
+        manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests, _FORMAT.format_version), tails)
         self._write_file(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
         self._delete_block_files(stored_digests.difference(*block_digests.values()))
         for path in self.directory.glob(".ledger.*.tmp"):
@@ -185,7 +191,7 @@ class LedgerStore:
         manifest = content[:-_CHECKSUM_SIZE]
         if xxhash.xxh3_128_digest(manifest) != content[-_CHECKSUM_SIZE:]:
             raise self._create_error("is damaged: its checksum does not match")
-        return _FORMAT.decode(manifest)
+        return (_VERSION_1_FORMAT if manifest.startswith(_FORMAT.magic + b"\1\0") else _FORMAT).decode(manifest)
 
     def _list_block_files(self) -> set[str]:
         return set(os.listdir(self._block_directory)) if self._block_directory.exists() else set()

@@ -13,15 +13,23 @@ from threadpoolctl import ThreadpoolController
 from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.groups import GroupCutter
-from fedrouter.client.ledger.registration import Candidates, find_present_queries, register_rows, select_candidates
+from fedrouter.client.ledger.registration import (
+    Candidates,
+    find_first_rows,
+    find_present_queries,
+    register_rows,
+    select_candidates,
+)
 from fedrouter.client.ledger.retirement import erase_frozen_sums
 from fedrouter.client.ledger.state import GrowableArray, Ledger
 from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
+from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.segments import read_changed_segments
 from fedrouter.client.summarize.windows import Window, read_windows
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
 
@@ -40,6 +48,7 @@ def ingest_log(
     settings: ReleaseSettings,
     now_ms: int,
     *,
+    predictor: Predictor | None = None,
     bar_queries: bool = False,
 ) -> int:
     """Bring `ledger.rows` up to date with `source`, and return the number of rows read.
@@ -58,7 +67,9 @@ def ingest_log(
         ThreadPoolExecutor(thread_count, "client-fit") as executor,
     ):
         fit_executor = executor if thread_count > 1 else None
-        ingestion = _Ingestion(ledger, pool, settings, now_ms, row_count_estimate or 0, fit_executor, bar_queries)
+        ingestion = _Ingestion(
+            ledger, pool, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, bar_queries
+        )
         kept_row_count = ledger.rows.count
         windows = ingestion.read_windows(batches)
         with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
@@ -92,10 +103,14 @@ class _Ingestion:
         now_ms: int,
         total_row_count: int,
         executor: Executor | None,
+        predictor: Predictor | None,
         bar_queries: bool,
     ) -> None:
         self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
         self._bar_queries, self._executor = bar_queries, executor
+        self._predictor = predictor
+        # The rows of a first log are of unknown age.
+        self._period = predictor.table_version if predictor and ledger.evaluations.count else INITIAL_PERIOD
         self._dimension = ledger.group_means.buffer.shape[1]
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
@@ -129,9 +144,16 @@ class _Ingestion:
             if ledger.queries.count + len(window.cost) > len(ledger.queries.buffer):
                 # Registering will reallocate the array that the other sections write to.
                 ticket.wait_for_earlier_tasks(_GROUPING)
+            old_evaluation_count = ledger.evaluations.count
             candidates, row_count = self._register_window(window, rows.signatures), ledger.rows.count
+            predicted = np.flatnonzero(ledger.evaluations.values["period"][old_evaluation_count:] != INITIAL_PERIOD)
+            predicted_rows = find_first_rows(ledger.rows.values[-len(window.cost) :], old_evaluation_count)[predicted]
             for array in (ledger.signatures, ledger.rows, ledger.query_ids, ledger.clients_and_matters):
                 array.mark_settled()
+        if self._predictor:
+            self._predictor.add_evaluations(
+                old_evaluation_count + predicted, window.model_indices[predicted_rows], rows.embeddings[predicted_rows]
+            )
         new_rows, proposal = candidates.new_row_indices, None
         if len(new_rows) and (assigner := self._clusters.assigner):
             proposal = create_proposal(rows.embeddings, new_rows, assigner.assign_rows(rows.embeddings, new_rows, None))
@@ -160,6 +182,8 @@ class _Ingestion:
         if self._erased_queries:
             erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
         self._clusters.save_clusters()
+        if self._predictor:
+            self._predictor.save_offsets()
         self._groups.finish_pass()
         ledger.queries.mark_settled()
         if self._repeated_queries:
@@ -170,17 +194,16 @@ class _Ingestion:
 
     def _append_rows(self, window: Window, query_indices: Array) -> Array:
         ledger, model_indices, timestamps_ms = self._ledger, window.model_indices, window.timestamps_ms
-        records, is_new = register_rows(ledger, window, query_indices, self._now_ms)
+        records, is_new = register_rows(ledger, window, query_indices, self._now_ms, self._period)
         for model in self._pool:
             if model.price_changes:
                 selected = np.flatnonzero(model_indices == ledger.header.models.index(model.name))
                 # A row without a timestamp keeps the time at which the ledger first saw it.
                 first_times_ms = ledger.evaluations.values["time_ms"][records["evaluation"][selected]]
                 row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
-                change_times_ms = [change.effective_time_ms for change in model.price_changes]
-                factors = np.array([1.0, *(change.factor for change in model.price_changes)])
-                change_counts = np.searchsorted(change_times_ms, row_times_ms, side="right")
-                records["cost"][selected] = window.cost[selected] / factors[change_counts]
+                tokens = np.stack([window.input_tokens[selected], window.output_tokens[selected]], axis=1)
+                factors = _compute_price_factors(model, row_times_ms, np.where(tokens < 0, np.nan, tokens))
+                records["cost"][selected] = window.cost[selected] / factors
         return is_new
 
     def _append_identifiers(self, window: Window, query_indices: Array, is_new: Array) -> None:
@@ -202,6 +225,15 @@ class _Ingestion:
                 erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
                 ledger.queries.values["is_barred"][erased_queries] = True
                 self._erased_queries.append(erased_queries)
+
+
+def _compute_price_factors(model: ModelSpec, times_ms: Array, tokens: Array) -> Array:
+    """Return each row's price over that at registration: from its `tokens` [n, 2], or else for a typical request."""
+    change_counts = np.searchsorted([change.effective_time_ms for change in model.price_changes], times_ms, "right")
+    factors = np.array([1.0, *(change.factor for change in model.price_changes)])[change_counts]
+    prices = np.array([model.get_list_prices(change) for change in (None, *model.price_changes)], np.float64)
+    list_costs, registered_costs = (tokens * prices[change_counts]).sum(axis=1), tokens @ prices[0]
+    return np.asarray(np.divide(list_costs, registered_costs, factors, where=list_costs * registered_costs > 0))
 
 
 def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:

@@ -4,27 +4,42 @@ import os
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
 from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
-from fedrouter.client.ledger.cells import apply_corrections, compute_current_values, freeze_cells
+from fedrouter.client.ledger.cells import CellCutter, compute_current_values
+from fedrouter.client.ledger.corrections import apply_corrections
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
-from fedrouter.client.ledger.groups import GroupCutter, sum_groups
-from fedrouter.client.ledger.retirement import LiveEvidence, erase_frozen_sums, find_live_evidence, find_tagged_queries
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, Ledger, LedgerHeader
+from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.retirement import (
+    Liveness,
+    LogCoverage,
+    count_absent_passes,
+    erase_frozen_sums,
+    find_tagged_queries,
+)
+from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
+from fedrouter.client.summarize.predictions import Predictor
+from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError, check_type, convert_os_errors
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.summary import Summary
+from fedrouter.formats.summary import SUMMARY_FORMAT_VERSION, Summary
+from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
+
+if TYPE_CHECKING:
+    from fedrouter.policy.table.routing_table import RoutingTable
 
 DEFAULT_SETTINGS = ReleaseSettings()
 # If more of the queries wait in clusters below the floor, as after a large rotation, those clusters are merged.
@@ -41,6 +56,8 @@ class ReleaseStatistics(msgspec.Struct, frozen=True):
     released_query_count: int
     evaluation_count: int
     released_evaluation_count: int
+    waiting_evaluation_count: int
+    expired_evaluation_count: int
     centroid_count: int
     retired_group_count: int
     retired_cell_count: int
@@ -54,12 +71,14 @@ def summarize_log(
     firm_id: str,
     models: Iterable[str | ModelSpec],
     state_directory: PathLike,
+    table: "RoutingTable | None" = None,
     embedding_space: EmbeddingSpace | None = None,
     log_config: PathLike | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
 ) -> Summary:
     """Summarize `log` and record the result as a release in the ledger in `state_directory`.
 
+    `table` is the shared table in force. Without it, routed rows are not corrected for their selection or pooled.
     Without `embedding_space`, the space is the one that the log declares, or the default name at its dimension.
     """
     check_type("embedding_space", embedding_space, EmbeddingSpace | None)
@@ -69,7 +88,13 @@ def summarize_log(
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
         with update_ledger(store, source) as ledger:
             summary = summarize_with_ledger(
-                ledger, source, firm_id=firm_id, models=models, embedding_space=embedding_space, settings=settings
+                ledger,
+                source,
+                firm_id=firm_id,
+                models=models,
+                table=table,
+                embedding_space=embedding_space,
+                settings=settings,
             )
     return summary
 
@@ -80,12 +105,16 @@ def summarize_with_ledger(
     *,
     firm_id: str,
     models: Iterable[str | ModelSpec],
+    table: "RoutingTable | None" = None,
     embedding_space: EmbeddingSpace | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
 ) -> Summary:
     """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
-    summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)[0]
+    table_data = getattr(table, "data", None)
+    if table is not None and not isinstance(table_data, TableData):
+        raise InvalidInputError(f"table has type={type(table).__name__}, expected a RoutingTable or None")
+    summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings, table_data)[0]
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
 
@@ -144,8 +173,13 @@ def create_summary(
     pool: Sequence[ModelSpec],
     embedding_space: EmbeddingSpace,
     settings: ReleaseSettings,
+    table: TableData | None = None,
+    format_version: int = SUMMARY_FORMAT_VERSION,
 ) -> tuple[Summary, ReleaseStatistics]:
-    """Update `ledger` in memory from the log, and return the content of its next release."""
+    """Update `ledger` in memory from the log, and return the content of its next release.
+
+    A `table` of another embedding space, as during a change of the embedder, is not used for predictions.
+    """
     try:
         msgspec.convert(firm_id, Name)
     except msgspec.ValidationError as error:
@@ -153,47 +187,59 @@ def create_summary(
     ledger.bind_identity(firm_id, embedding_space)
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
-    read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms)
-    evidence = _freeze_evidence(ledger, settings, settings.get_min_time_ms(now_ms))
-    summary = _sum_live_evidence(ledger, evidence, [model.name for model in pool], settings)
+    predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
+    read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
+    coverage, groups, cells = _freeze_evidence(ledger, settings, settings.get_min_time_ms(now_ms), predictor)
+    changes = table.header.model_changes if table else ()
+    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
+    entries = summary.list_entries()
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
-    if not summary.counts.any():
+    if not (len(entries) and ledger.rows.count):
         raise InvalidLogError(
             f"the log has nothing to release: row_count={ledger.rows.count} usable rows of models="
-            f"{list(summary.models)}, distinct_query_count={evidence.distinct_query_count}. A centroid needs "
+            f"{list(summary.models)}, distinct_query_count={coverage.is_query_present.sum()}. A centroid needs "
             f"{settings.min_centroid_size} distinct queries that are not all alike, {settings.min_cell_size} of them "
             "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count"
             + (f". Skipped rows: {skipped_rows}" if skipped_rows else ""),
             "too_few_queries",
         )
     summary.validate(settings.min_centroid_size, settings.min_cell_size)
+    evaluations, is_expired = ledger.evaluations.values, has_flag(entries, SumFlag.EXPIRED)
+    waiting_queries = evaluations["query"][coverage.is_evaluation_present & (evaluations["cell"] == NO_INDEX)]
     statistics = ReleaseStatistics(
         row_count=ledger.rows.count,
         read_row_count=read_row_count,
-        distinct_query_count=evidence.distinct_query_count,
+        distinct_query_count=int(coverage.is_query_present.sum()),
         released_query_count=int(summary.sizes.sum()),
-        evaluation_count=evidence.evaluation_count,
-        released_evaluation_count=int(summary.counts.sum()),
+        evaluation_count=int(coverage.is_evaluation_present.sum()),
+        released_evaluation_count=int(entries["count"][~is_expired].sum()),
+        waiting_evaluation_count=int(np.count_nonzero(ledger.queries.values["is_barred"][waiting_queries] == 0)),
+        expired_evaluation_count=int(entries["count"][is_expired].sum()),
         centroid_count=len(summary.sizes),
-        retired_group_count=int(np.count_nonzero(~evidence.is_group_live)),
-        retired_cell_count=int(np.count_nonzero(~evidence.is_cell_live)),
+        retired_group_count=int(np.count_nonzero(~groups.is_live)),
+        retired_cell_count=int(np.count_nonzero(~cells.is_live)),
         skipped_rows=skipped_rows,
     )
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
 
 
 def _ingest_with_exclusions(
-    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings, now_ms: int
+    ledger: Ledger,
+    source: LogSource,
+    pool: Sequence[ModelSpec],
+    settings: ReleaseSettings,
+    now_ms: int,
+    predictor: Predictor | None,
 ) -> int:
     """Call `ingest_log`, and retire the sums that hold a row which is excluded by now."""
     excluded_hashes = get_excluded_hashes(source)
     ledger.header.has_exclusions = bool(excluded_hashes)
     if not excluded_hashes:
-        return ingest_log(ledger, source, pool, settings, now_ms)
+        return ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     assert isinstance(source, DescribedLogSource) and ledger.header.embedding_space is not None
     erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
     old_row_keys = compute_row_keys(ledger)
-    read_row_count = ingest_log(ledger, source, pool, settings, now_ms)
+    read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     # The ledger knows a row that was released before it had its label only by its query ID and its signature.
     if hasattr(source, "report"):
         erase_frozen_sums(ledger, find_tagged_queries(ledger, source.report.excluded_query_id_hashes))
@@ -202,74 +248,42 @@ def _ingest_with_exclusions(
     return read_row_count
 
 
-def _freeze_evidence(ledger: Ledger, settings: ReleaseSettings, min_time_ms: int) -> LiveEvidence:
+def _freeze_evidence(
+    ledger: Ledger, settings: ReleaseSettings, min_time_ms: int, predictor: Predictor | None
+) -> tuple[LogCoverage, Liveness, Liveness]:
+    """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values = compute_current_values(ledger)
-    edited_fields = apply_corrections(ledger, values, settings.min_cell_size)
-    freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
-    ledger.evaluations.mark_settled()
-    evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
-    masses = _update_cluster_masses(ledger, evidence)
+    is_edited = apply_corrections(ledger, values, settings.min_cell_size)
+    count_absent_passes(ledger, values.row_counts)
+    coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count)
+    groups = coverage.classify_groups()
+    masses = _update_cluster_masses(ledger, groups)
     if masses[masses < settings.min_centroid_size].sum() > _MAX_STRANDED_SHARE * masses.sum():
         ClusterSet(ledger, settings, None).save_clusters(enforce_floor=True)
         GroupCutter(ledger, settings.min_centroid_size).finish_pass()
-        freeze_cells(ledger, values, settings.min_cell_size, min_time_ms)
-        evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
-    if merge_small_sums(ledger, settings, evidence.is_group_live, evidence.is_cell_live):
-        evidence = find_live_evidence(ledger, values.row_counts, edited_fields, min_time_ms)
-    evidence.is_group_live[ledger.groups.values["size"] < settings.min_centroid_size] = False
-    evidence.is_cell_live[ledger.cells.values["size"] < settings.min_cell_size] = False
-    return evidence
+        groups = coverage.classify_groups()
+    center_scores = predictor.compute_center_scores() if predictor else None
+    cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
+    cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size)
+    cells = coverage.classify_cells()
+    if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
+        groups, cells = coverage.classify_groups(), coverage.classify_cells()
+    groups.is_live[ledger.groups.values["size"] < settings.min_centroid_size] = False
+    cells.is_live[ledger.cells.values["size"] < settings.min_cell_size] = False
+    return coverage, groups, cells
 
 
-def _update_cluster_masses(ledger: Ledger, evidence: LiveEvidence) -> Array:
+def _count_grouped_queries(ledger: Ledger, liveness: Liveness) -> Array:
+    """Return the number of queries in each cluster's live groups."""
+    groups = ledger.groups.values
+    labels = ledger.cluster_indices.values[groups["cluster"]]
+    return np.bincount(labels, groups["size"] * liveness.is_live, ledger.cluster_masses.count)
+
+
+def _update_cluster_masses(ledger: Ledger, groups: Liveness) -> Array:
     """Count each cluster's live and waiting queries, so that retired evidence stops holding a center in place."""
-    groups, cluster_indices, count = ledger.groups.values, ledger.cluster_indices.values, ledger.cluster_masses.count
-    waiting_clusters = ledger.queries.values["cluster"][ledger.waiting_queries.values]
-    masses = np.bincount(cluster_indices[groups["cluster"]], groups["size"] * evidence.is_group_live, count)
-    masses = masses + np.bincount(cluster_indices[waiting_clusters], minlength=count)
+    masses = _count_grouped_queries(ledger, groups)
+    masses = masses + np.bincount(ledger.get_query_clusters(ledger.waiting_queries.values), minlength=len(masses))
     ledger.cluster_masses.replace(np.maximum(masses, _EMPTY_CLUSTER_MASS))
     ledger.header.cluster_mass_at_fit = min(ledger.header.cluster_mass_at_fit, float(masses.sum()))
     return masses
-
-
-def _sum_live_evidence(ledger: Ledger, evidence: LiveEvidence, models: list[str], settings: ReleaseSettings) -> Summary:
-    """Add up whole groups and cells per cluster, and mark those that the result holds as released."""
-    header, groups, cells = ledger.header, ledger.groups.values, ledger.cells.values
-    assert header.firm_id is not None and header.embedding_space is not None
-    cluster_indices, cluster_count = ledger.cluster_indices.values, ledger.cluster_masses.count
-    live_groups = np.flatnonzero(evidence.is_group_live)
-    group_labels = cluster_indices[groups["cluster"]]
-    labels = group_labels[live_groups]
-    sizes = np.bincount(labels, groups["size"][live_groups], cluster_count)
-    sums = sum_groups(ledger, live_groups, labels)
-    is_released = (sizes >= settings.min_centroid_size) & sums.any(axis=1)
-    centroids = (sums[is_released] / (FIXED_POINT_SCALE * sizes[is_released, None])).astype(np.float32)
-    shape = (cluster_count, len(header.models))
-    buckets = cluster_indices[cells["cluster"]].astype(np.intp) * shape[1] + cells["model"]
-    counts, quality_sums, cost_sums = (
-        np.bincount(buckets, values * evidence.is_cell_live, shape[0] * shape[1]).reshape(shape)
-        for values in (cells["size"], evidence.quality_sums, evidence.cost_sums)
-    )
-    columns = np.array([header.models.index(name) for name in models], np.intp)
-    is_sent = (counts >= settings.min_cell_size) & is_released[:, None] & np.isin(range(shape[1]), columns)
-    _mark_released(groups, evidence.is_group_live & is_released[group_labels], header.sequence + 1)
-    _mark_released(cells, evidence.is_cell_live & is_sent.reshape(-1)[buckets], header.sequence + 1)
-    selection = np.ix_(np.flatnonzero(is_released), columns)
-    return Summary(
-        firm_id=header.firm_id,
-        models=tuple(models),
-        embedding_space=header.embedding_space,
-        centroids=centroids,
-        sizes=sizes[is_released].astype(np.int64),
-        counts=(counts * is_sent)[selection].astype(np.int64),
-        quality_sums=(quality_sums * is_sent)[selection].astype(np.float64),
-        cost_sums=(cost_sums * is_sent)[selection].astype(np.float64),
-    )
-
-
-def _mark_released(records: Array, is_sent: Array, sequence: int) -> None:
-    first_sequences, end_sequences = records["first_sequence"], records["end_sequence"]
-    was_released, has_ended = first_sequences > 0, end_sequences > 0
-    first_sequences[is_sent & ~was_released] = sequence
-    end_sequences[is_sent & has_ended] = 0
-    end_sequences[~is_sent & was_released & ~has_ended] = sequence

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogBatch
+from fedrouter.client.log_source import NOT_ROUTED, UNKNOWN_TIMESTAMP, UNKNOWN_TOKEN_COUNT, LogBatch
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
 
@@ -23,6 +23,9 @@ class Window(NamedTuple):
     quality: Array
     cost: Array
     timestamps_ms: Array
+    input_tokens: Array
+    output_tokens: Array
+    table_versions: Array
     query_id_hashes: Array | None
     client_hashes: Array | None
     matter_hashes: Array | None
@@ -69,5 +72,8 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("quality", np.float32),
         join_column("cost", np.float64),
         join_column("timestamps_ms", np.int64, UNKNOWN_TIMESTAMP),
+        join_column("input_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
+        join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
+        join_column("table_versions", np.int64, NOT_ROUTED),
         *map(join_hashes, ("query_id_hashes", "client_hashes", "matter_hashes")),
     )

@@ -1,5 +1,6 @@
 """Shows what an upload would hold. The ledger on disk does not change, so a preview is no release."""
 
+import math
 from collections.abc import Iterable
 
 import msgspec
@@ -24,6 +25,7 @@ from fedrouter.client.uploader import (
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.period_sums import SumFlag
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -43,8 +45,19 @@ class CentroidPreview(msgspec.Struct, frozen=True):
     centroid: list[float]
 
 
+class PeriodSums(ModelSums, frozen=True):
+    """One entry of `Summary.period_sums`. None stands for a sum that is not transmitted."""
+
+    net_cost_sum: float | None
+    quality_offset_sum: float | None
+    cost_offset_sum: float | None
+    centroid_index: int
+    period: int
+    flags: list[str]
+
+
 class Preview(msgspec.Struct, frozen=True, kw_only=True):
-    """Every field of an upload, from `firm_id` to `centroids`, and then facts about it that are not transmitted."""
+    """Every field of an upload, from `firm_id` to `period_sums`, and then facts about it that are not transmitted."""
 
     firm_id: str
     round_id: int
@@ -53,6 +66,7 @@ class Preview(msgspec.Struct, frozen=True, kw_only=True):
     embedding_space: EmbeddingSpace
     models: tuple[str, ...]
     centroids: list[CentroidPreview]
+    period_sums: list[PeriodSums]
     byte_count: int
     upload_digest: str
     content_digest: str
@@ -104,6 +118,12 @@ def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None)
         CentroidPreview(size, [ModelSums(*cell) for cell in zip(summary.models, *sums, strict=True) if cell[1]], vector)
         for size, vector, *sums in zip(*(column.tolist() for column in columns), strict=True)
     ]
+    period_sums = []
+    for model, flags, centroid_index, period, count, quality, cost, *optional_sums in summary.period_sums.tolist():
+        net_cost, quality_offset, cost_offset = (None if math.isnan(value) else value for value in optional_sums)
+        sums = count, quality, cost, net_cost, quality_offset, cost_offset
+        names = [str(flag.name).lower() for flag in SumFlag(flags)]
+        period_sums.append(PeriodSums(summary.models[model], *sums, centroid_index, period, names))
     return Preview(
         firm_id=summary.firm_id,
         round_id=summary.round_id,
@@ -112,6 +132,7 @@ def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None)
         embedding_space=summary.embedding_space,
         models=summary.models,
         centroids=centroids,
+        period_sums=period_sums,
         byte_count=len(content),
         upload_digest=compute_digest(content),
         content_digest=compute_content_digest(summary),

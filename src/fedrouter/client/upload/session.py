@@ -10,6 +10,7 @@ from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, Retr
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 
 
@@ -18,6 +19,15 @@ def fetch_status(connection: CoordinatorConnection) -> FederationStatus:
     if role != "firm":
         raise InvalidInputError(f"the credentials have role={role!r}, expected 'firm'")
     return connection.fetch_json("GET", "/v1/federation", FederationStatus)
+
+
+def fetch_table(connection: CoordinatorConnection, status: FederationStatus) -> TableData | None:
+    """Return the verified table in force, or None if the federation has none in its present embedding space."""
+    if status.table_version is None:
+        return None
+    content = connection.send_request("GET", f"/v1/tables/{status.table_version}").content
+    table = decode_table(content, connection.credentials.public_key)[0]
+    return table if table.header.embedding_space == status.embedding_space else None
 
 
 class LedgerSession:

@@ -15,6 +15,7 @@ from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.carry_over import carry_over_regions
+from fedrouter.policy.builder.changes import follow_changes
 from fedrouter.policy.builder.design import create_design
 from fedrouter.policy.builder.evidence import stack_summaries
 from fedrouter.policy.builder.regions import fit_regions
@@ -71,6 +72,7 @@ def build_table_data(
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
+        evidence, model_changes = follow_changes(evidence, previous, pool, version)
         initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
         regions = fit_regions(evidence, initial_centers, settings, executor)
         design = create_design(evidence, regions, settings, executor)
@@ -89,6 +91,7 @@ def build_table_data(
         parent_digest=parent_digest,
         manifest_digest=manifest_digest,
         firm_count=len(evidence.firm_ids),
+        model_changes=model_changes,
     )
     return BuildResult(TableData(header, arrays), _describe_flags(evidence.firm_ids, pool, quality, cost))
 

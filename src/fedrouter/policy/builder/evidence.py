@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -10,18 +10,30 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.summary import Summary
+from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 # A firm counts with at most this multiple of the evaluations that the median firm sends per unit of sample weight.
 _MAX_CLAIM_RATIO = 4.0
 # Evidence is measured as samples times firms, counting at most 3 firms. It is thin below this strength: fewer than
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
+# Field of Evidence -> the field of PERIOD_SUM_DTYPE whose mean it is.
+_MEAN_FIELDS = {
+    "cell_quality": "quality",
+    "cell_costs": "cost",
+    "cell_quality_offsets": "quality_offset",
+    "cell_cost_offsets": "cost_offset",
+}
 
 
 @dataclass(frozen=True, eq=False)
 class Evidence:
-    """N centroids and their C nonempty cells. Firms are in the order of their IDs, and cells in model order."""
+    """N centroids and their C nonempty cells. Firms are in the order of their IDs.
+
+    A centroid can have several cells of one model. `merge_periods` sorts the cells by model and centroid.
+    """
 
     firm_ids: tuple[str, ...]
     model_count: int
@@ -34,6 +46,12 @@ class Evidence:
     cell_counts: NDArray[np.float64]  # [C]
     cell_quality: NDArray[np.float64]  # [C]; means
     cell_costs: NDArray[np.float64]  # [C]; means, in USD
+    cell_input_tokens: NDArray[np.float64]  # [C]; means, or NaN without token counts or a list price
+    # The score of the cell's evaluations minus that of today's model at the centroid, as far as it is known.
+    cell_quality_offsets: NDArray[np.float64]  # [C]; logits
+    cell_cost_offsets: NDArray[np.float64]  # [C]; log of the cost without the input's
+    cell_is_routed: NDArray[np.bool_]  # [C]
+    cell_periods: NDArray[np.int64]  # [C]
 
 
 def compute_evidence_strengths(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> NDArray[np.float64]:
@@ -51,27 +69,28 @@ def stack_summaries(
     ordered = _sort_summaries(summaries)
     firms = np.repeat(np.arange(len(ordered)), [summary.sizes.size for summary in ordered])
     indices_by_name = {model.name: index for index, model in enumerate(models)}
-    sums = np.zeros((3, len(models), len(firms)))
     centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
 
-    def copy_summary(summary: Summary, start: int) -> None:
+    def copy_summary(summary: Summary, start: int) -> NDArray[Any]:
         try:
             summary.validate()
         except InvalidSummaryError as error:
             raise InvalidSummaryError(f"summary of firm_id={summary.firm_id!r}: {error}") from error
-        rows = slice(start, start + summary.sizes.size)
-        centroids[rows] = summary.centroids
-        columns = [column for column, name in enumerate(summary.models) if name in indices_by_name]
-        indices = [indices_by_name[summary.models[column]] for column in columns]
-        for target, values in zip(sums, (summary.counts, summary.quality_sums, summary.cost_sums), strict=True):
-            target[indices, rows] = values.T[columns]
+        centroids[start : start + summary.sizes.size] = summary.centroids
+        entries = summary.list_entries()
+        indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
+        entries["centroid"], entries["model"] = entries["centroid"] + start, indices
+        return np.asarray(entries[indices >= 0])
 
-    list(executor.map(copy_summary, ordered, np.searchsorted(firms, np.arange(len(ordered)))))
-    cell_models, cell_centroids = np.nonzero(sums[0])
-    if len(cell_models) == 0:
+    entries = np.concatenate(list(executor.map(copy_summary, ordered, firms.searchsorted(range(len(ordered))))))
+    if len(entries) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
-    counts, quality_sums, cost_sums = sums[:, cell_models, cell_centroids]
     credits = _compute_credits(ordered, sample_weights)[firms]
+    entries["quality"] = np.minimum(entries["quality"], entries["count"])
+    for name in ("quality_offset", "cost_offset"):
+        entries[name] = np.nan_to_num(entries[name])
+    token_costs = np.array([model.input_price or np.nan for model in models])[entries["model"]] / 1e6
+    input_tokens = (entries["cost"] - entries["net_cost"]) / (entries["count"] * token_costs)
     return Evidence(
         firm_ids=tuple(summary.firm_id for summary in ordered),
         model_count=len(models),
@@ -79,12 +98,41 @@ def stack_summaries(
         centroids=centroids,
         sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
-        cell_centroids=cell_centroids,
-        cell_models=cell_models,
-        cell_counts=counts * credits[cell_centroids],
-        cell_quality=np.minimum(quality_sums / counts, 1),
-        cell_costs=cost_sums / counts,
+        cell_centroids=entries["centroid"].astype(np.intp),
+        cell_models=entries["model"].astype(np.intp),
+        cell_counts=entries["count"] * credits[entries["centroid"]],
+        cell_input_tokens=np.minimum(input_tokens, MAX_INPUT_TOKENS),
+        cell_is_routed=has_flag(entries, SumFlag.ROUTED),
+        cell_periods=entries["period"].copy(),
+        **{name: entries[field] / entries["count"] for name, field in _MEAN_FIELDS.items()},
     )
+
+
+def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
+    """Merge the cells that differ only in their periods and have equal `cell_epochs`."""
+    keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
+    names = [*_MEAN_FIELDS, "cell_input_tokens"]
+    first_cells, counts, means = average_by_keys(
+        [*keys, np.isnan(evidence.cell_input_tokens)], evidence.cell_counts, [getattr(evidence, name) for name in names]
+    )
+    arrays: dict[str, Any] = dict(zip(names, means, strict=True))
+    for name in ("cell_centroids", "cell_models", "cell_is_routed", "cell_periods"):
+        arrays[name] = getattr(evidence, name)[first_cells]
+    return replace(evidence, cell_counts=counts, **arrays)
+
+
+def combine_keys(keys: Sequence[NDArray[Any]]) -> NDArray[np.intp]:
+    """Return one integer per row that orders the rows by their nonnegative integer `keys`."""
+    return np.asarray(np.ravel_multi_index(tuple(keys), [int(key.max(initial=0)) + 1 for key in keys]))
+
+
+def average_by_keys(
+    keys: Sequence[NDArray[Any]], counts: NDArray[Any], columns: Sequence[NDArray[Any]]
+) -> tuple[NDArray[np.intp], NDArray[Any], list[NDArray[Any]]]:
+    """Return, per distinct combination of `keys` in ascending order, its first row, its count and its means."""
+    _, first_rows, labels = np.unique(combine_keys(keys), return_index=True, return_inverse=True)
+    totals = np.bincount(labels, counts)
+    return first_rows, totals, [np.bincount(labels, counts * values) / totals for values in columns]
 
 
 def _sort_summaries(summaries: Iterable[Summary]) -> list[Summary]:

@@ -6,10 +6,11 @@ See journal/prompt-length.md. Nodes repeat this for a derived table, so it round
 from collections.abc import Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays
+from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays, TableData
 
 TOKENS_PER_PRICE_UNIT = 1e6
 # Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
@@ -46,3 +47,9 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
         input_token_costs=token_costs.astype(np.float32),
         typical_input_tokens=lengths.astype(np.float32),
     )
+
+
+def remove_input_costs(table: TableData) -> TableData:
+    """Return a table that estimates only the cost that is independent of input length, at the registered prices."""
+    header = msgspec.structs.replace(table.header, models=tuple(ModelSpec(model.name) for model in table.header.models))
+    return TableData(header, replace(table.arrays, input_token_costs=np.zeros_like(table.arrays.input_token_costs)))

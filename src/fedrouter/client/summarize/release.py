@@ -1,0 +1,110 @@
+"""Adds up whole groups and cells to the arrays of a summary."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedrouter.client.ledger.groups import sum_groups
+from fedrouter.client.ledger.retirement import Liveness
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, VALUE_FIELDS, Ledger
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.period_sums import (
+    INITIAL_PERIOD,
+    OPTIONAL_SUM_FIELDS,
+    PERIOD_SUM_DTYPE,
+    SumFlag,
+    is_in_totals,
+    merge_entries,
+)
+from fedrouter.formats.summary import MAX_MEAN_COST, MAX_PERIOD_SUM_COUNT, RECENT_PERIOD_COUNT, Summary
+from fedrouter.formats.table import ModelChange
+from fedrouter.numerics.arrays import Array
+
+
+def sum_live_evidence(
+    ledger: Ledger,
+    is_group_live: Array,
+    cell_liveness: Liveness,
+    pool: Sequence[ModelSpec],
+    changes: Sequence[ModelChange],
+    format_version: int,
+) -> Summary:
+    """Return the content of the next release, and mark the groups and cells that it holds as released."""
+    header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
+    assert header.firm_id is not None and header.embedding_space is not None
+    live_groups, group_labels = np.flatnonzero(is_group_live), ledger.cluster_indices.values[groups["cluster"]]
+    sizes = np.bincount(group_labels, groups["size"] * is_group_live, ledger.cluster_masses.count)
+    sums = sum_groups(ledger, live_groups, group_labels[live_groups])
+    is_released = np.asarray(sums.any(axis=1))
+
+    entries = _describe_cells(ledger, pool)
+    entries["flags"][cell_liveness.is_expired] |= SumFlag.EXPIRED.value
+    columns = np.array([models.index(name) if name in models else -1 for name in header.models])[entries["model"]]
+    is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
+    is_sent &= is_in_totals(entries) | (format_version > 1)
+    _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
+    _mark_released(ledger.cells.values, is_sent, header.sequence + 1)
+    entries = entries[is_sent]
+    entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[is_sent]
+    entries = _merge_old_periods(merge_entries(entries), models, changes)
+
+    shape, parts = (int(is_released.sum()), len(models)), entries[is_in_totals(entries)]
+    counts, quality_sums, cost_sums = (
+        np.bincount(parts["centroid"] * shape[1] + parts["model"], parts[name], shape[0] * shape[1]).reshape(shape)
+        for name in ("count", "quality", "cost")
+    )
+    is_listed = (entries["period"] != INITIAL_PERIOD) | (entries["flags"] > 0)
+    is_listed |= ~np.isnan([entries[name] for name in OPTIONAL_SUM_FIELDS]).all(axis=0)
+    return Summary(
+        firm_id=header.firm_id,
+        models=tuple(models),
+        embedding_space=header.embedding_space,
+        centroids=(sums[is_released] / (FIXED_POINT_SCALE * sizes[is_released, None])).astype(np.float32),
+        sizes=sizes[is_released].astype(np.int64),
+        counts=counts.astype(np.int64),
+        quality_sums=quality_sums.astype(np.float64),
+        cost_sums=cost_sums.astype(np.float64),
+        period_sums=entries[is_listed & (format_version > 1)],
+    )
+
+
+def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
+    """Return one entry per cell, with its cluster index as `centroid` and the ledger's index of its model."""
+    cells, evaluations = ledger.cells.values, ledger.evaluations.values
+    entries = np.empty(len(cells), PERIOD_SUM_DTYPE)
+    entries["centroid"], entries["count"] = ledger.cluster_indices.values[cells["cluster"]], cells["size"]
+    entries["quality_offset"], entries["cost_offset"] = cells["offsets"].T
+    for name in ("model", "period", "flags"):
+        entries[name] = cells[name]
+    # Bin 0 is for NO_INDEX.
+    bins = evaluations["cell"].astype(np.intp) + 1
+    sums = (np.bincount(bins, evaluations[name], len(cells) + 1)[1:] for name in VALUE_FIELDS)
+    entries["quality"], entries["cost"], input_tokens = sums
+    prices_by_name = {model.name: model.input_price for model in pool}
+    token_costs = np.array([prices_by_name.get(name) or np.nan for name in ledger.header.models]) / 1e6
+    net_costs = entries["cost"] - input_tokens * token_costs[cells["model"]]
+    entries["net_cost"] = np.maximum(net_costs, -MAX_MEAN_COST * entries["count"])
+    return entries
+
+
+def _merge_old_periods(entries: Array, models: Sequence[str], changes: Sequence[ModelChange]) -> Array:
+    """Merge each model's periods between its known changes, except for the latest periods."""
+    for recent_count in range(RECENT_PERIOD_COUNT, 0, -1):
+        recent_periods = np.unique(entries["period"])[-recent_count:].tolist()
+        for column, name in enumerate(models):
+            change_periods = [change.since_version for change in changes if change.model == name]
+            starts = np.unique([INITIAL_PERIOD, INITIAL_PERIOD + 1, *change_periods, *recent_periods])
+            is_selected = entries["model"] == column
+            entries["period"][is_selected] = starts[starts.searchsorted(entries["period"][is_selected], "right") - 1]
+        entries = merge_entries(entries)
+        if len(entries) <= MAX_PERIOD_SUM_COUNT:
+            break
+    return entries
+
+
+def _mark_released(records: Array, is_sent: Array, sequence: int) -> None:
+    first_sequences, end_sequences = records["first_sequence"], records["end_sequence"]
+    was_released, has_ended = first_sequences > 0, end_sequences > 0
+    first_sequences[is_sent & ~was_released] = sequence
+    end_sequences[is_sent & has_ended] = 0
+    end_sequences[~is_sent & was_released & ~has_ended] = sequence

@@ -1,0 +1,58 @@
+"""The sums that version 2 adds to a summary: a sparse list by centroid, model, period and origin."""
+
+from enum import IntFlag
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+class SumFlag(IntFlag):
+    # A table chose the model, by its usual rule or to explore.
+    ROUTED = 1
+    # The queries come from several clusters, of which the entry's centroid is the most central.
+    POOLED = 2
+    # The rows have been rotated out of the log.
+    EXPIRED = 4
+
+
+# The period of the rows of a firm's first log, and of unrouted rows that were summarized without a table.
+INITIAL_PERIOD = 0
+# Bounds the mean offsets, in logits and log cost.
+MAX_OFFSET = 8.0
+
+# Each is NaN unless it is known for every evaluation of the entry. `net_cost` is the cost less the list price of the
+# input. An offset is the prediction for the queries minus that for their centroid: in logits for quality, and as a
+# logarithm for net cost.
+OPTIONAL_SUM_FIELDS = ("net_cost", "quality_offset", "cost_offset")
+SUM_FIELDS = ("quality", "cost", *OPTIONAL_SUM_FIELDS)
+KEY_FIELDS = ("model", "centroid", "period", "flags")
+# `period` is the version of the table in force. An entry that covers several periods has the earliest.
+PERIOD_SUM_DTYPE = np.dtype(
+    [
+        *[("model", "<u2"), ("flags", "<u2"), ("centroid", "<u4"), ("period", "<i8"), ("count", "<i8")],
+        *[(name, "<f8") for name in SUM_FIELDS],
+    ]
+)
+
+
+def has_flag(entries: NDArray[Any], flags: SumFlag) -> NDArray[np.bool_]:
+    """Return which records have any of `flags`."""
+    return np.asarray((entries["flags"] & flags.value) > 0)
+
+
+def is_in_totals(entries: NDArray[Any]) -> NDArray[np.bool_]:
+    """Return which entries are part of a summary's `counts`, `quality_sums` and `cost_sums`."""
+    return ~has_flag(entries, SumFlag.POOLED | SumFlag.EXPIRED)
+
+
+def merge_entries(entries: NDArray[Any]) -> NDArray[Any]:
+    """Add up the entries that have equal keys and the same unknown sums. The result is sorted by KEY_FIELDS."""
+    unknown_bits = sum(np.isnan(entries[name]) << bit for bit, name in enumerate(OPTIONAL_SUM_FIELDS))
+    keys = np.array([*(entries[name] for name in KEY_FIELDS), unknown_bits], np.int64)
+    order = np.lexsort(keys[::-1])
+    starts = np.flatnonzero(np.diff(keys[:, order], prepend=-1).any(axis=0))
+    merged = entries[order[starts]]
+    for name in ("count", *SUM_FIELDS):
+        merged[name] = np.add.reduceat(entries[name][order], starts)
+    return np.asarray(merged)

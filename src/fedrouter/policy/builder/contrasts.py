@@ -1,0 +1,156 @@
+"""Compares a model's results before and after a period, net of the differences between firms and queries."""
+
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+import numpy as np
+from scipy.special import expit, logit
+
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.builder.evidence import average_by_keys, combine_keys
+from fedrouter.policy.builder.spatial_scan import Contrast
+
+# Variances on the scale of scores that cap a firm's weight: in one topic, and in all topics together.
+_FIRM_TOPIC_VARIANCE, _FIRM_VARIANCE = 0.15**2, 0.1**2
+# The firms that deviate most are left out, so that no two firms can cause or distort a change.
+_MAX_TRIMMED_FIRM_COUNT, _FIRMS_PER_TRIMMED_FIRM = 2, 4
+_SWEEP_COUNT = 6
+
+
+class Metric(NamedTuple):
+    """A mean of cells, with its link function to scores.
+
+    `tolerance` is the standard deviation of the apparent change of an unchanged model in one topic, in quality
+    points or relative cost. It arises because the table predicts the effect of routing only approximately.
+    """
+
+    name: Literal["quality", "cost"]
+    link: Callable[[Array], Array]
+    inverse_link: Callable[[Array], Array]
+    # The Fisher information of one evaluation about the score, and the derivative of the mean, given the mean.
+    compute_information: Callable[[Array], Array]
+    compute_derivative: Callable[[Array], Array]
+    tolerance: float
+
+
+def _compute_binomial_variances(means: Array) -> Array:
+    return np.asarray(np.maximum(means * (1 - means), 0.02))
+
+
+QUALITY = Metric(
+    "quality",
+    lambda means: logit(np.clip(means, 0.005, 0.995)),
+    expit,
+    _compute_binomial_variances,
+    _compute_binomial_variances,
+    0.02,
+)
+COST = Metric("cost", lambda means: np.log(np.maximum(means, 1e-12)), np.exp, np.ones_like, np.asarray, 0.12)
+# The share of the tolerance that all topics have in common.
+_SHARED_TOLERANCE_SHARE = 0.5
+
+
+class Observations(NamedTuple):
+    """Mean observed and predicted values with their keys."""
+
+    models: Array
+    firms: Array
+    topics: Array
+    periods: Array
+    counts: Array
+    observed: Array
+    predicted: Array
+
+    def select_rows(self, rows: Array | slice) -> "Observations":
+        return Observations(*(values[rows] for values in self))
+
+    def merge_rows(self, *keys: Array) -> "Observations":
+        """Return one row per distinct combination of `keys`, in ascending order."""
+        first_rows, counts, (observed, predicted) = average_by_keys(keys, self.counts, (self.observed, self.predicted))
+        return self.select_rows(first_rows)._replace(counts=counts, observed=observed, predicted=predicted)
+
+
+class PeriodComparison:
+    """The nonempty `observations` of one metric, whose periods count from 0, with the firms' effects fitted."""
+
+    def __init__(self, observations: Observations, metric: Metric, topic_count: int) -> None:
+        self.metric, self._topic_count = metric, topic_count
+        self._rows = observations.merge_rows(*observations[:4])
+        self._firm_count = int(self._rows.firms.max()) + 1
+        self._dispersion = self._firm_model_variance = 1.0
+        self._fit_firm_effects()
+
+    def compute_contrast(self, model: int, period: int, first_period: int, shifts: Array) -> Contrast:
+        """Compare the periods from `period` on with those from `first_period` up to it.
+
+        `shifts` [period_count, topic_count] are the scores by which other changes explain a period's results.
+        """
+        metric, rows = self.metric, self._rows.select_rows(slice(*self._rows.models.searchsorted([model, model + 1])))
+        predicted = metric.inverse_link(metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
+        rows = rows._replace(predicted=predicted, periods=rows.periods >= period).select_rows(
+            rows.periods >= first_period
+        )
+        rows = self._limit_firms(rows.merge_rows(rows.firms, rows.topics, rows.periods))
+        rows = rows.merge_rows(rows.topics, rows.periods)
+        levels, precisions, information = np.full((3, 2, self._topic_count), 1e-9)
+        indices = rows.periods.astype(np.intp), rows.topics
+        levels[indices], precisions[indices] = self._compute_residuals(rows)
+        information[indices] = metric.compute_information(rows.predicted)
+        errors = metric.tolerance / information[1]
+        return Contrast(
+            levels[1] - levels[0], 1 / ((1 / precisions).sum(axis=0) + errors**2), _SHARED_TOLERANCE_SHARE * errors
+        )
+
+    def _limit_firms(self, rows: Observations) -> Observations:
+        """Cap each firm's counts and drop the most deviating firms. `rows.periods` is the side of the comparison."""
+        weights = self.metric.compute_information(rows.predicted) / self._dispersion
+        counts = rows.counts / (1 + _FIRM_TOPIC_VARIANCE * weights * rows.counts)
+        firm_sides = 2 * rows.firms + rows.periods
+        totals = np.bincount(firm_sides, weights * counts, 2 * self._firm_count)
+        # How well a model serves a firm is known only as far as the other side shows it.
+        variances = _FIRM_VARIANCE + 1 / (1 / self._firm_model_variance + totals[firm_sides ^ 1])
+        rows = rows._replace(counts=counts / (1 + variances * totals[firm_sides]))
+        residuals, precisions = self._compute_residuals(rows)
+        ranking = np.argsort(-np.bincount(rows.firms, precisions * residuals**2))
+        trimmed_count = min(_MAX_TRIMMED_FIRM_COUNT, self._firm_count // _FIRMS_PER_TRIMMED_FIRM)
+        return rows.select_rows(~np.isin(rows.firms, ranking[:trimmed_count]))
+
+    def _compute_residuals(self, rows: Observations) -> tuple[Array, Array]:
+        """Return observed minus predicted scores, and precisions under which their weighted sum is unbiased."""
+        metric = self.metric
+        residuals = metric.link(rows.observed) - metric.link(rows.predicted)
+        linear_residuals = (rows.observed - rows.predicted) / metric.compute_derivative(rows.predicted)
+        ratios = np.divide(linear_residuals, residuals, np.ones_like(residuals), where=np.abs(residuals) > 1e-2)
+        return residuals, ratios * rows.counts * metric.compute_information(rows.predicted) / self._dispersion
+
+    def _fit_firm_effects(self) -> None:
+        """Backfit a mixed model, and add its firm terms to the predictions. The other terms absorb any change."""
+        metric, rows = self.metric, self._rows
+        models, firms, topics, periods = rows[:4]
+        key_sets = [(models, periods), (models, periods, topics), (firms,), (firms, models), (firms, topics)]
+        labels, first_firm_term = [combine_keys(keys) for keys in key_sets], 2
+        variances, effects = [4.0, 0.1, 0.1, 0.03, 0.01], [np.zeros(label.max() + 1) for label in labels]
+        scores = metric.link(rows.predicted)
+        for _ in range(_SWEEP_COUNT):
+            means = metric.inverse_link(scores)
+            residuals = (rows.observed - means) / metric.compute_derivative(means)
+            information = rows.counts * metric.compute_information(means)
+            weights, parameter_count = 1 / (self._dispersion / information + _FIRM_TOPIC_VARIANCE), 0.0
+            # The linearization overshoots far from the fit.
+            residuals = np.clip(residuals, *np.multiply.outer([-1, 1], 1 + 3 / np.sqrt(weights)))
+            for term, label in enumerate(labels):
+                totals = np.bincount(label, weights)
+                precisions = totals + 1 / variances[term]
+                steps = (np.bincount(label, weights * residuals) - effects[term] / variances[term]) / precisions
+                effects[term] += steps
+                scores, residuals = scores + steps[label], residuals - steps[label]
+                effective_count = (totals / precisions).sum()
+                parameter_count += effective_count
+                if term >= first_firm_term:
+                    variances[term] = (effects[term] @ effects[term] + variances[term]) / (effective_count + 1)
+            residual_count = max(len(scores) - parameter_count, 1)
+            squares = np.minimum(information * residuals**2, 25 * self._dispersion)
+            self._dispersion = max((squares.sum() + 1) / (residual_count + 1), 0.01)
+        firm_effects = sum(effects[term][labels[term]] for term in range(first_firm_term, len(labels)))
+        self._rows = rows._replace(predicted=metric.inverse_link(metric.link(rows.predicted) + firm_effects))
+        self._firm_model_variance = variances[first_firm_term + 1]
