@@ -1,0 +1,93 @@
+"""A bandit per firm, after ParetoBandit (arXiv 2604.00136): LinUCB on principal components, with forgetting.
+
+It starts from the firm's first log, routes its own traffic among all models, knows the prompt lengths and the list
+prices, and learns from each grade within the period. The setting with the lowest regret over the year is reported.
+"""
+
+import itertools
+from concurrent.futures import Executor
+
+import numpy as np
+
+from benchmarks.year.loop import TEST_REQUEST_COUNT, Run, compute_regrets
+from fedrouter.simulation.models import MODEL_NAMES
+from fedrouter.simulation.scoring import get_model_indices
+
+_COMPONENT_COUNT = 25
+_UPDATES_PER_PERIOD = 20
+# (width of the confidence bound, share of the evidence that is kept per period, penalty of the slopes)
+SETTINGS = list(itertools.product((0.03, 0.1, 0.3, 1.0), (1.0, 0.85, 0.6), (30.0, 300.0, 3000.0)))
+
+
+class Bandits:
+    """One bandit for each of SETTINGS."""
+
+    def __init__(self) -> None:
+        self._widths, self._kept_shares, penalties = np.array(SETTINGS).T
+        self._priors = penalties[:, None, None, None] * np.eye(_COMPONENT_COUNT + 1)
+        self._priors[..., -1, -1] = 1
+        self._moments = np.zeros((len(SETTINGS), len(MODEL_NAMES), _COMPONENT_COUNT + 1))
+        self._grams = np.zeros((*self._moments.shape, _COMPONENT_COUNT + 1))
+
+    def choose_models(self, features: np.ndarray, cost_terms: np.ndarray) -> np.ndarray:
+        """Return [setting, n], given the weighted costs [n, model_count] of the pool."""
+        model_count = cost_terms.shape[1]
+        products = features @ np.linalg.inv(self._grams[:, :model_count] + self._priors)
+        bounds = np.einsum("smnf,smf->smn", products, self._moments[:, :model_count])
+        bounds += self._widths[:, None, None] * np.sqrt(np.einsum("smnf,nf->smn", products, features))
+        return (bounds - cost_terms.T).argmax(axis=1)
+
+    def add_grades(self, features: np.ndarray, models: np.ndarray, grades: np.ndarray) -> None:
+        """`models` and `grades` are [setting, n], or [1, n] for all settings."""
+        factors = (self._kept_shares ** (1 / _UPDATES_PER_PERIOD))[:, None, None]
+        selected = (models[:, None] == np.arange(len(MODEL_NAMES))[:, None])[:, :, None] * features.T
+        self._grams = factors[..., None] * self._grams + selected @ features
+        self._moments = factors * self._moments + np.einsum("smfn,sn->smf", selected, grades)
+
+
+def score_firm(run: Run, firm_index: int) -> np.ndarray:
+    """Return the mean regrets [setting, round]."""
+    year, log, bandits = run.year, run.year.create_first_log(firm_index), Bandits()
+    models = get_model_indices(log["model"].to_pylist())
+    embeddings = log["embedding"].flatten().to_numpy().reshape(len(models), -1)
+    variances, directions = np.linalg.eigh(np.cov(embeddings.T))
+    origin, basis = embeddings.mean(axis=0), directions[:, -_COMPONENT_COUNT:] / np.sqrt(variances[-_COMPONENT_COUNT:])
+
+    def compute_features(values: np.ndarray) -> np.ndarray:
+        return np.column_stack([(values - origin) @ basis, np.ones(len(values))])
+
+    mean_grade, features = log["quality"].mean(), compute_features(embeddings)
+    bandits.add_grades(features, models[None], log["quality"][None] - mean_grade)
+    output_tokens = log.get("output_tokens", 1e6 * log["cost"] / year.output_prices[models])
+    length_slopes = np.linalg.lstsq(features, output_tokens)[0]
+    regret_sums = np.zeros((len(SETTINGS), run.round_count))
+    for period in range(1, run.round_count + 1):
+        row_count = year.count_graded_requests(firm_index)
+        parts = [year.sample_test_requests(firm_index, period, TEST_REQUEST_COUNT)]
+        regrets = compute_regrets(year, firm_index, period, parts[0])
+        grades = np.empty((row_count, regrets.shape[1]))
+        if row_count:
+            parts.append(year.sample_requests(firm_index, period, row_count))
+            for model in range(regrets.shape[1]):
+                columns = year.grade_answers(firm_index, period, parts[1], np.full(row_count, model), model)
+                grades[:, model] = columns["quality"] - mean_grade
+        features = compute_features(np.concatenate([part.embeddings for part in parts]))
+        cost = np.outer(np.maximum(features @ length_slopes, 1), year.output_prices * year.get_price_factors(period))
+        cost = cost / 1e6 + year.event.has_token_counts * np.concatenate([part.input_cost for part in parts])
+        cost_terms = year.get_cost_weight(firm_index) * cost[:, : regrets.shape[1]]
+        for update in range(_UPDATES_PER_PERIOD):
+            test_rows = np.arange(update, TEST_REQUEST_COUNT, _UPDATES_PER_PERIOD)
+            graded_rows = np.arange(update, row_count, _UPDATES_PER_PERIOD)
+            rows = np.concatenate([test_rows, TEST_REQUEST_COUNT + graded_rows])
+            test_choices, choices = np.hsplit(bandits.choose_models(features[rows], cost_terms[rows]), [len(test_rows)])
+            regret_sums[:, period - 1] += regrets[test_rows, test_choices].sum(axis=1)
+            if row_count:
+                bandits.add_grades(features[TEST_REQUEST_COUNT + graded_rows], choices, grades[graded_rows, choices])
+    return regret_sums / TEST_REQUEST_COUNT
+
+
+def score_bandit(run: Run, executor: Executor) -> tuple[np.ndarray, tuple[float, float, float]]:
+    """Return the mean regret in each round, and the setting."""
+    regrets = np.mean(run.map_firms(score_firm, executor), axis=0)
+    best_index = int(regrets.mean(axis=1).argmin())
+    return regrets[best_index], SETTINGS[best_index]
