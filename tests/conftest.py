@@ -13,6 +13,14 @@ hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
 hypothesis.settings.load_profile("seeded")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_state_directory(tmp_path_factory):
+    """Admin commands keep a copy of the change log there."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 @pytest.fixture
 def create_cluster(tmp_path):
     """A function with the arguments of `start_cluster` after `directory`. Its clusters stop after the test."""

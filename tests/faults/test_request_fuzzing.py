@@ -174,7 +174,10 @@ def test_firm_can_neither_read_nor_replace_the_upload_of_another(federation):
             federation.send_upload(other, report, body)
 
     document = federation.http.get(f"{url}/openapi.json").json()
-    paths = [path.format(round_id=report.round_id, version=report.round_id) for path in document["paths"]]
+    paths = [
+        path.format(round_id=report.round_id, version=report.round_id, digest=receipt.upload_digest)
+        for path in document["paths"]
+    ]
     for path in [*paths, "/metrics", "/console", f"/console/rounds/{report.round_id}"]:
         for method in ("GET", "POST", "DELETE"):
             response = federation.http.request(method, url + path, headers={"authorization": f"Bearer {other.token}"})

@@ -148,7 +148,7 @@ def test_coordinator_paused_before_it_commits_a_table(create_cluster, monkeypatc
     admin, control, names = federation.admin, federation.control, ["coordinator-0", "coordinator-1"]
     report = admin.open_round()
     for name in names:
-        control.arm_trigger(name, 0, signal.SIGSTOP, "before commit of insert routing_tables")
+        control.arm_trigger(name, 0, signal.SIGSTOP, "before commit of .*insert routing_tables")
     for firm in federation.firms:
         federation.send_upload(firm, report)
     paused_name = wait_until(lambda: next(filter(control.get_fired_step, names), None))

@@ -144,7 +144,9 @@ def test_restored_store_publishes_nothing_until_admin_recover(federation, tmp_pa
         for call in calls:
             with pytest.raises(RetryLaterError):
                 call()
-    assert [record.version for record in admin.list_tables()] == [federation.first_version]
+    wait_until(lambda: len(admin.list_tables()) > 1)
+    expected_tables = [(lost_version, "adopted"), (federation.first_version, "round")]
+    assert [(record.version, record.cause) for record in admin.list_tables()] == expected_tables
     assert federation.get_served_version() == lost_version
 
     run_command("admin", "--credentials", cluster.admin_credentials, "recover")

@@ -312,7 +312,7 @@ def upload_until_killed(firm, rows, owner, function_name, call_index):
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 @pytest.mark.parametrize(
     ("owner", "function_name", "min_call_count"),
-    [(os, "fsync", 9), (os, "replace", 4), (os, "unlink", 1), (httpx.Client, "request", 3)],
+    [(os, "fsync", 9), (os, "replace", 4), (os, "unlink", 1), (httpx.Client, "send", 3)],
 )
 def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch, owner, function_name, min_call_count):
     # With blocks this small, every round writes and deletes some.

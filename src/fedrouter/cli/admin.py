@@ -6,10 +6,11 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_tables
-from fedrouter.cli.admin_context import create_admin_client, print_reply
-from fedrouter.cli.output import JsonOption
+from fedrouter.cli.admin_context import create_admin_client, format_reply, print_reply
+from fedrouter.cli.output import JsonOption, print_result
+from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
+from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FINISH_UPGRADE, Request, SettingsChange
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS
 
 app = typer.Typer(no_args_is_help=True)
@@ -56,5 +57,35 @@ def change_settings(
 
 @app.command("recover")
 def recover_store(context: typer.Context, as_json: JsonOption = False) -> None:
-    """Resume after a restore: refuse any unfinished round, and republish above every version that may be lost."""
-    print_reply(create_admin_client(context).recover(), as_json)
+    """Resume after a restore, and list what members gave back and what could not be verified."""
+    recovery = create_admin_client(context).recover()
+    lines = [
+        format_reply({name: getattr(recovery, name) for name in ("cleared_alarm", "refused_round_id", "table_version")})
+    ]
+    lines += [f"adopted: {entry}" for entry in recovery.adopted] + [
+        f"unverified: {entry}" for entry in recovery.unverified
+    ]
+    print_result(recovery, as_json, "\n".join(lines))
+
+
+@app.command("finish-upgrade")
+def finish_upgrade(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Confirm that every coordinator is upgraded, so that firms may upload the current summary format."""
+    print_reply(create_admin_client(context).call(FINISH_UPGRADE, Request()), as_json)
+
+
+@app.command("set-embedder")
+def change_embedder(
+    context: typer.Context,
+    name: Annotated[
+        str | None, typer.Argument(help="`default`, a model on the Hugging Face hub, or a directory.")
+    ] = None,
+    embedding_space: Annotated[str | None, typer.Option(help="In place of NAME, if members bring vectors.")] = None,
+    dimension: Annotated[int | None, typer.Option(help="Dimension of the embeddings.", show_default="256")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Collect the next rounds with another embedder. Nodes switch when the first of them publishes."""
+    if name is None and embedding_space is None:
+        raise typer.BadParameter("give either NAME or --embedding-space")
+    client = create_admin_client(context)
+    print_reply(client.change_embedder(resolve_embedding_space(name, embedding_space, dimension)), as_json)

@@ -8,9 +8,10 @@ import typer
 
 from fedrouter.cli.admin_context import create_admin_client, print_reply
 from fedrouter.cli.output import JsonOption
-from fedrouter.coordinator.enrolment import enrol_members, get_credentials_file_name
+from fedrouter.coordinator.enrolment import enrol_members, get_credentials_file_name, issue_credentials
 from fedrouter.coordinator.firm_file import read_firm_file
-from fedrouter.formats.admin_messages import MAX_SAMPLE_WEIGHT
+from fedrouter.errors import ConflictError
+from fedrouter.formats.admin_messages import DEFAULT_GRACE_SECONDS, MAX_SAMPLE_WEIGHT, MemberRole
 
 firm_app = typer.Typer(help="Enrol and manage firms.", no_args_is_help=True)
 node_app = typer.Typer(help="Issue read-only credentials and list routing nodes.", no_args_is_help=True)
@@ -20,6 +21,18 @@ WeightOption = Annotated[
     int,
     typer.Option("--sample-weight", min=1, max=MAX_SAMPLE_WEIGHT, help="Number of evaluations that the firm holds."),
 ]
+GraceOption = Annotated[float, typer.Option(min=0, max=366 * 24, help="How long the old token can still read tables.")]
+
+
+def _replace_token(
+    context: typer.Context, role: MemberRole, name: str, output: Path, grace_hours: float
+) -> dict[str, object]:
+    client = create_admin_client(context)
+    if output.exists() and output.stat().st_size > 0:
+        raise ConflictError(f"output={output} exists, and may hold the token that is to be replaced; name a new file")
+    with issue_credentials(client, role, {name: output}) as (credentials,):
+        client.replace_token(credentials, 3600 * grace_hours)
+    return {"name": name, "credentials": output, "grace_hours": grace_hours}
 
 
 @firm_app.command("add")
@@ -64,6 +77,18 @@ def set_weight(context: typer.Context, name: str, sample_weight: WeightOption, a
     print_reply(create_admin_client(context).set_firm_weight(name, sample_weight), as_json)
 
 
+@firm_app.command("replace-token")
+def replace_firm_token(
+    context: typer.Context,
+    name: str,
+    output: OutputOption,
+    grace_hours: GraceOption = DEFAULT_GRACE_SECONDS / 3600,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a new credential for a firm. The old token cannot upload any more, but its nodes stay current."""
+    print_reply(_replace_token(context, "firm", name, output, grace_hours), as_json)
+
+
 @firm_app.command("revoke")
 def revoke_firm(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
     """Invalidate a firm's credential. `firm add` issues a new one."""
@@ -77,10 +102,28 @@ def remove_firm(context: typer.Context, name: str, as_json: JsonOption = False) 
 
 
 @node_app.command("add")
-def add_node(context: typer.Context, name: str, output: OutputOption, as_json: JsonOption = False) -> None:
+def add_node(
+    context: typer.Context,
+    name: str,
+    output: OutputOption,
+    firm: Annotated[str | None, typer.Option(help="The firm that runs the nodes. Removing it revokes them.")] = None,
+    as_json: JsonOption = False,
+) -> None:
     """Write a credential that can only read tables."""
-    enrol_members(create_admin_client(context), "node", {name: (output, None)})
+    enrol_members(create_admin_client(context), "node", {name: (output, None)}, firm)
     print_reply({"name": name, "credentials": output}, as_json)
+
+
+@node_app.command("replace-token")
+def replace_node_token(
+    context: typer.Context,
+    name: str,
+    output: OutputOption,
+    grace_hours: GraceOption = DEFAULT_GRACE_SECONDS / 3600,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a new credential in place of one from `node add`."""
+    print_reply(_replace_token(context, "node", name, output, grace_hours), as_json)
 
 
 @node_app.command("revoke")

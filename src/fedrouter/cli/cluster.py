@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.cli.output import EmbedderOption, JsonOption, format_value, print_result
 from fedrouter.formats.federation import parse_model_list
 
 app = typer.Typer(help="Start and stop local processes, or one node of a replicated store.", no_args_is_help=True)
@@ -38,6 +38,7 @@ def start_local_cluster(
     replicated: Annotated[
         bool, typer.Option("--replicated", help="Store in 3 PostgreSQL servers under Patroni instead of SQLite.")
     ] = False,
+    embedder: EmbedderOption = None,
     dimension: Annotated[int | None, typer.Option(help="Embedding dimension.", show_default="256")] = None,
     embedding_space: Annotated[str | None, typer.Option(help="The embedder's name.", show_default="default")] = None,
     router_argument: Annotated[
@@ -55,6 +56,7 @@ def start_local_cluster(
         worker_count=workers,
         coordinator_count=coordinators,
         replicated=replicated or None,
+        embedder=embedder,
         dimension=dimension,
         embedding_space=embedding_space,
         router_arguments=router_argument or None,

@@ -5,12 +5,10 @@ from typing import Annotated
 
 import typer
 
-from fedrouter.cli.output import JsonOption, print_result
+from fedrouter.cli.output import EmbedderOption, JsonOption, print_result
 from fedrouter.coordinator import backup, settings
+from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.formats.federation import (
-    DEFAULT_DIMENSION,
-    DEFAULT_EMBEDDING_SPACE_NAME,
-    EmbeddingSpace,
     parse_model_list,
 )
 from fedrouter.logging_setup import configure_logging
@@ -34,18 +32,23 @@ def initialize_coordinator(
         list[str] | None, typer.Option(help="URL at which members reach a coordinator. Repeat it for several.")
     ] = None,
     database_url: DatabaseUrlOption = None,
-    dimension: Annotated[int, typer.Option(help="Dimension of the embeddings.")] = DEFAULT_DIMENSION,
-    embedding_space: Annotated[str, typer.Option(help="Identity of the embedder.")] = DEFAULT_EMBEDDING_SPACE_NAME,
+    embedder: EmbedderOption = None,
+    dimension: Annotated[int | None, typer.Option(help="Dimension of the embeddings.", show_default="256")] = None,
+    embedding_space: Annotated[
+        str | None, typer.Option(help="Name of the embedder, if members bring vectors.", show_default="default")
+    ] = None,
     ca_certificate: Annotated[Path | None, typer.Option(help="PEM file of a private CA for members to trust.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Create a federation: its store, signing key and admin credential."""
+    space = resolve_embedding_space(embedder, embedding_space, dimension)
     credentials = settings.initialize_coordinator(
         directory,
         parse_model_list(models),
         url or [f"http://127.0.0.1:{DEFAULT_PORT}"],
         database_url=database_url,
-        embedding_space=EmbeddingSpace(embedding_space, dimension),
+        embedding_space=space.embedding_space,
+        embedder=space.embedder,
         ca_certificate=None if ca_certificate is None else ca_certificate.read_text("ascii", "replace"),
     )
     result = {
@@ -101,3 +104,10 @@ def rotate_admin_token(directory: DirectoryOption, as_json: JsonOption = False) 
     """Replace the admin credential. The old token stops working."""
     settings.rotate_admin_token(directory)
     print_result({"admin_credentials": directory.absolute() / settings.ADMIN_FILE_NAME}, as_json)
+
+
+@app.command("rotate-key")
+def rotate_signing_key(directory: DirectoryOption, as_json: JsonOption = False) -> None:
+    """Replace the signing key while the coordinators run. Then copy signing.key to those with another directory."""
+    version = settings.rotate_signing_key(directory)
+    print_result({"signing_key": directory.absolute() / settings.KEY_FILE_NAME, "table_version": version}, as_json)

@@ -8,6 +8,10 @@ import msgspec
 import typer
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON value on standard output.")]
+EmbedderOption = Annotated[
+    str | None,
+    typer.Option("--embedder", help="Embeds all members' texts: `default`, a Hugging Face model, or a directory."),
+]
 CredentialsOption = Annotated[
     Path, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
 ]

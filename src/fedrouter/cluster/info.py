@@ -29,6 +29,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     replicated: bool = False
     dimension: int
     embedding_space: str
+    embedder: str | None = None
     router_arguments: tuple[str, ...] = ()
 
 

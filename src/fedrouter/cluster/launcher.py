@@ -37,11 +37,10 @@ from fedrouter.cluster.processes import (
 )
 from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, load_node_configuration, read_database_url
 from fedrouter.cluster.store.service import check_installation
+from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import (
-    DEFAULT_DIMENSION,
-    DEFAULT_EMBEDDING_SPACE_NAME,
     EmbeddingSpace,
     ModelSpec,
     parse_model_pool,
@@ -62,6 +61,7 @@ def start_cluster(
     worker_count: int | None = None,
     coordinator_count: int | None = None,
     replicated: bool | None = None,
+    embedder: str | None = None,
     dimension: int | None = None,
     embedding_space: str | None = None,
     router_arguments: Sequence[str] | None = None,
@@ -78,6 +78,7 @@ def start_cluster(
         "worker_count": worker_count,
         "coordinator_count": coordinator_count,
         "replicated": replicated,
+        "embedder": embedder,
         "dimension": dimension,
         "embedding_space": embedding_space,
         "router_arguments": None if router_arguments is None else tuple(map(str, router_arguments)),
@@ -126,10 +127,13 @@ def _format_model(model: ModelSpec) -> str:
 def _create_settings(directory: Path, given_settings: dict[str, Any]) -> ClusterSettings:
     if "models" not in given_settings:
         raise InvalidInputError(f"directory={str(directory)!r} holds no cluster, so models (--models) is required")
+    space = resolve_embedding_space(
+        *map(given_settings.get, ("embedder", "embedding_space", "dimension"))
+    ).embedding_space
     defaults: dict[str, Any] = {
         "coordinator_count": STORE_NODE_COUNT if given_settings.get("replicated") else 1,
-        "dimension": DEFAULT_DIMENSION,
-        "embedding_space": DEFAULT_EMBEDDING_SPACE_NAME,
+        "dimension": space.dimension,
+        "embedding_space": space.name,
     }
     settings = ClusterSettings(**(defaults | given_settings))
     if settings.replicated:
@@ -226,7 +230,10 @@ def _initialize_coordinator(cluster: ClusterInfo) -> None:
         )
     arguments = ["coordinator", "init", "--directory", str(get_coordinator_directory(directory))]
     arguments += [f"--models={','.join(settings.models)}", f"--dimension={settings.dimension}"]
-    arguments += [f"--embedding-space={settings.embedding_space}", *(f"--url={u}" for u in cluster.coordinator_urls)]
+    arguments += [
+        f"--embedder={settings.embedder}" if settings.embedder else f"--embedding-space={settings.embedding_space}"
+    ]
+    arguments += [f"--url={url}" for url in cluster.coordinator_urls]
     environment = dict(os.environ)
     # The URL holds a password, and other users can read a command line.
     environment.pop("FEDROUTER_DATABASE_URL", None)

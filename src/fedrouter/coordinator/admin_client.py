@@ -1,22 +1,35 @@
 """The operator's client of the admin API. It imports neither NumPy nor the server."""
 
+import logging
+import os
 import secrets
 import time
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from fedrouter.errors import RetryLaterError
+from fedrouter.coordinator.embedder_choice import read_embedder_files
+from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
 
 CLOSE_TIMEOUT_SECONDS = 3600.0
+FILE_TIMEOUT_SECONDS = 120.0
 MAX_POLL_INTERVAL_SECONDS = 1.0
+# The operations that add to the change log.
+_LOGGED_OPERATIONS = {
+    api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
+    api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE,
+}  # fmt: skip
+
+logger = logging.getLogger(__name__)
 
 
 def generate_token() -> str:
@@ -26,6 +39,10 @@ def generate_token() -> str:
 def compute_token_digest(token: str) -> str:
     """A token has 256 random bits, so a fast hash without salt protects it."""
     return compute_digest(token.encode())
+
+
+def _get_role(credentials: Credentials) -> MemberRole:
+    return "node" if credentials.role == "node" else "firm"
 
 
 class AdminClient:
@@ -38,24 +55,41 @@ class AdminClient:
     def call(self, operation: Operation[RequestT, ReplyT], request: RequestT) -> ReplyT:
         path = f"{operation.path}?request_id={secrets.token_hex(16)}"
         assert isinstance(request, msgspec.Struct)
-        return self._connection.fetch_json("POST", path, operation.reply_type, request)
+        reply = self._connection.fetch_json("POST", path, operation.reply_type, request)
+        if operation in _LOGGED_OPERATIONS:
+            self._exchange_changes()
+        return reply
+
+    def _exchange_changes(self) -> None:
+        """Keep a copy of the change log for this user account, which proves a change even if no node was running."""
+        directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "fedrouter")
+        try:
+            name = f"changes-{compute_digest(self.credentials.public_key.encode())[:32]}.json"
+            self._connection.update_change_file(create_private_directory(directory) / name)
+        except (FedRouterError, OSError) as error:
+            logger.warning("the copy of the change log in %s was not exchanged: %s", directory, error)
 
     def get_status(self) -> api.FederationReport:
         return self.call(api.GET_STATUS, api.Request())
 
     def recover(self) -> api.Recovery:
+        self.get_status()  # Waits for a coordinator that is starting.
+        self._exchange_changes()
         return self.call(api.RECOVER, api.Request())
+
+    def change_embedder(self, request: api.NewEmbeddingSpace) -> api.FederationReport:
+        for content in read_embedder_files(request.embedder):
+            self._connection.send_request("POST", api.FILES_PATH, content, timeout_seconds=FILE_TIMEOUT_SECONDS)
+        return self.call(api.CHANGE_EMBEDDER, request)
 
     def create_credentials(self, role: MemberRole, name: str) -> Credentials:
         """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""
         return msgspec.structs.replace(self.credentials, role=role, name=name, token=generate_token())
 
-    def enrol_members(self, weights: Mapping[Credentials, int | None]) -> api.Enrolment:
-        """Enrol all or none of the credentials. The value is a firm's sample weight, or None for a node."""
+    def enrol_members(self, weights: Mapping[Credentials, int | None], firm: str | None = None) -> api.Enrolment:
+        """Enrol all or none of the credentials. The value is a firm's sample weight, or None for a node of `firm`."""
         members = tuple(
-            api.NewMember(
-                "node" if entry.role == "node" else "firm", entry.name, compute_token_digest(entry.token), weight
-            )
+            api.NewMember(_get_role(entry), entry.name, compute_token_digest(entry.token), weight, firm)
             for entry, weight in weights.items()
         )
         return self.call(api.ADD_MEMBERS, api.NewMembers(members))
@@ -68,9 +102,9 @@ class AdminClient:
     def add_firm(self, name: str, sample_weight: int) -> Credentials:
         return self.add_firms({name: sample_weight})[name]
 
-    def add_node(self, name: str) -> Credentials:
+    def add_node(self, name: str, firm: str | None = None) -> Credentials:
         credentials = self.create_credentials("node", name)
-        self.enrol_members({credentials: None})
+        self.enrol_members({credentials: None}, firm)
         return credentials
 
     def list_firms(self) -> list[api.Member]:
@@ -78,6 +112,13 @@ class AdminClient:
 
     def set_firm_weight(self, name: str, sample_weight: int) -> api.Member:
         return self.call(api.SET_WEIGHT, api.WeightChange(name, int(sample_weight)))
+
+    def replace_token(self, credentials: Credentials, grace_seconds: float = api.DEFAULT_GRACE_SECONDS) -> api.Member:
+        """Activate the result of `create_credentials`. The old token can read tables for `grace_seconds`."""
+        digest = compute_token_digest(credentials.token)
+        return self.call(
+            api.REPLACE_TOKEN, api.NewToken(_get_role(credentials), credentials.name, digest, grace_seconds)
+        )
 
     def revoke_member(self, name: str, role: MemberRole = "firm") -> api.Member:
         return self.call(api.REVOKE_MEMBER, api.MemberName(role, name))

@@ -24,6 +24,7 @@ from fedrouter.formats.files import write_file_atomically
 Rows = list[dict[str, Any]]
 
 UPLOAD_BATCH_SIZE = 32
+_SMALL_TABLES = (schema.members, schema.former_tokens, schema.changes, schema.nodes, schema.node_blocks)
 
 
 class CopyReport(msgspec.Struct, frozen=True):
@@ -37,7 +38,8 @@ class _Catalog(msgspec.Struct, frozen=True):
     """The mutable rows at one instant, and the keys of the immutable rows that they refer to."""
 
     federation: dict[str, Any]
-    members: Rows
+    rows_by_table: dict[Table, Rows]
+    file_digests: Sequence[str]
     rounds: Rows
     latest_participants: Rows
     versions: Sequence[int]
@@ -86,6 +88,8 @@ def _copy_store(source: Store, target: Store) -> _Catalog:
             copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
         for version in catalog.versions:
             copy_rows(schema.routing_tables, schema.routing_tables.c.version == version)
+        for digest in catalog.file_digests:
+            copy_rows(schema.embedder_files, schema.embedder_files.c.digest == digest)
         uploads = schema.upload_contents
         for round_id in {round_id for round_id, _ in catalog.upload_keys}:
             firm_ids = [firm_id for key_round_id, firm_id in catalog.upload_keys if key_round_id == round_id]
@@ -113,13 +117,13 @@ def _insert_rows(transaction: Transaction, table: Table, rows: Rows) -> None:
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def _read_catalog(transaction: Transaction) -> _Catalog:
     alarm = transaction.state.restore_alarm or f"it is a backup taken at time_ms={transaction.now_ms}"
-    floor = max(transaction.state.identifier_floor, transaction.now_ms)
-    state = msgspec.structs.replace(transaction.state, restore_alarm=alarm, identifier_floor=floor)
+    state = encode_json(msgspec.structs.replace(transaction.state, restore_alarm=alarm))
     rounds = _select_rows(transaction, schema.rounds, true())
     is_in_latest_round = schema.participants.c.round_id == (rounds[-1]["round_id"] if rounds else 0)
     return _Catalog(
-        federation={**_select_rows(transaction, schema.federation, true())[0], "state": encode_json(state)},
-        members=_select_rows(transaction, schema.members, true()),
+        federation={**_select_rows(transaction, schema.federation, true())[0], "state": state, "full_state": state},
+        rows_by_table={table: _select_rows(transaction, table, true()) for table in _SMALL_TABLES},
+        file_digests=transaction.execute(select(schema.embedder_files.c.digest)).scalars().all(),
         rounds=rounds,
         latest_participants=_select_rows(transaction, schema.participants, is_in_latest_round),
         versions=transaction.execute(select(schema.routing_tables.c.version)).scalars().all(),
@@ -133,13 +137,14 @@ def _prepare_target(transaction: Transaction) -> None:
     if _select_rows(transaction, schema.federation, true()):
         raise ConflictError("the database already holds a federation; restore into an empty database")
     # Only an interrupted copy leaves rows without a federation.
-    for table in (schema.participants, schema.routing_tables, schema.upload_contents):
+    for table in (schema.participants, schema.routing_tables, schema.upload_contents, schema.embedder_files):
         transaction.execute(delete(table))
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def _write_catalog(transaction: Transaction, catalog: _Catalog) -> None:
-    _insert_rows(transaction, schema.members, catalog.members)
+    for table, rows in catalog.rows_by_table.items():
+        _insert_rows(transaction, table, rows)
     _insert_rows(transaction, schema.rounds, catalog.rounds)
     _insert_rows(transaction, schema.participants, catalog.latest_participants)
     _insert_rows(transaction, schema.federation, [catalog.federation])

@@ -1,30 +1,71 @@
 """Answers the long polls of routing nodes from memory."""
 
 import asyncio
+import gzip
+import logging
 import math
-from collections.abc import Callable, Hashable
+import time
+from collections.abc import AsyncIterator, Callable, Hashable
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
+
+import msgspec
 
 from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.store import recovery
 from fedrouter.coordinator.store.database import StoreUnavailableError
+from fedrouter.coordinator.store.embedders import read_embedder_file
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.members import Caller
-from fedrouter.coordinator.store.nodes import record_polls
-from fedrouter.coordinator.store.recovery import check_proof
+from fedrouter.coordinator.store.nodes import NodePoll, record_polls, store_blocks
 from fedrouter.coordinator.store.tables import read_table_content
-from fedrouter.errors import AuthenticationError, InvalidInputError
+from fedrouter.errors import (
+    AuthenticationError,
+    FedRouterError,
+    InvalidInputError,
+    NotFoundError,
+    RetryLaterError,
+    SignatureError,
+)
 from fedrouter.formats.admin_messages import TableRecord
+from fedrouter.formats.changes import Change, ChangeLog
 from fedrouter.formats.federation import get_time_ms
-from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.messages import (
+    HEARTBEAT_SECONDS,
+    Blocks,
+    NodeState,
+    PollReply,
+    TableDelta,
+    TablePoll,
+    merge_blocks,
+)
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import derive_public_key
+from fedrouter.formats.table import decode_table
+from fedrouter.policy.table_delta import apply_table_delta
 
 MAX_WAIT_SECONDS = 55.0
 FLUSH_INTERVAL_SECONDS = 0.5
 MAX_PENDING_POLL_COUNT = 5000
 CHECKED_PROOF_COUNT = 256
+# Thousands of nodes may hold the same lost table, so only one in this interval is asked for it.
+TABLE_REQUEST_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class TableContent(NamedTuple):
+    content: bytes
+    gzip_content: bytes
+
+
+# A table, the confirmation that no newer one exists, a reply, or the heartbeats and then the JSON of a reply.
+PollAnswer = TableContent | None | PollReply | AsyncIterator[bytes]
+
+
+class _TableMissingError(Exception):
+    """The store has lost a table that the polling node holds."""
 
 
 class _CallCache:
@@ -47,46 +88,81 @@ class _CallCache:
 class TableDistributor:
     def __init__(self, follower: StoreFollower) -> None:
         self._follower = follower
+        self._store = follower.store
         self._public_key = derive_public_key(follower.store.private_key)
         self._contents = _CallCache(follower, capacity=2)
+        self._files = _CallCache(follower, capacity=4)
+        self._deltas = _CallCache(follower, CHECKED_PROOF_COUNT)
         self._checked_proofs = _CallCache(follower, CHECKED_PROOF_COUNT)
-        self._pending_polls: dict[tuple[str, str], tuple[int | None, int]] = {}
+        self._renewals = _CallCache(follower, capacity=1)
+        self._pending_polls: dict[tuple[str, ...], NodePoll] = {}
+        self._adoption_lock = asyncio.Lock()
+        self._table_request_time = -math.inf
+        self._table_suppliers: set[Caller] = set()
         self.waiting_poll_count = 0
 
-    async def poll_table(self, caller: Caller, poll: TablePoll) -> bytes | None:
-        """Return the latest table once it is newer than the node's, or None."""
+    async def poll_table(self, caller: Caller, poll: TablePoll) -> PollAnswer:
+        """Take from the node what the store lacks, and only then give the node what it lacks."""
         if not 0 <= poll.wait_seconds < math.inf:
             raise InvalidInputError(f"wait_seconds={poll.wait_seconds}, expected 0 or more")
-        loop, served = asyncio.get_running_loop(), poll.served_table
-        deadline = loop.time() + min(poll.wait_seconds, MAX_WAIT_SECONDS)
-        if served is not None:
-            await self._checked_proofs.get_result(served, partial(self._check_table_proof, served))
-        if len(self._pending_polls) < MAX_PENDING_POLL_COUNT:
-            version = None if served is None else served.version
-            self._pending_polls[caller.name, poll.node_name] = (version, get_time_ms())
-        self.waiting_poll_count += 1
-        try:
-            # A starting node takes the reply as proof that nothing newer exists, so an earlier read would not do.
-            is_urgent = poll.wait_seconds < 1 or served is None
-            table = _find_newer_table(await self._follower.wait_for_read(is_urgent=is_urgent), caller, served)
-            if table is None and loop.time() < deadline:
-                snapshot = await self._follower.wait_for_table_change(deadline - loop.time())
-                table = _find_newer_table(snapshot, caller, served)
-        finally:
-            self.waiting_poll_count -= 1
-        return None if table is None else await self._get_content(table)
+        follower, node, served = self._follower, poll.node, poll.served_table
+        # A starting node takes the reply as proof that nothing newer exists, so an earlier read would not do.
+        if node is None or node.is_starting:
+            snapshot = await follower.wait_for_read(is_urgent=poll.wait_seconds < 1 or served is None)
+        elif node.change_digest not in (snapshot := await follower.get_recent_snapshot()).change_counts:
+            snapshot = await follower.wait_for_read()
+        blocks = {} if node is None else await self._exchange_blocks(snapshot, caller, node)
+        if node is not None and node.change_digest not in snapshot.change_counts:
+            return PollReply(needs_changes=True)
+        if served is not None and await self._needs_table(snapshot, served, node is not None and node.has_table):
+            self._table_suppliers.add(caller)
+            return PollReply(needs_table=True)
+        self._record_poll(caller, poll)
+        if node is not None and node.is_starting:
+            snapshot = await self._renew_unconfirmed_table(snapshot)
+        answer = await self._create_answer(snapshot, caller, poll, blocks)
+        if answer is not None or poll.wait_seconds == 0:
+            return answer
+        if node is not None:
+            return self._stream_reply(snapshot, caller, poll)
+        await self._wait_for_change(snapshot, min(poll.wait_seconds, MAX_WAIT_SECONDS))
+        return await self._create_answer(await follower.get_recent_snapshot(), caller, poll, {})
+
+    async def exchange_changes(self, offered: ChangeLog) -> ChangeLog:
+        """Adopt the changes that the store has lost, and return the whole log."""
+        snapshot = await self._follower.wait_for_read()
+        if not set(offered.changes).issubset(snapshot.change_log.changes):
+            async with self._adoption_lock:
+                snapshot = await self._follower.get_recent_snapshot()
+                if unknown_changes := set(offered.changes).difference(snapshot.change_log.changes):
+                    await self._follower.call(partial(self._adopt_changes, unknown_changes))
+                    snapshot = await self._follower.wait_for_read()
+        return snapshot.change_log
+
+    def check_table_supplier(self, caller: Caller) -> None:
+        """Admit one upload per request for a table, which bounds the memory that a member can occupy."""
+        if caller not in self._table_suppliers:
+            raise RetryLaterError("this coordinator has not asked for a table; poll again")
+        self._table_suppliers.remove(caller)
+
+    def adopt_table(self, content: bytes) -> None:
+        self._store.run(recovery.adopt_table, *decode_table(content, self._public_key), content)
 
     async def download_table(self, version: int) -> bytes:
         latest = (await self._follower.get_recent_snapshot()).latest_table
         if latest is not None and latest.version == version:
-            return await self._get_content(latest)
+            return (await self._get_content(latest)).content
         return await self._follower.run_procedure(read_table_content, version)
+
+    async def download_file(self, digest: str) -> bytes:
+        content: bytes = await self._files.get_result(digest, partial(self._store.run, read_embedder_file, digest))
+        return content
 
     async def flush_polls(self) -> None:
         """Write the polls since the last flush to the node inventory, in one transaction."""
         polls, self._pending_polls = self._pending_polls, {}
         if polls:
-            await self._follower.run_procedure(record_polls, polls)
+            await self._follower.run_procedure(record_polls, polls.values())
 
     async def run(self) -> None:
         while True:
@@ -95,19 +171,108 @@ class TableDistributor:
             with suppress(StoreUnavailableError):
                 await self.flush_polls()
 
-    async def _get_content(self, table: TableRecord) -> bytes:
-        read_content = partial(self._follower.store.run, read_table_content, table.version)
-        content: bytes = await self._contents.get_result(table.digest, read_content)
-        return content
+    async def _exchange_blocks(self, snapshot: Snapshot, caller: Caller, node: NodeState) -> Blocks:
+        """Store the node's later blocks. Return all blocks if the node lacks one."""
+        stored = snapshot.blocks.get((caller.name, node.node_id), {})
+        if (blocks := merge_blocks(stored, node.blocks)) != stored:
+            blocks = await self._follower.run_procedure(store_blocks, caller.name, node.node_id, node.blocks)
+        return {} if blocks == node.blocks else blocks
 
-    def _check_table_proof(self, proof: TableProof) -> None:
+    async def _needs_table(self, snapshot: Snapshot, proof: TableProof, is_available: bool) -> bool:
+        key = proof, is_available, snapshot.state.restore_alarm
+        try:
+            await self._checked_proofs.get_result(key, partial(self._check_table_proof, proof, is_available))
+        except _TableMissingError:
+            if time.monotonic() < self._table_request_time + TABLE_REQUEST_INTERVAL_SECONDS:
+                raise RetryLaterError("another node is returning a lost table to the store") from None
+            self._table_request_time = time.monotonic()
+            return True
+        return False
+
+    def _check_table_proof(self, proof: TableProof, is_available: bool) -> None:
         proof.verify(self._public_key)
-        check_proof(self._follower.store, proof)
+        if is_available and self._store.run(recovery.can_adopt_table, proof):
+            recovery.raise_alarm(self._store, proof)
+            raise _TableMissingError
+        recovery.check_proof(self._store, proof)
 
+    def _adopt_changes(self, changes: set[Change]) -> None:
+        verified_changes = []
+        for change in changes:
+            # A member's damaged copy must not lock it out. The reply replaces that copy.
+            with suppress(SignatureError):
+                change.verify(self._public_key)
+                verified_changes.append(change)
+        if verified_changes and (change_count := self._store.run(recovery.adopt_changes, verified_changes)):
+            logger.error("restore_detected", extra={"evidence": f"a member returned {change_count} lost changes"})
 
-def _find_newer_table(snapshot: Snapshot, caller: Caller, served: TableProof | None) -> TableRecord | None:
-    if caller.token_digest not in snapshot.callers:
-        raise AuthenticationError("the token is revoked")
-    snapshot.state.check_alarm()
-    latest = snapshot.latest_table
-    return latest if latest is not None and (served is None or latest.version > served.version) else None
+    def _record_poll(self, caller: Caller, poll: TablePoll) -> None:
+        if len(self._pending_polls) < MAX_PENDING_POLL_COUNT:
+            key = caller.name, poll.node_name, "" if poll.node is None else poll.node.node_id
+            version = None if poll.served_table is None else poll.served_table.version
+            self._pending_polls[key] = NodePoll(*key, caller.token_digest, version, get_time_ms())
+
+    async def _renew_unconfirmed_table(self, snapshot: Snapshot) -> Snapshot:
+        """A node and a store may both have been restored, so a starting node gets no version from before the start."""
+        follower, latest = self._follower, snapshot.latest_table
+        if latest is None or latest.version != follower.unconfirmed_version:
+            return snapshot
+        snapshot.state.check_alarm()
+        await follower.wait_for_catch_up()
+        await self._renewals.get_result(latest.digest, partial(self._store.run, recovery.renew_table, latest.version))
+        return await follower.wait_for_read()
+
+    async def _create_answer(
+        self, snapshot: Snapshot, caller: Caller, poll: TablePoll, blocks: Blocks
+    ) -> TableContent | PollReply | None:
+        if caller.token_digest not in snapshot.callers:
+            raise AuthenticationError("the token is revoked")
+        snapshot.state.check_alarm()
+        node, served, table, delta = poll.node, poll.served_table, snapshot.latest_table, None
+        if table is not None and served is not None and table.version <= served.version:
+            table = None
+        if node is not None:
+            if table is not None and served is not None and node.has_table:
+                create_delta = partial(self._create_delta, served.version, table.version)
+                delta = await self._deltas.get_result((served.digest, table.digest), create_delta)
+            if (change_count := snapshot.change_counts.get(node.change_digest)) is None:
+                return PollReply(needs_changes=True)
+            if (changes := snapshot.change_log.changes[change_count:]) or blocks or delta:
+                return PollReply(changes=changes, blocks=blocks, delta=delta)
+        return None if table is None else await self._get_content(table)
+
+    def _create_delta(self, source_version: int, version: int) -> TableDelta | None:
+        try:
+            source, _ = decode_table(self._store.run(read_table_content, source_version))
+            data, proof = decode_table(self._store.run(read_table_content, version))
+        except (NotFoundError, InvalidInputError):
+            return None
+        delta = TableDelta(proof, data.header.models, data.header.parent_digest)
+        return None if apply_table_delta(source, delta) is None else delta
+
+    async def _stream_reply(self, snapshot: Snapshot, caller: Caller, poll: TablePoll) -> AsyncIterator[bytes]:
+        """The heartbeats let the node tell a long wait from a paused coordinator."""
+        deadline, answer = time.monotonic() + min(poll.wait_seconds, MAX_WAIT_SECONDS), None
+        while not await self._wait_for_change(snapshot, min(HEARTBEAT_SECONDS, deadline - time.monotonic())):
+            if time.monotonic() >= deadline:
+                break
+            yield b"\n"
+        # The node's next poll gets the error, or the whole table.
+        with suppress(FedRouterError):
+            answer = await self._create_answer(await self._follower.get_recent_snapshot(), caller, poll, {})
+        yield msgspec.json.encode(answer if isinstance(answer, PollReply) else PollReply())
+
+    async def _wait_for_change(self, snapshot: Snapshot, timeout_seconds: float) -> bool:
+        self.waiting_poll_count += 1
+        try:
+            return await self._follower.wait_for_change(snapshot, timeout_seconds)
+        finally:
+            self.waiting_poll_count -= 1
+
+    async def _get_content(self, table: TableRecord) -> TableContent:
+        def read_content() -> TableContent:
+            content = self._store.run(read_table_content, table.version)
+            return TableContent(content, gzip.compress(content, compresslevel=6))
+
+        result: TableContent = await self._contents.get_result(table.digest, read_content)
+        return result

@@ -1,8 +1,9 @@
 """Enrols members and writes their credential files, so that an interrupted run can be repeated."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from fedrouter.coordinator.admin_client import AdminClient
@@ -21,15 +22,24 @@ def get_credentials_file_name(name: str) -> str:
     return f"{stem}.json" if stem == name else f"{stem or 'firm'}-{compute_digest(name.encode())[:8]}.json"
 
 
-def enrol_members(client: AdminClient, role: MemberRole, members: Mapping[str, tuple[Path, int | None]]) -> Enrolment:
-    """Enrol members given as name -> (credentials path, sample weight).
+def enrol_members(
+    client: AdminClient, role: MemberRole, members: Mapping[str, tuple[Path, int | None]], firm: str | None = None
+) -> Enrolment:
+    """Enrol members given as name -> (credentials path, sample weight). Nodes may belong to `firm`."""
+    with issue_credentials(client, role, {name: path for name, (path, _) in members.items()}) as issued:
+        return client.enrol_members({credentials: members[credentials.name][1] for credentials in issued}, firm)
+
+
+@contextmanager
+def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str, Path]) -> Iterator[list[Credentials]]:
+    """Yield the credentials of each name, saved in its path. New files are deleted if the block is refused.
 
     The files are written first: the coordinator keeps only digests, so a token that was enrolled but not saved
     would be lost. An existing file of the same member is reused, and no other file is overwritten.
     """
-    weights: dict[Credentials, int | None] = {}
+    issued = []
     new_files: dict[Path, Credentials] = {}
-    for name, (path, weight) in members.items():
+    for name, path in paths.items():
         if path.exists() and path.stat().st_size > 0:
             credentials = load_credentials(path)
             identity = credentials.role, credentials.name, credentials.public_key
@@ -37,8 +47,8 @@ def enrol_members(client: AdminClient, role: MemberRole, members: Mapping[str, t
                 raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
         else:
             credentials = new_files[path] = client.create_credentials(role, name)
-        weights[credentials] = weight
-    if len({str(path).casefold() for path, _ in members.values()}) < len(members):
+        issued.append(credentials)
+    if len({str(path).casefold() for path in paths.values()}) < len(paths):
         raise InvalidInputError("two names differ only in letter case, so their credential files could collide")
     for directory in {path.parent for path in new_files}:
         create_private_directory(directory)
@@ -46,7 +56,7 @@ def enrol_members(client: AdminClient, role: MemberRole, members: Mapping[str, t
     with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
         list(executor.map(Credentials.save, new_files.values(), new_files))
     try:
-        return client.enrol_members(weights)
+        yield issued
     except RetryLaterError as error:
         raise RetryLaterError(f"{error}; repeat the command with the same output to finish", error.code) from error
     except FedRouterError:

@@ -5,18 +5,25 @@ See journal/table-distribution.md.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import ParamSpec, TypeVar
 
+from fedrouter.coordinator.settings import Settings, open_store
 from fedrouter.coordinator.store.database import StoreUnavailableError
-from fedrouter.coordinator.store.federation import Snapshot, open_federation, read_snapshot
-from fedrouter.coordinator.store.recovery import check_proof
-from fedrouter.coordinator.store.transactions import Procedure, RestoreDetectedError, Store
+from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
+from fedrouter.coordinator.store.recovery import adopt_changes, check_proof
+from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.coordinator.store.transactions import Procedure
+from fedrouter.formats.files import create_volatile_directory, lock_directory
+from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.signatures import derive_public_key
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
@@ -25,6 +32,8 @@ READ_INTERVAL_SECONDS = 0.2
 # Bounds the transactions that a flood of requests, such as ones with unknown tokens, can cause.
 MIN_READ_INTERVAL_SECONDS = 0.01
 MAX_SNAPSHOT_AGE_SECONDS = 1.0
+# Running nodes retry at least once a second, so they show what they hold within this time of a start.
+CATCH_UP_SECONDS = 2.5
 STORE_THREAD_COUNT = 8
 WARNING_INTERVAL_SECONDS = 10.0
 
@@ -34,8 +43,15 @@ logger = logging.getLogger(__name__)
 class StoreFollower:
     """The event loop's access to the store. `run` must be running."""
 
-    def __init__(self, store: Store) -> None:
-        self.store = store
+    def __init__(self, directory: Path, settings: Settings) -> None:
+        self.store = open_store(directory, settings)
+        # The latest table at the start, unless the floor shows that no restore has brought it back.
+        self.unconfirmed_version: int | None = None
+        self._settings = settings
+        public_key = derive_public_key(self.store.private_key)
+        self._floor = open_second_floor(create_volatile_directory(), directory, public_key)
+        self._latest_proof = self._floor.read_proof()
+        self._catch_up_time = math.inf
         self.snapshot: Snapshot | None = None
         self.read_count = 0
         self._snapshot_time = 0.0
@@ -43,7 +59,7 @@ class StoreFollower:
         self._failure: StoreUnavailableError | None = None
         self._is_read_requested = asyncio.Event()
         self._is_next_read_done = asyncio.Event()
-        self._has_table_changed = asyncio.Event()
+        self._has_changed = asyncio.Event()
         # Reads have their own thread, so that queued uploads cannot delay them.
         self._read_executor = ThreadPoolExecutor(1, "store-follower")
         self._executor = ThreadPoolExecutor(STORE_THREAD_COUNT, "store")
@@ -63,19 +79,28 @@ class StoreFollower:
         await self._is_next_read_done.wait()
         return self._require_snapshot()
 
-    async def wait_for_table_change(self, timeout_seconds: float) -> Snapshot:
-        """Return the snapshot once the latest table changes, `wake_polls` is called or the timeout passes."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds):
-                await self._has_table_changed.wait()
-        return self._require_snapshot()
+    async def wait_for_change(self, snapshot: Snapshot, timeout_seconds: float) -> bool:
+        """Wait for `wake_polls`, or for another table or change log than in `snapshot`. Return False on a timeout."""
+        current = self.snapshot or snapshot
+        if current.latest_table == snapshot.latest_table and current.change_log is snapshot.change_log:
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    await self._has_changed.wait()
+            except TimeoutError:
+                return False
+        return True
+
+    async def wait_for_catch_up(self) -> None:
+        """Return once running nodes have had the time to prove a restore that preceded this coordinator's start."""
+        await self.get_recent_snapshot()
+        await asyncio.sleep(max(0.0, self._catch_up_time - time.monotonic()))
 
     def request_read(self) -> None:
         self._is_read_requested.set()
 
     def wake_polls(self) -> None:
-        self._has_table_changed.set()
-        self._has_table_changed = asyncio.Event()
+        self._has_changed.set()
+        self._has_changed = asyncio.Event()
 
     async def call(self, function: Callable[[], ResultT]) -> ResultT:
         """Run a blocking function that uses the store."""
@@ -125,22 +150,43 @@ class StoreFollower:
         if self._failure is not None:
             logger.info("store_available")
         self.snapshot, self._snapshot_time, self._failure = snapshot, time.monotonic(), None
-        if previous is None or previous.latest_table != snapshot.latest_table:
+        if previous is None:
+            self._catch_up_time = time.monotonic() + CATCH_UP_SECONDS
+        elif previous.latest_table != snapshot.latest_table or previous.change_log is not snapshot.change_log:
             self.wake_polls()
 
     def _read_snapshot(self) -> Snapshot:
-        previous = self.snapshot
+        """Read the store, and show it what this coordinator has seen before, as a member would."""
+        previous, store, is_local = self.snapshot, self.store, self._settings.database_url is None
+        store.reload_private_key()
         if previous is None:
-            self.store.run(open_federation)
-        snapshot = self.store.run(read_snapshot, previous)
-        if previous is not None and previous.latest_table not in (None, snapshot.latest_table):
-            # The database may have been restored under this running process.
-            assert previous.latest_table is not None
-            try:
-                check_proof(self.store, TableProof(previous.latest_table.version, previous.latest_table.digest))
-            except RestoreDetectedError:
-                return self.store.run(read_snapshot, snapshot)
+            store.run(start_coordinator, is_only_coordinator=is_local and len(self._settings.coordinator_urls) == 1)
+        snapshot = store.run(read_snapshot, previous)
+        if previous is not None and next(reversed(previous.change_counts)) not in snapshot.change_counts:
+            store.run(adopt_changes, previous.change_log.changes)
+            snapshot = store.run(read_snapshot, snapshot)
+        if previous is not None and previous.latest_table == snapshot.latest_table:
+            return snapshot
+        try:
+            if self._latest_proof is not None:
+                check_proof(store, self._latest_proof)
+        except RestoreDetectedError:
+            return store.run(read_snapshot, snapshot)
+        if (table := snapshot.latest_table) is not None:
+            proof = TableProof(table.version, table.digest).sign(store.private_key)
+            # Coordinators on other machines may have published above this machine's floor.
+            if previous is None and not (is_local and proof == self._latest_proof):
+                self.unconfirmed_version = table.version
+            self._raise_floor(proof)
         return snapshot
+
+    def _raise_floor(self, proof: TableProof) -> None:
+        self._latest_proof = proof
+        try:
+            with lock_directory(create_volatile_directory()):
+                self._floor.raise_to(proof)
+        except OSError:
+            self._floor.path.unlink(missing_ok=True)  # A missing floor is safe, and one that is too low is not.
 
     def _require_snapshot(self) -> Snapshot:
         failure, snapshot = self._failure, self.snapshot

@@ -14,7 +14,7 @@ from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import list_rounds
 from fedrouter.coordinator.store.transactions import Transaction, procedure
 from fedrouter.errors import RetryLaterError
-from fedrouter.formats.admin_messages import Page, Request, RoundState
+from fedrouter.formats.admin_messages import NodeStatus, Page, Request, RoundState
 
 PREFIX = "fedrouter_coordinator"
 # `/metrics` needs no token, so scrapes share one store read per interval.
@@ -37,7 +37,7 @@ def _create_state_gauge(name: str, description: str, values: dict[str, int]) -> 
 def _read_federation_metrics(transaction: Transaction) -> list[Metric]:
     status, now_ms = get_status(transaction, Request()), transaction.now_ms
     node_states = [node.state for node in list_nodes(transaction, Request())]
-    node_counts = {state: node_states.count(state) for state in ("current", "lagging", "silent")}
+    node_counts = {state: node_states.count(state) for state in get_args(NodeStatus)}
     metrics = [
         _create_gauge("restore_alarm", "1 while a restored store awaits recovery.", status.restore_alarm is not None),
         _create_gauge("firms", "Active firms.", status.firm_count),

@@ -18,7 +18,7 @@ from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler, enforce_retention
-from fedrouter.coordinator.settings import load_settings, open_store
+from fedrouter.coordinator.settings import load_settings
 from fedrouter.errors import InvalidInputError
 from fedrouter.http.transport import is_loopback_host
 
@@ -68,7 +68,7 @@ async def _serve(
     report_url: Callable[[str], None],
 ) -> None:
     settings = load_settings(directory)
-    follower = StoreFollower(open_store(directory, settings))
+    follower = StoreFollower(directory, settings)
     distributor, committer = TableDistributor(follower), UploadCommitter(follower)
     scheduler = RoundScheduler(follower, directory, settings.build_timeout_seconds)
 

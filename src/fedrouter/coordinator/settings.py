@@ -2,22 +2,39 @@
 
 import time
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
 from fedrouter.coordinator.admin_client import compute_token_digest, generate_token
+from fedrouter.coordinator.embedder_choice import read_embedder_files
 from fedrouter.coordinator.store.database import Database, StoreUnavailableError
-from fedrouter.coordinator.store.federation import create_federation, open_federation
+from fedrouter.coordinator.store.embedders import store_embedder_file
+from fedrouter.coordinator.store.federation import (
+    activate_signing_key,
+    check_key_rotation,
+    create_federation,
+    open_federation,
+)
 from fedrouter.coordinator.store.members import ADMIN_NAME, set_admin_token
 from fedrouter.coordinator.store.sqlite import SqliteDatabase
-from fedrouter.coordinator.store.transactions import FederationState, Store
-from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.coordinator.store.state import FederationState
+from fedrouter.coordinator.store.transactions import Store
+from fedrouter.errors import ConflictError, InvalidInputError, SignatureError
 from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike, create_private_directory, write_file_atomically
-from fedrouter.formats.signatures import derive_public_key, generate_private_key
+from fedrouter.formats.signatures import (
+    derive_public_key,
+    generate_private_key,
+    generate_successor_key,
+    get_key_chain,
+    sign_message,
+    verify_signature,
+)
 from fedrouter.http.transport import parse_coordinator_url
 
 ResultT = TypeVar("ResultT")
@@ -58,15 +75,15 @@ def load_settings(directory: Path) -> Settings:
 def open_store(directory: Path, settings: Settings | None = None) -> Store:
     """Return the store of a coordinator directory, without connecting to it."""
     database_url = (settings or load_settings(directory)).database_url
-    return Store(_create_database(directory, database_url), _load_private_key(directory))
+    return Store(_create_database(directory, database_url), lambda: _load_private_key(directory))
 
 
 def _load_private_key(directory: Path) -> str:
     try:
         private_key = (directory / KEY_FILE_NAME).read_text().strip()
-        derive_public_key(private_key)
-    except ValueError as error:
-        raise InvalidInputError(f"{directory / KEY_FILE_NAME} is not base64 of a 32-byte Ed25519 key") from error
+        verify_signature(derive_public_key(private_key), b"", sign_message(private_key, b""), "the key chain")
+    except (ValueError, SignatureError) as error:
+        raise InvalidInputError(f"{directory / KEY_FILE_NAME} is damaged, or is not a signing key") from error
     return private_key
 
 
@@ -112,14 +129,16 @@ def initialize_coordinator(
     *,
     database_url: str | None = None,
     embedding_space: EmbeddingSpace | None = None,
+    embedder: EmbedderSpec | None = None,
     ca_certificate: str | None = None,
 ) -> Credentials:
     """Create a federation and return its admin credential. An interrupted call can be repeated."""
+    embedding_space = embedding_space if embedder is None else embedder.embedding_space
     try:
         space = msgspec.convert(msgspec.to_builtins(embedding_space or EmbeddingSpace()), EmbeddingSpace)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid embedding space: {error}") from error
-    state = FederationState(embedding_space=space, models=parse_model_pool(models))
+    state = FederationState(embedding_space=space, embedder=embedder, models=parse_model_pool(models))
     coordinator_urls = tuple(parse_coordinator_url(url) for url in urls)
     settings = Settings(coordinator_urls=coordinator_urls, database_url=database_url, ca_certificate=ca_certificate)
     path = prepare_directory(directory, settings)
@@ -130,6 +149,8 @@ def initialize_coordinator(
         token = load_credentials(path / ADMIN_FILE_NAME).token if (path / ADMIN_FILE_NAME).exists() else None
         credentials = _save_admin_credentials(path, settings, store, token or generate_token())
         retry_while_unavailable(lambda: store.run(create_federation, state, compute_token_digest(credentials.token)))
+        for content in read_embedder_files(embedder):
+            retry_while_unavailable(partial(store.run, store_embedder_file, content))
     finally:
         store.close()
     settings.save(path)
@@ -148,6 +169,23 @@ def rotate_admin_token(directory: Path) -> Credentials:
         store.close()
 
 
+def rotate_signing_key(directory: Path) -> int | None:
+    """Replace the signing key by a successor, and return the version of the first table that it signs."""
+    store, admin_path = open_store(directory), directory / ADMIN_FILE_NAME
+    try:
+        store.run(check_key_rotation)
+        # Saved first: a key that the store names but no file holds would stop every coordinator.
+        key_path = directory / KEY_FILE_NAME
+        write_file_atomically(key_path, generate_successor_key(store.private_key).encode() + b"\n", template=key_path)
+        store.reload_private_key()
+        if admin_path.exists():
+            key_chain = get_key_chain(store.private_key)
+            msgspec.structs.replace(load_credentials(admin_path), key_chain=key_chain).save(admin_path)
+        return retry_while_unavailable(partial(store.run, activate_signing_key))
+    finally:
+        store.close()
+
+
 def _save_admin_credentials(directory: Path, settings: Settings, store: Store, token: str) -> Credentials:
     credentials = Credentials(
         role="admin",
@@ -156,6 +194,7 @@ def _save_admin_credentials(directory: Path, settings: Settings, store: Store, t
         coordinator_urls=settings.coordinator_urls,
         public_key=derive_public_key(store.private_key),
         ca_certificate=settings.ca_certificate,
+        key_chain=get_key_chain(store.private_key),
     )
     credentials.save(directory / ADMIN_FILE_NAME)
     return credentials

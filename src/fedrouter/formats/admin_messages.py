@@ -5,6 +5,7 @@ from typing import Annotated, Generic, Literal, TypeVar
 
 import msgspec
 
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import (
     DEFAULT_RUBRIC,
     MIN_CELL_SIZE,
@@ -22,6 +23,7 @@ RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
 
 DEFAULT_DEADLINE_SECONDS = 3600.0
+DEFAULT_GRACE_SECONDS = 7 * 86400.0
 MAX_SAMPLE_WEIGHT = 10**11
 MAX_MEMBER_COUNT = 50_000
 
@@ -30,6 +32,7 @@ Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
 TokenCount = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
 RoundState = Literal["open", "sealed", "published", "refused"]
 MemberRole = Literal["firm", "node"]
+NodeStatus = Literal["current", "lagging", "waiting", "silent", "refused"]
 
 
 class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -37,12 +40,16 @@ class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 
 
 class NewMember(Request, frozen=True):
-    """`token_digest` is the SHA-256 of a token that the caller generated. Only a firm has a `sample_weight`."""
+    """`token_digest` is the SHA-256 of a token that the caller generated.
+
+    Only a firm has a `sample_weight`. A node credential may name the `firm` that it belongs to.
+    """
 
     role: MemberRole
     name: Name
     token_digest: Digest
     sample_weight: SampleWeight | None = None
+    firm: Name | None = None
 
 
 class NewMembers(Request, frozen=True):
@@ -52,6 +59,20 @@ class NewMembers(Request, frozen=True):
 class MemberName(Request, frozen=True):
     role: MemberRole
     name: Name
+
+
+class NewToken(MemberName, frozen=True):
+    """The old token can still read tables for `grace_seconds`, and can do nothing else."""
+
+    token_digest: Digest
+    grace_seconds: Annotated[float, msgspec.Meta(ge=0, le=366 * 86400)] = DEFAULT_GRACE_SECONDS
+
+
+class NewEmbeddingSpace(Request, frozen=True):
+    """Without `embedder`, members bring their own vectors. Its files must have been uploaded."""
+
+    embedding_space: EmbeddingSpace
+    embedder: EmbedderSpec | None = None
 
 
 class WeightChange(Request, frozen=True):
@@ -229,14 +250,21 @@ class TableRecord(msgspec.Struct, frozen=True):
 
 
 class NodeRecord(msgspec.Struct, frozen=True):
-    """`member_name` names the credential that the node polls with. A silent node has not polled for 3 minutes."""
+    """`member_name` names the credential that the node polls with. A silent node has not polled for 3 minutes.
+
+    A waiting node polls, but no table exists yet. A refused node's token is revoked. `token_expires_ms` is set while
+    the node uses a replaced token.
+    """
 
     member_name: str
     node_name: str
     table_version: int | None
-    state: Literal["current", "lagging", "silent"]
+    state: NodeStatus
     table_age_seconds: float | None
     poll_age_seconds: float
+    firm: str | None = None
+    node_id: str = ""
+    token_expires_ms: int | None = None
 
 
 class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -253,12 +281,19 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     latest_round: RoundOverview | None
     latest_table: TableRecord | None
     rubric: str = DEFAULT_RUBRIC
+    embedder: EmbedderSpec | None = None
+    key_rotation_count: int = 0
+    is_upgrade_pending: bool = False
 
 
 class Recovery(msgspec.Struct, frozen=True):
+    """`adopted` lists what the store got back from members, and `unverified` what may still be lost."""
+
     cleared_alarm: str | None
     refused_round_id: int | None
     table_version: int | None
+    adopted: tuple[str, ...] = ()
+    unverified: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -274,10 +309,14 @@ class Operation(Generic[RequestT, ReplyT]):
         return f"/v1/admin/{self.name}"
 
 
+FILES_PATH = "/v1/admin/files"
 GET_STATUS = Operation("status", Request, FederationReport)
 CHANGE_SETTINGS = Operation("settings/change", SettingsChange, FederationReport)
 RECOVER = Operation("recover", Request, Recovery)
+FINISH_UPGRADE = Operation("finish-upgrade", Request, FederationReport)
+CHANGE_EMBEDDER = Operation("embedder/change", NewEmbeddingSpace, FederationReport)
 ADD_MEMBERS = Operation("members/add", NewMembers, Enrolment)
+REPLACE_TOKEN = Operation("members/replace-token", NewToken, Member)
 REVOKE_MEMBER = Operation("members/revoke", MemberName, Member)
 REMOVE_MEMBER = Operation("members/remove", MemberName, Member)
 LIST_FIRMS = Operation("firms/list", Request, list[Member])

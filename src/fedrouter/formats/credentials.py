@@ -12,7 +12,10 @@ Role = Literal["admin", "firm", "node"]
 
 
 class Credentials(msgspec.Struct, frozen=True, kw_only=True):
-    """`ca_certificate` is PEM text of a private CA that is trusted in addition to the system's."""
+    """`ca_certificate` is PEM text of a private CA that is trusted in addition to the system's.
+
+    `key_chain` holds the key rotations up to the time of issue. A node refuses new tables from an earlier key.
+    """
 
     format_version: Literal[1] = 1
     role: Role
@@ -21,6 +24,7 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     public_key: str
     ca_certificate: str | None = None
+    key_chain: bytes = b""
 
     def __repr__(self) -> str:
         return f"Credentials(role={self.role!r}, name={self.name!r})"

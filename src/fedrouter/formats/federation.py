@@ -34,9 +34,6 @@ Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 NonNegativeInteger = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 # USD per million tokens.
 TokenPrice = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
-# A prime, and far below the milliseconds between two rounds, so that the clock catches up with the identifiers.
-MAX_IDENTIFIER_STEP = 10_007
-_MAX_CLOCK_SKEW_MS = 1000
 
 
 class EmbeddingSpace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -141,11 +138,10 @@ def get_time_ms() -> int:
     return time.time_ns() // 1_000_000
 
 
-def compute_next_identifier(previous: int, now_ms: int) -> int:
-    """Return the next table version or round ID. The clock term keeps a restored store from reusing one.
+def compute_next_identifier(previous: int, now_ms: int, elapsed_ms: int = 0) -> int:
+    """Return the table version or round ID that follows `previous`, which was issued `elapsed_ms` ago.
 
-    Far ahead of the clock, as after a clock step, it is the next integer that is congruent to `now_ms`.
+    Identifiers grow with time, so a restored store issues higher ones than those that it lost. While they are ahead of
+    the clock they grow at half its rate, which lets it catch up.
     """
-    if previous < now_ms + _MAX_CLOCK_SKEW_MS:
-        return max(previous + 1, now_ms)
-    return previous + 1 + (now_ms - previous - 1) % MAX_IDENTIFIER_STEP
+    return max(now_ms, previous + max(1, elapsed_ms // 2))

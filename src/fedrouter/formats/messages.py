@@ -1,18 +1,26 @@
 """JSON messages between the coordinator and the firms' clients and routing nodes."""
 
+from typing import Annotated
+
 import msgspec
 
+from fedrouter.formats.changes import Change
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import (
     DEFAULT_RUBRIC,
     MIN_CELL_SIZE,
     MIN_CENTROID_SIZE,
     Digest,
     EmbeddingSpace,
+    ModelName,
     ModelSpec,
     Name,
     NonNegativeInteger,
 )
 from fedrouter.formats.proofs import Receipt, TableProof
+
+MAX_BLOCK_COUNT = 256
+HEARTBEAT_SECONDS = 1.0
 
 
 class ErrorDetail(msgspec.Struct, frozen=True):
@@ -53,6 +61,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     latest_receipt: Receipt | None = None
     summary_format_version: int = 1
     rubric: str = DEFAULT_RUBRIC
+    embedder: EmbedderSpec | None = None
 
 
 class LedgerAdvance(msgspec.Struct, frozen=True):
@@ -69,13 +78,65 @@ class LedgerAdvance(msgspec.Struct, frozen=True):
     latest_receipt: Receipt | None = None
 
 
+class Block(msgspec.Struct, frozen=True, order=True):
+    """The latest `router block` or `router unblock` of one model on one node."""
+
+    change_time_ms: NonNegativeInteger
+    is_blocked: bool
+
+
+Blocks = Annotated[dict[ModelName, Block], msgspec.Meta(max_length=MAX_BLOCK_COUNT)]
+
+
+def merge_blocks(*copies: Blocks) -> Blocks:
+    """Return the latest entry of each model. Of two with the same time, the block counts."""
+    return dict(sorted(entry for blocks in copies for entry in blocks.items()))
+
+
+class NodeState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a node holds besides its table. `node_id` tells apart the nodes of one credential.
+
+    `change_digest` identifies its copy of the change log. `is_starting` means that it cannot tell whether its disk is
+    current. `has_table` means that it holds the bytes of `served_table`, so it can upload them or apply a delta.
+    """
+
+    node_id: Name
+    change_digest: str = ""
+    blocks: Blocks = {}
+    is_starting: bool = False
+    has_table: bool = False
+
+
 class TablePoll(msgspec.Struct, frozen=True):
     """Body of `POST /v1/tables/poll`.
 
-    The reply is 200 with the bytes of the latest table once its version exceeds that of `served_table`, or 204
-    after `wait_seconds`. A 204 confirms that no newer table was published before the request arrived.
+    The reply is 200 with the bytes of the latest table if its version exceeds that of `served_table`, or 204, which
+    confirms that no newer table was published before the request arrived. With `node`, it may also be a PollReply.
     """
 
     node_name: Name
     served_table: TableProof | None = None
     wait_seconds: float = 0.0
+    node: NodeState | None = None
+
+
+class TableDelta(msgspec.Struct, frozen=True):
+    """The table with `proof`, which has the estimates of the served table for `models`."""
+
+    proof: TableProof
+    models: tuple[ModelSpec, ...]
+    parent_digest: str
+
+
+class PollReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What the node lacks, and what the store lacks. During a wait, a newline precedes it every HEARTBEAT_SECONDS.
+
+    `changes` continue the node's change log. `needs_changes` and `needs_table` ask for `POST /v1/changes` and
+    `POST /v1/tables`. Unlike a 204, an empty reply confirms nothing.
+    """
+
+    changes: tuple[Change, ...] = ()
+    blocks: Blocks = {}
+    delta: TableDelta | None = None
+    needs_changes: bool = False
+    needs_table: bool = False

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InputTooLargeError, InvalidTableError, check_type
 from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, NonNegativeInteger, parse_model_pool
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
@@ -61,6 +62,8 @@ class TableHeader(_BaseHeader, frozen=True, kw_only=True):
     # A blend sets these two, so that a small firm explores few models at a time.
     exploration_seed: Annotated[int, msgspec.Meta(ge=0, lt=2**32)] = 0
     exploration_draw_count: Annotated[int, msgspec.Meta(ge=1, le=2**32)] = 2**32
+    embedder: EmbedderSpec | None = None  # Turns text into vectors of `embedding_space`.
+    key_chain: bytes = b""  # The rest of the signature, after a key rotation. Every format version can carry it.
 
 
 class _StoredHeader(TableHeader, frozen=True, kw_only=True):
@@ -167,6 +170,7 @@ class TableData:
         header, base_arrays = msgspec.structs.asdict(self.header), convert_to_version_2(self).arrays
         if self.header.format_version < FORMAT_VERSION:
             header = _get_fields(self.header, _BaseHeader)
+            header |= {"key_chain": self.header.key_chain} if self.header.key_chain else {}
         else:
             stored_arrays = _get_stored_arrays(self.arrays).items()
             optional_arrays = {name: array for name, array in stored_arrays if ARRAY_SPECS[name].is_optional}
@@ -174,7 +178,7 @@ class TableData:
         body = container.encode(header, {name: getattr(base_arrays, name) for name in _get_array_names(container)})
         if private_key is None:
             return body + bytes(SIGNATURE_SIZE)
-        return body + TableProof(self.header.version, compute_digest(body)).sign(private_key).signature
+        return body + TableProof(self.header.version, compute_digest(body)).sign(private_key).signature[:SIGNATURE_SIZE]
 
     def compute_current_costs(self) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
         """Return `costs` and `input_token_costs` at the latest prices."""
@@ -202,7 +206,7 @@ def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableDa
     body, signature = content[:-SIGNATURE_SIZE], content[-SIGNATURE_SIZE:]
     container = _LINEAR_FORMAT if body.startswith(_LINEAR_FORMAT.magic + b"\1\0") else _FORMAT
     header, arrays = container.decode(body)
-    proof = TableProof(header.version, compute_digest(body), signature)
+    proof = TableProof(header.version, compute_digest(body), signature + header.key_chain)
     if public_key is not None:
         proof.verify(public_key)
     expected_names = _get_array_names(container)

@@ -1,17 +1,19 @@
 """HTTP calls to the coordinators, with failover between their URLs.
 
 A paused coordinator still accepts connections, and a timeout short enough to notice it would abort slow uploads.
-So a request that is late triggers a probe of `/readyz`. If the probe fails, the request is also sent to the next
-URL, and the first reply counts. See journal/coordinator-failover.md.
+So a request without incoming bytes triggers a probe of `/readyz`. If the probe fails, it is also sent to the
+next URL, and the first reply counts. See journal/coordinator-failover.md.
 """
 
+import functools
 import ipaddress
 import queue
 import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
+import urllib.request
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from types import TracebackType
 from typing import Self, TypeVar
@@ -19,9 +21,10 @@ from typing import Self, TypeVar
 import httpx
 import msgspec
 
-from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
+from fedrouter.errors import FedRouterError, InvalidInputError, NotFoundError, RetryLaterError, create_remote_error
+from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.messages import ErrorReply, TablePoll
+from fedrouter.formats.messages import HEARTBEAT_SECONDS, ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
 
@@ -35,6 +38,8 @@ PROBE_TIMEOUT_SECONDS = 0.7
 
 # A 2xx response, or the reason for its absence.
 _Outcome = httpx.Response | Exception
+# Takes the URL, and a function to call whenever bytes of the reply arrive.
+_SendAttempt = Callable[[str, Callable[[], None]], _Outcome]
 
 
 def is_loopback_host(host: str) -> bool:
@@ -85,30 +90,69 @@ def decode_error_reply(http_status: int, body: bytes) -> FedRouterError:
     return create_remote_error(http_status, detail.code, detail.message)
 
 
+def _create_transport(url: str, context: ssl.SSLContext) -> httpx.HTTPTransport:
+    """Use the environment's proxy, except for plain HTTP, which is for loopback only."""
+    proxies, address = urllib.request.getproxies(), httpx.URL(url)
+    is_direct = address.scheme == "http" or urllib.request.proxy_bypass(address.netloc.decode())
+    proxy = None if is_direct else proxies.get("https") or proxies.get("all")
+    try:
+        return httpx.HTTPTransport(verify=context, proxy=proxy and (proxy if "://" in proxy else f"http://{proxy}"))
+    except (ImportError, ValueError, httpx.InvalidURL) as error:
+        raise InvalidInputError(
+            f"HTTPS_PROXY or ALL_PROXY names no usable HTTP proxy; change it, or add {address.host} to NO_PROXY"
+        ) from error
+
+
+class _ObservedStream(httpx.SyncByteStream):
+    def __init__(self, stream: httpx.SyncByteStream, on_data: Callable[[], None]) -> None:
+        self._stream = stream
+        self._on_data = on_data
+
+    def __iter__(self) -> Iterator[bytes]:
+        self._on_data()
+        for chunk in self._stream:
+            self._on_data()
+            yield chunk
+
+    def close(self) -> None:
+        self._stream.close()
+
+
+def decode_reply(response: httpx.Response, reply_type: type[ReplyT]) -> ReplyT:
+    try:
+        return msgspec.json.decode(response.content, type=reply_type)
+    except msgspec.DecodeError as error:
+        raise RetryLaterError(f"{response.url.path} returned an unexpected reply: {error}") from error
+
+
 class _Attempts:
     """The attempts of one request, at most one per URL at a time. A reply is (URL, final outcome)."""
 
-    def __init__(self, send_attempt: Callable[[str], _Outcome], is_ready: Callable[[str], bool] | None) -> None:
+    def __init__(self, send_attempt: _SendAttempt, is_ready: Callable[[str], bool] | None) -> None:
         self._send_attempt = send_attempt
         self._is_ready = is_ready
         self._outcomes: queue.SimpleQueue[tuple[str, _Outcome]] = queue.SimpleQueue()
         self._pending_urls: set[str] = set()
+        self._probe_times: dict[str, float] = {}
         self.failure = RetryLaterError("no coordinator answered")
 
     def try_url(self, url: str, expected_seconds: float) -> tuple[str, _Outcome] | None:
-        """Return a reply, or None once `url` has failed, or has become late and not ready."""
+        """Return a reply, or None once `url` has failed, or has become silent and not ready."""
         if url in self._pending_urls:
             return None
         self._pending_urls.add(url)
         if self._is_ready is None:
             self._run_attempt(url)
             return self._take_reply(None)
-        threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
         interval_seconds = expected_seconds + PROBE_INTERVAL_SECONDS
-        while (reply := self._take_reply(interval_seconds)) is None and url in self._pending_urls:
-            if not self._is_ready(url):
-                return self._take_reply(0)
-            interval_seconds = min(2 * interval_seconds, MAX_PROBE_INTERVAL_SECONDS)
+        self._schedule_probe(url, interval_seconds)
+        threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
+        while (reply := self._take_reply(self._get_probe_delay(url))) is None and url in self._pending_urls:
+            if self._get_probe_delay(url) == 0:
+                if not self._is_ready(url) and self._get_probe_delay(url) == 0:
+                    return self._take_reply(0)
+                interval_seconds = min(2 * interval_seconds, MAX_PROBE_INTERVAL_SECONDS)
+                self._schedule_probe(url, interval_seconds)
         return reply
 
     def wait_for_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:
@@ -118,8 +162,15 @@ class _Attempts:
             reply = self._take_reply(None)
         return reply
 
+    def _schedule_probe(self, url: str, delay_seconds: float) -> None:
+        self._probe_times[url] = time.monotonic() + delay_seconds
+
+    def _get_probe_delay(self, url: str) -> float:
+        return max(0.0, self._probe_times[url] - time.monotonic())
+
     def _run_attempt(self, url: str) -> None:
-        self._outcomes.put((url, self._send_attempt(url)))
+        on_data = functools.partial(self._schedule_probe, url, HEARTBEAT_SECONDS + PROBE_INTERVAL_SECONDS)
+        self._outcomes.put((url, self._send_attempt(url, on_data)))
 
     def _take_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:
         try:
@@ -145,10 +196,7 @@ class CoordinatorConnection:
         self._current_url = random.choice(self._urls)
         is_tls = any(url.startswith("https") for url in self._urls)
         context = create_client_tls_context(is_tls, credentials.ca_certificate)
-        # Plain HTTP is for loopback only, so it must not reach a proxy named by the environment.
-        self._client = httpx.Client(
-            headers={"authorization": f"Bearer {credentials.token}"}, verify=context, mounts={"http://": None}
-        )
+        self._clients = {url: httpx.Client(transport=_create_transport(url, context)) for url in self._urls}
 
     def send_request(
         self,
@@ -168,13 +216,17 @@ class CoordinatorConnection:
         is_message = isinstance(body, msgspec.Struct)
         content = msgspec.json.encode(body) if isinstance(body, msgspec.Struct) else body
         headers = {"content-type": "application/json" if is_message else "application/octet-stream"}
+        headers["authorization"] = f"Bearer {self.credentials.token}"
         timeout = httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS)
 
-        def send_attempt(url: str) -> _Outcome:
+        def send_attempt(url: str, on_data: Callable[[], None]) -> _Outcome:
             try:
-                response = self._client.request(
+                with self._clients[url].stream(
                     method, url + path, content=content, headers=headers, params=parameters, timeout=timeout
-                )
+                ) as response:
+                    assert isinstance(response.stream, httpx.SyncByteStream)
+                    response.stream = _ObservedStream(response.stream, on_data)
+                    response.read()
             except httpx.RequestError as error:
                 return RetryLaterError(f"{url}: {type(error).__name__}: {error}")
             except Exception as error:  # Raised again on the caller's thread.
@@ -182,7 +234,7 @@ class CoordinatorConnection:
             return response if response.is_success else decode_error_reply(response.status_code, response.content)
 
         attempts = _Attempts(send_attempt, self._is_ready if len(self._urls) > 1 else None)
-        expected_seconds = body.wait_seconds if isinstance(body, TablePoll) else 0.0
+        expected_seconds = HEARTBEAT_SECONDS if isinstance(body, TablePoll) else 0.0
         deadline = time.monotonic() + (self._retry_seconds if retry_seconds is None else retry_seconds)
         backoff_seconds = 0.05
         while True:
@@ -205,7 +257,7 @@ class CoordinatorConnection:
 
     def _is_ready(self, url: str) -> bool:
         try:
-            return self._client.get(f"{url}/readyz", timeout=PROBE_TIMEOUT_SECONDS).is_success
+            return self._clients[url].get(f"{url}/readyz", timeout=PROBE_TIMEOUT_SECONDS).is_success
         except httpx.RequestError:
             return False
 
@@ -213,13 +265,28 @@ class CoordinatorConnection:
         self, method: str, path: str, reply_type: type[ReplyT], body: bytes | msgspec.Struct | None = None
     ) -> ReplyT:
         """Call `send_request` and decode the reply as `reply_type`."""
+        return decode_reply(self.send_request(method, path, body), reply_type)
+
+    def fetch_file(self, digest: str) -> bytes:
+        """Download a file of the federation's embedder. The caller verifies `digest`."""
+        return self.send_request("GET", f"/v1/files/{digest}").content
+
+    def exchange_changes(self, log: ChangeLog) -> ChangeLog:
+        """Give the coordinator a copy of the change log, and return the current log."""
         try:
-            return msgspec.json.decode(self.send_request(method, path, body).content, type=reply_type)
-        except msgspec.DecodeError as error:
-            raise RetryLaterError(f"{method} {path} returned an unexpected reply: {error}") from error
+            return decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=0), ChangeLog)
+        except NotFoundError:  # A coordinator of release 0.2.
+            return log
+
+    def update_change_file(self, path: Path) -> None:
+        """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""
+        old_log = load_change_log(path)
+        if (log := self.exchange_changes(old_log)) != old_log:
+            log.save(path)
 
     def close(self) -> None:
-        self._client.close()
+        for client in self._clients.values():
+            client.close()
 
     def __enter__(self) -> Self:
         return self

@@ -8,7 +8,7 @@ from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinato
 from fedrouter.coordinator.settings import initialize_coordinator
 from fedrouter.coordinator.store import builds, federation, rounds, tables, uploads
 from fedrouter.coordinator.store.recovery import check_proof, recover_store
-from fedrouter.coordinator.store.transactions import RestoreDetectedError
+from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.messages import LedgerAdvance

@@ -14,7 +14,7 @@ from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
-from fedrouter.formats.federation import MAX_IDENTIFIER_STEP, compute_next_identifier
+from fedrouter.formats.federation import compute_next_identifier
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller
@@ -96,15 +96,15 @@ def test_identifiers_increase_when_the_clock_goes_back(driver):
     first = driver.publish_round()
     driver.now_ms -= 60_000
     second = driver.publish_round()
-    assert 0 < second.version - first.version <= MAX_IDENTIFIER_STEP
-    assert 0 < second.round_id - first.round_id <= MAX_IDENTIFIER_STEP
+    assert second.version > first.version
+    assert second.round_id > first.round_id
     assert driver.read_table(second.version)[0].header.parent_digest == driver.read_table(first.version)[1].digest
 
 
 def test_clock_catches_up_with_identifiers_that_were_an_hour_ahead():
     identifier = 3_600_000
-    for now_ms in range(0, 4_200_001, 600_000):
-        identifier = compute_next_identifier(identifier, now_ms)
+    for now_ms in range(600_000, 7_200_001, 600_000):
+        identifier = compute_next_identifier(identifier, now_ms, elapsed_ms=600_000)
     assert identifier == now_ms
 
 
@@ -187,7 +187,7 @@ def test_round_open_during_pool_changes_publishes_the_current_pool(driver):
         driver.run(tables.set_price, api.NewPrice("b", 0.5)),
         driver.run(tables.add_model, api.NewModel("d")),
     ]
-    assert [change.table_version - first.version for change in changes] == [1, 2, 3]
+    assert [change.table_version - first.version for change in changes] == [3, 5, 7]
     assert get_price_factors(driver, changes[1].table_version) == {"b": 0.5, "c": 1}
     open_round = driver.run(uploads.get_federation_status, get_caller("x")).open_round
     assert {model.name: model.price_factor for model in open_round.models} == {"a": 1, "b": 0.5, "c": 1}

@@ -219,8 +219,15 @@ def test_rejected_admin_request_stays_rejected(driver, round_id):
 def test_node_inventory_keeps_the_latest_poll(driver):
     driver.add_firms(x=100)
     old, new, now_ms = driver.publish_round().version, driver.publish_round().version, driver.now_ms
-    polls = {("x", "a"): (new, now_ms), ("x", "b"): (old, now_ms), ("x", "c"): (None, now_ms - 200_000)}
-    driver.run(nodes.record_polls, polls | {("x", "expired"): (None, 0)})
-    driver.run(nodes.record_polls, {("x", "a"): (old, now_ms - 1)})
+    for name, version, time_ms in [
+        ("a", new, now_ms),
+        ("b", old, now_ms),
+        ("c", None, now_ms - 200_000),
+        ("expired", None, 0),
+        ("a", old, now_ms - 1),
+    ]:
+        driver.run(
+            nodes.record_polls, [nodes.NodePoll("x", name, "id", get_caller("x").token_digest, version, time_ms)]
+        )
     driver.run(nodes.delete_expired_nodes)
     assert [node.state for node in driver.run(nodes.list_nodes, api.Request())] == ["current", "lagging", "silent"]

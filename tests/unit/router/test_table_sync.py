@@ -7,8 +7,9 @@ import shutil
 import pytest
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError
+from fedrouter.formats import floors
 from fedrouter.formats.signatures import generate_private_key
-from fedrouter.router.state import table_store, table_sync, version_floor
+from fedrouter.router.state import table_store, table_sync
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 from tests.support.samples import create_table_data
@@ -131,7 +132,7 @@ def test_bad_table_is_refused(publisher, open_router, tmp_path, kind):
     wait_until(lambda: get_version(router) == 7)
 
 
-@pytest.mark.parametrize("module", [table_store, version_floor])
+@pytest.mark.parametrize("module", [table_store, floors])
 def test_full_disk_delays_a_table_but_never_lowers_the_version(publisher, open_router, monkeypatch, module):
     def fail_write(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")

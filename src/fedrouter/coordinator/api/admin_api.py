@@ -12,7 +12,7 @@ from fastapi import Request, Response
 from fedrouter.coordinator.api.endpoints import Endpoint
 from fedrouter.coordinator.api.requests import create_json_response, decode_message, read_body
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.store import federation, members, nodes, recovery, rounds, tables
+from fedrouter.coordinator.store import embedders, federation, members, nodes, recovery, rounds, tables
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.transactions import Procedure
 from fedrouter.errors import InvalidInputError, RetryLaterError
@@ -25,7 +25,10 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.GET_STATUS: federation.get_status,
     api.CHANGE_SETTINGS: federation.change_settings,
     api.RECOVER: recovery.recover_store,
+    api.FINISH_UPGRADE: federation.finish_upgrade,
+    api.CHANGE_EMBEDDER: embedders.change_embedder,
     api.ADD_MEMBERS: members.add_members,
+    api.REPLACE_TOKEN: members.replace_token,
     api.REVOKE_MEMBER: members.revoke_member,
     api.REMOVE_MEMBER: members.remove_member,
     api.LIST_FIRMS: members.list_firms,
@@ -50,7 +53,16 @@ logger = logging.getLogger(__name__)
 
 
 def create_admin_endpoints(follower: StoreFollower, body_timeout_seconds: float) -> list[Endpoint]:
-    return [_create_endpoint(operation, follower, body_timeout_seconds) for operation in _PROCEDURES]
+    async def upload_file(request: Request, caller: Caller) -> Response:
+        """Store a file of an embedder under its SHA-256."""
+        content = await read_body(request, embedders.MAX_FILE_SIZE, body_timeout_seconds)
+        await follower.run_procedure(embedders.store_embedder_file, content)
+        return Response(status_code=204)
+
+    return [
+        Endpoint("POST", api.FILES_PATH, ("admin",), upload_file, bytes, has_empty_reply=True),
+        *(_create_endpoint(operation, follower, body_timeout_seconds) for operation in _PROCEDURES),
+    ]
 
 
 def _create_endpoint(
@@ -66,6 +78,8 @@ def _create_endpoint(
         request_id = request.query_params.get("request_id", secrets.token_hex(16))
         if not re.fullmatch(r"[\w-]{1,64}", request_id, re.ASCII):
             raise InvalidInputError("request_id must be 1 to 64 letters, digits, underscores or hyphens")
+        if operation is api.RECOVER:
+            await follower.wait_for_catch_up()
         reply = await follower.call(lambda: follower.store.run_once(f"{operation.name} {request_id}", target, message))
         fields = {"member_count": len(message.members)} if isinstance(message, api.NewMembers) else {"request": message}
         logger.info("admin_operation", extra={"operation": operation.name, "request_id": request_id, **fields})

@@ -10,11 +10,10 @@ from typing import Any
 import msgspec
 from fastapi import Request, Response
 
+from fedrouter.coordinator.api.requests import BINARY_MEDIA_TYPE
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.formats.credentials import Role
 from fedrouter.formats.messages import ErrorReply
-
-BINARY_MEDIA_TYPE = "application/octet-stream"
 
 
 @dataclass(frozen=True)
@@ -57,7 +56,7 @@ def _describe_endpoint(endpoint: Endpoint, contents: dict[Any, Any]) -> dict[str
     if endpoint.has_empty_reply:
         responses["204"] = {"description": "Success without a body."}
     parameters = [
-        {"name": name, "in": "path", "required": True, "schema": {"type": "integer", "minimum": 0}}
+        {"name": name, "in": "path", "required": True, "schema": {"type": "string" if name == "digest" else "integer"}}
         for name in re.findall(r"{(\w+)}", endpoint.path)
     ]
     if endpoint.has_request_id:

@@ -1,31 +1,40 @@
 """The endpoints of firms' clients and routing nodes."""
 
 import logging
+import re
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from fastapi import Request, Response
 
-from fedrouter.coordinator.api.endpoints import BINARY_MEDIA_TYPE, Endpoint
+from fedrouter.coordinator.api.endpoints import Endpoint
 from fedrouter.coordinator.api.requests import (
+    BoundedStreamingResponse,
     TooManyRequestsError,
+    create_binary_response,
     create_json_response,
     decode_message,
     get_path_integer,
     read_body,
 )
-from fedrouter.coordinator.distribution import TableDistributor
+from fedrouter.coordinator.distribution import TableContent, TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.store import uploads
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import check_proof
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.messages import FederationStatus, LedgerAdvance, TablePoll
+from fedrouter.formats.messages import FederationStatus, LedgerAdvance, PollReply, TablePoll
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
+from fedrouter.formats.table import MAX_TABLE_SIZE
 
-MAX_MESSAGE_SIZE = 16 << 10
+MAX_MESSAGE_SIZE = 64 << 10
+MAX_CHANGE_LOG_SIZE = 32 << 20
 # Bounds the memory that one firm's stalled bodies can hold.
 MAX_CONCURRENT_UPLOAD_COUNT = 32
 _ALL_ROLES: tuple[Role, ...] = ("firm", "node", "admin")
@@ -54,7 +63,22 @@ class MemberApi:
             Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
             Endpoint("POST", "/v1/tables/poll", _ALL_ROLES, self.poll_table, TablePoll, bytes, has_empty_reply=True),
             Endpoint("GET", "/v1/tables/{version}", _ALL_ROLES, self.download_table, None, bytes),
+            Endpoint("POST", "/v1/tables", _ALL_ROLES, self.adopt_table, bytes, has_empty_reply=True),
+            Endpoint("POST", "/v1/changes", _ALL_ROLES, self.exchange_changes, ChangeLog, ChangeLog),
+            Endpoint("GET", "/v1/files/{digest}", _ALL_ROLES, self.download_file, None, bytes),
         ]
+
+    @contextmanager
+    def _limit_uploads(self, caller: Caller) -> Iterator[None]:
+        if self._upload_counts[caller.token_digest] >= MAX_CONCURRENT_UPLOAD_COUNT:
+            raise TooManyRequestsError(
+                f"{caller.role}={caller.name!r} has {MAX_CONCURRENT_UPLOAD_COUNT} uploads in progress"
+            )
+        self._upload_counts[caller.token_digest] += 1
+        try:
+            yield
+        finally:
+            self._upload_counts[caller.token_digest] -= 1
 
     async def get_status(self, request: Request, caller: Caller) -> Response:
         """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
@@ -76,16 +100,11 @@ class MemberApi:
     async def accept_upload(self, request: Request, caller: Caller) -> Response:
         """Upload a summary. The same bytes again return the same receipt."""
         round_id = get_path_integer(request, "round_id")
-        if self._upload_counts[caller.name] >= MAX_CONCURRENT_UPLOAD_COUNT:
-            raise TooManyRequestsError(f"firm={caller.name!r} has {MAX_CONCURRENT_UPLOAD_COUNT} uploads in progress")
-        self._upload_counts[caller.name] += 1
-        try:
+        with self._limit_uploads(caller):
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
             # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
             upload = uploads.parse_upload(caller, round_id, content, self._public_key)
             receipt = await self._committer.commit_upload(upload)
-        finally:
-            self._upload_counts[caller.name] -= 1
         fields = {"round_id": round_id, "firm": caller.name, "upload_digest": receipt.upload_digest}
         logger.info("upload_acknowledged", extra=fields)
         return create_json_response(receipt)
@@ -93,10 +112,37 @@ class MemberApi:
     async def poll_table(self, request: Request, caller: Caller) -> Response:
         """Wait for a table that is newer than the one the node serves."""
         poll = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), TablePoll)
-        content = await self._distributor.poll_table(caller, poll)
-        return Response(status_code=204) if content is None else Response(content, media_type=BINARY_MEDIA_TYPE)
+        answer = await self._distributor.poll_table(caller, poll)
+        if answer is None:
+            return Response(status_code=204)
+        if isinstance(answer, PollReply):
+            return create_json_response(answer)
+        if not isinstance(answer, TableContent):
+            # The header keeps nginx from holding back the heartbeats.
+            return BoundedStreamingResponse(answer, headers={"x-accel-buffering": "no"}, media_type="application/json")
+        if "gzip" in request.headers.get("accept-encoding", "").replace(",", " ").split():
+            return create_binary_response(answer.gzip_content, {"content-encoding": "gzip"})
+        return create_binary_response(answer.content)
 
     async def download_table(self, request: Request, caller: Caller) -> Response:
         """Download a signed table."""
-        content = await self._distributor.download_table(get_path_integer(request, "version"))
-        return Response(content, media_type=BINARY_MEDIA_TYPE)
+        return create_binary_response(await self._distributor.download_table(get_path_integer(request, "version")))
+
+    async def adopt_table(self, request: Request, caller: Caller) -> Response:
+        """Return a signed table that a restored store has lost, after a poll's reply has asked for it."""
+        self._distributor.check_table_supplier(caller)
+        content = await read_body(request, MAX_TABLE_SIZE, self._body_timeout_seconds)
+        await self._follower.call(lambda: self._distributor.adopt_table(content))
+        return Response(status_code=204)
+
+    async def exchange_changes(self, request: Request, caller: Caller) -> Response:
+        """Send a copy of the change log, from which a restored store adopts what it lost, and get the current one."""
+        with self._limit_uploads(caller):
+            log = decode_message(await read_body(request, MAX_CHANGE_LOG_SIZE, self._body_timeout_seconds), ChangeLog)
+            return create_json_response(await self._distributor.exchange_changes(log))
+
+    async def download_file(self, request: Request, caller: Caller) -> Response:
+        """Download a file of the federation's embedder by its SHA-256."""
+        if not re.fullmatch(r"[0-9a-f]{64}", digest := request.path_params["digest"]):
+            raise InvalidInputError("digest in the URL must be 64 lowercase hexadecimal digits")
+        return create_binary_response(await self._distributor.download_file(digest))

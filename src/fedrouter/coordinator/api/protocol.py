@@ -1,6 +1,7 @@
 """Uvicorn's HTTP/1.1 protocol, with the limits that it lacks on what a peer does outside a request handler."""
 
 import asyncio
+from collections import deque
 from typing import Any
 
 import msgspec
@@ -25,7 +26,8 @@ class LimitedHttpProtocol(HttpToolsProtocol):
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._timer: asyncio.TimerHandle | None = None
-        self._running_cycle: RequestResponseCycle | None = None
+        self._cycles: deque[RequestResponseCycle] = deque()  # The unanswered requests. The first one is running.
+        self._is_input_ignored = False
         self._is_reading_headers = False
         self._header_size = 0
         self._idle_size = 0
@@ -40,6 +42,8 @@ class LimitedHttpProtocol(HttpToolsProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
+        if self._is_input_ignored:
+            return
         was_reading_headers = self._is_reading_headers
         super().data_received(data)
         if self._timer is not None:
@@ -62,8 +66,10 @@ class LimitedHttpProtocol(HttpToolsProtocol):
             raise ValueError("stops the parser")
         self._cancel_timer()
         super().on_headers_complete()
+        self._cycles.append(self.cycle)
 
     def on_response_complete(self) -> None:
+        self._cycles.popleft()
         super().on_response_complete()
         if self.transport.is_closing():
             self._close_connection()
@@ -73,13 +79,9 @@ class LimitedHttpProtocol(HttpToolsProtocol):
     def send_400_response(self, msg: str) -> None:
         self._send_error(400, "invalid_request", "the request is not valid HTTP/1.1")
 
-    def _start_asgi_task(self, cycle: RequestResponseCycle, app: Any) -> None:
-        self._running_cycle = cycle
-        super()._start_asgi_task(cycle, app)
-
     def _abandon_request(self) -> None:
         """Uvicorn notifies only the last pipelined request, so the running one would write to a closed transport."""
-        if (cycle := self._running_cycle) is not None and not cycle.response_complete:
+        if self._cycles and not (cycle := self._cycles[0]).response_complete:
             cycle.disconnected = True
             cycle.message_event.set()
 
@@ -87,11 +89,11 @@ class LimitedHttpProtocol(HttpToolsProtocol):
         self._send_error(431, "too_large", f"the request's headers exceed {MAX_HEADER_SIZE} bytes")
 
     def _send_error(self, http_status: int, code: str, message: str) -> None:
-        cycle = self._running_cycle
+        cycle = self._cycles[0] if self._cycles else None
         if cycle is not None and not cycle.more_body and not cycle.response_complete:
             # The bad bytes follow a complete request, which takes effect. It gets its reply, and then the close.
             cycle.keep_alive = False
-            self.parser = None  # type: ignore[assignment]
+            self._is_input_ignored = True
         elif not self.transport.is_closing():
             body = msgspec.json.encode(ErrorReply(ErrorDetail(code, message)))
             headers = b"content-type: application/json\r\nconnection: close\r\ncontent-length: %d\r\n\r\n" % len(body)

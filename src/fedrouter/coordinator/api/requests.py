@@ -3,11 +3,13 @@
 import asyncio
 import base64
 import binascii
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Collection
 from typing import TypeVar, get_args
 
 import msgspec
 from fastapi import Request, Response
+from fastapi.responses import StreamingResponse
+from starlette.types import Receive, Scope, Send
 
 from fedrouter.coordinator.admin_client import compute_token_digest
 from fedrouter.coordinator.follower import StoreFollower
@@ -20,10 +22,12 @@ from fedrouter.errors import (
     RetryLaterError,
 )
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.federation import ModelName, Name, NonNegativeInteger
+from fedrouter.formats.federation import ModelName, Name, NonNegativeInteger, get_time_ms
 
 MessageT = TypeVar("MessageT")
 
+BINARY_MEDIA_TYPE = "application/octet-stream"
+_CHUNK_SIZE = 256 << 10
 _NAME_RULES = (
     (Name, "1 to 128 printable characters"),
     (ModelName, "1 to 128 printable ASCII characters without space or comma"),
@@ -62,8 +66,10 @@ async def authenticate_token(follower: StoreFollower, token: str, roles: Collect
     caller = (await follower.get_recent_snapshot()).callers.get(digest)
     # Another coordinator may have enrolled the token since the last read.
     caller = caller or (await follower.wait_for_read()).callers.get(digest)
-    if caller is None:
-        raise AuthenticationError("the token is unknown or revoked")
+    if caller is None or caller.has_expired(get_time_ms()):
+        raise AuthenticationError("the token is unknown, revoked or expired")
+    if caller.role not in roles and caller.expires_ms is not None:
+        raise AuthenticationError("the token was replaced and can only read tables; use the new credentials file")
     if caller.role not in roles:
         raise AuthorizationError(f"the token has role={caller.role}, expected {' or '.join(roles)}")
     return caller
@@ -105,3 +111,21 @@ def get_path_integer(request: Request, name: str) -> int:
 
 def create_json_response(value: object, http_status: int = 200, headers: dict[str, str] | None = None) -> Response:
     return Response(msgspec.json.encode(value), http_status, headers, "application/json")
+
+
+class BoundedStreamingResponse(StreamingResponse):
+    """A stream that ends by itself, so it needs no second task that waits for a disconnection."""
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        await self.stream_response(send)
+
+
+def create_binary_response(content: bytes, headers: dict[str, str] | None = None) -> Response:
+    """Send in chunks, so that thousands of slow connections do not each buffer a copy of `content`."""
+
+    async def iterate_chunks() -> AsyncIterator[bytes]:
+        for offset in range(0, len(content), _CHUNK_SIZE):
+            yield content[offset : offset + _CHUNK_SIZE]
+
+    headers = {"content-length": str(len(content)), **(headers or {})}
+    return BoundedStreamingResponse(iterate_chunks(), headers=headers, media_type=BINARY_MEDIA_TYPE)

@@ -20,7 +20,8 @@ from pathlib import Path
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
 from fedrouter.coordinator.store.builds import publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
-from fedrouter.coordinator.store.transactions import RestoreDetectedError, Store
+from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.coordinator.store.transactions import Store
 from fedrouter.coordinator.store.uploads import read_upload_contents
 from fedrouter.errors import FedRouterError, InvalidSummaryError
 from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
@@ -59,8 +60,12 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
     )
     build_time = time.monotonic()
-    publish = partial(store.run, publish_round, round_id, result.data, dict(result.flagged_firms))
-    record = retry_while_unavailable(publish, math.inf)
+
+    def publish_result() -> TableRecord | None:
+        store.reload_private_key()
+        return store.run(publish_round, round_id, result.data, dict(result.flagged_firms))
+
+    record = retry_while_unavailable(publish_result, math.inf)
     durations = {
         "read_seconds": round(read_time - start_time, 3),
         "build_seconds": round(build_time - read_time, 3),

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import msgspec
 from sqlalchemy import update
 
 from fedrouter.coordinator.rounds.rules import (
@@ -58,10 +59,11 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
     # A build carries regions over from the previous table, which would keep a removed firm's evidence.
     if previous is not None and previous.round_id <= transaction.state.removal_round_id:
         previous = None
+    data = None if previous is None else read_table_data(transaction, previous.version)
     return BuildInput(
         manifest=get_manifest(transaction, RoundSelector(round_id)),
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
-        previous=None if previous is None else read_table_data(transaction, previous.version),
+        previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
     )
 
 
@@ -73,6 +75,7 @@ def publish_round(
     row = require_round(transaction, round_id)
     if row.state != "sealed":
         return None
+    data = TableData(msgspec.structs.replace(data.header, embedder=transaction.state.embedder), data.arrays)
     record = publish_table(transaction, data, round_id, "round")
     change_state(transaction, row, "published", table_version=record.version, flagged_firms=encode_json(flagged_firms))
     return record

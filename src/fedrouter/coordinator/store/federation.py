@@ -8,16 +8,13 @@ from sqlalchemy import insert, select
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.members import Caller, list_callers, set_admin_token
+from fedrouter.coordinator.store.nodes import read_blocks
+from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
 from fedrouter.coordinator.store.schema import federation
-from fedrouter.coordinator.store.tables import find_table_record
-from fedrouter.coordinator.store.transactions import (
-    LONG_TIMEOUT_SECONDS,
-    FederationState,
-    Transaction,
-    encode_json,
-    procedure,
-)
+from fedrouter.coordinator.store.state import FederationState
+from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats.admin_messages import (
     FederationReport,
@@ -27,7 +24,9 @@ from fedrouter.formats.admin_messages import (
     SettingsChange,
     TableRecord,
 )
-from fedrouter.formats.signatures import derive_public_key
+from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.messages import Blocks
+from fedrouter.formats.signatures import count_rotations, derive_public_key
 
 
 @dataclass(frozen=True)
@@ -38,6 +37,9 @@ class Snapshot:
     callers: dict[str, Caller]
     progress: RoundProgress | None
     latest_table: TableRecord | None
+    change_log: ChangeLog
+    change_counts: dict[str, int]  # The length of each prefix of the change log, by its digest.
+    blocks: dict[tuple[str, str], Blocks]
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -46,6 +48,7 @@ def create_federation(transaction: Transaction, state: FederationState, admin_to
     migrations.upgrade_schema(transaction.connection)
     if transaction.execute(select(federation.c.public_key)).first() is None:
         public_key = derive_public_key(transaction.private_key)
+        state = msgspec.structs.replace(state, created_ms=transaction.now_ms)
         transaction.execute(insert(federation).values(public_key=public_key, state=encode_json(state)))
         set_admin_token(transaction, admin_token_digest)
     open_federation(transaction)
@@ -62,15 +65,57 @@ def open_federation(transaction: Transaction) -> None:
         raise InvalidInputError(f"the database belongs to another federation, with public_key={stored_key}")
 
 
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> None:
+    open_federation(transaction)
+    transaction.update_state(started_ms=transaction.now_ms)
+    if is_only_coordinator:
+        transaction.update_state(is_upgrade_pending=False)
+
+
+@procedure("exclusive")
+def finish_upgrade(transaction: Transaction, request: Request) -> FederationReport:
+    """Confirm that no coordinator of release 0.2 runs any more, so that firms may upload the current summary format."""
+    transaction.update_state(is_upgrade_pending=False)
+    return get_status(transaction, request)
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def check_key_rotation(transaction: Transaction) -> None:
+    """Only the latest key may name a successor, because nodes follow one key chain."""
+    open_federation(transaction)
+    transaction.state.check_upgrade_finished()
+    transaction.check_signing_key()
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def activate_signing_key(transaction: Transaction) -> int | None:
+    """Supersede all keys before the transaction's. Return the version of the table that tells the nodes."""
+    transaction.allocate_identifier()
+    return None if transaction.state.restore_alarm else republish_latest_table(transaction, "rotate-key")
+
+
 @procedure("read")
 def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapshot:
-    """Read the members only if they changed since `previous`."""
+    """Read the members, the change log and the blocks only if they changed since `previous`."""
+    transaction.check_signing_key()
     state = transaction.state
     if previous is not None and previous.state.member_revision == state.member_revision:
         callers = previous.callers
     else:
         callers = list_callers(transaction)
-    return Snapshot(state, callers, get_progress(transaction), find_table_record(transaction))
+    if previous is not None and previous.state.change_revision == state.change_revision:
+        log, change_counts = previous.change_log, previous.change_counts
+    else:
+        log = read_change_log(transaction)
+        change_counts = {digest: count for count, digest in enumerate(log.compute_prefix_digests())}
+    if previous is not None and previous.state.block_revision == state.block_revision:
+        blocks = previous.blocks
+    else:
+        blocks = read_blocks(transaction)
+    return Snapshot(
+        state, callers, get_progress(transaction), find_table_record(transaction), log, change_counts, blocks
+    )
 
 
 @procedure("read")
@@ -82,6 +127,7 @@ def get_status(transaction: Transaction, request: Request) -> FederationReport:
         firm_count=count_active_firms(transaction),
         latest_round=next(iter(list_rounds(transaction, Page(1))), None),
         latest_table=find_table_record(transaction),
+        key_rotation_count=count_rotations(state.key_chain),
     )
 
 

@@ -1,16 +1,16 @@
 """Firms, node credentials and the admin credential. The store holds only the SHA-256 of each token."""
 
-import secrets
 from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 from sqlalchemy import ColumnElement, delete, func, insert, select, update
 
 from fedrouter.coordinator.rounds.rules import is_unfinished
-from fedrouter.coordinator.store.rounds import find_round
-from fedrouter.coordinator.store.schema import members, nodes, participants, upload_contents
-from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
+from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.schema import former_tokens, members, nodes, participants, upload_contents
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, generate_revision, procedure
 from fedrouter.errors import ConflictError, InputTooLargeError, InvalidInputError, NotFoundError
 from fedrouter.formats.admin_messages import (
     MAX_MEMBER_COUNT,
@@ -18,21 +18,35 @@ from fedrouter.formats.admin_messages import (
     Member,
     MemberName,
     NewMembers,
+    NewToken,
     Request,
     WeightChange,
 )
+from fedrouter.formats.changes import Change
 from fedrouter.formats.credentials import Role
 
 ADMIN_NAME = "admin"
+TOKEN_KEY_PREFIX = "token "
 
 
 @dataclass(frozen=True)
 class Caller:
-    """The holder of an active token."""
+    """The holder of a valid token. A replaced one has the role `node`, and is valid until `expires_ms`."""
 
     role: Role
     name: str
     token_digest: str
+    expires_ms: int | None = None
+
+    def has_expired(self, now_ms: int) -> bool:
+        return self.expires_ms is not None and self.expires_ms <= now_ms
+
+
+class _Revocation(msgspec.Struct, frozen=True):
+    """A token's value in the change log."""
+
+    expires_ms: int = 0
+    is_removed: bool = False
 
 
 def match_member(role: Role, name: str) -> ColumnElement[bool]:
@@ -40,14 +54,17 @@ def match_member(role: Role, name: str) -> ColumnElement[bool]:
 
 
 def list_callers(transaction: Transaction) -> dict[str, Caller]:
-    """Return the active members by token digest."""
+    """Return the holders of the valid tokens by token digest."""
+    replaced = transaction.execute(select(former_tokens).where(former_tokens.c.expires_ms > transaction.now_ms))
+    callers = {row.token_digest: Caller("node", row.name, row.token_digest, row.expires_ms) for row in replaced}
     query = select(members.c.role, members.c.name, members.c.token_digest).where(members.c.state == "active")
-    return {row.token_digest: Caller(*row) for row in transaction.execute(query)}
+    return callers | {row.token_digest: Caller(*row) for row in transaction.execute(query)}
 
 
 @procedure("exclusive")
 def set_admin_token(transaction: Transaction, token_digest: str) -> None:
     """Replace the admin credential."""
+    _revoke_tokens(transaction, "admin", ADMIN_NAME, _Revocation())
     transaction.execute(delete(members).where(members.c.role == "admin"))
     transaction.execute(insert(members).values(_create_row("admin", ADMIN_NAME, token_digest, 0)))
     _invalidate_callers(transaction)
@@ -60,24 +77,26 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
     (role, name), count = Counter((entry.role, entry.name) for entry in request.members).most_common(1)[0]
     if count > 1:
         raise InvalidInputError(f"{role}={name!r} appears {count} times in the request")
-    used_digests = {row.token_digest for row in stored.values()}
+    used_digests = _list_used_digests(transaction)
     new_rows, existing_count = [], 0
     for entry in request.members:
         subject, weight = f"{entry.role}={entry.name!r}", entry.sample_weight or 0
         if (entry.role == "firm") != (weight > 0):
             raise InvalidInputError(f"{subject} has sample_weight={weight}; a firm needs one and a node has none")
+        if entry.firm is not None and (entry.role == "firm" or ("firm", entry.firm) not in stored):
+            raise InvalidInputError(f"{subject} has firm={entry.firm!r}; only a node has one, and it must be enrolled")
         row = stored.get((entry.role, entry.name))
         if row is not None and row.state == "active":
             if row.token_digest != entry.token_digest:
-                raise ConflictError(f"{subject} is already enrolled; revoke it first to replace its credential")
+                raise ConflictError(f"{subject} is already enrolled; use `replace-token` for a new credential")
             existing_count += 1
         elif entry.token_digest in used_digests:
             raise ConflictError(f"the token for {subject} is revoked or in use; write to a new credentials file")
         used_digests.add(entry.token_digest)
         if row is None:
-            new_rows.append(_create_row(entry.role, entry.name, entry.token_digest, weight))
-        elif (row.state, row.sample_weight) != ("active", weight):
-            changes = {"state": "active", "token_digest": entry.token_digest, "sample_weight": weight}
+            new_rows.append(_create_row(entry.role, entry.name, entry.token_digest, weight) | {"firm": entry.firm})
+        elif (row.state, row.sample_weight, row.firm) != ("active", weight, firm := entry.firm or row.firm):
+            changes = {"state": "active", "token_digest": entry.token_digest, "sample_weight": weight, "firm": firm}
             transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(changes))
     if len(stored) + len(new_rows) > MAX_MEMBER_COUNT:
         raise InputTooLargeError(f"member_count={len(stored) + len(new_rows)}, expected <= {MAX_MEMBER_COUNT}")
@@ -100,29 +119,112 @@ def set_weight(transaction: Transaction, request: WeightChange) -> Member:
 
 
 @procedure("exclusive")
-def revoke_member(transaction: Transaction, request: MemberName) -> Member:
-    """Invalidate a member's token. A revoked firm's acknowledged uploads still count."""
+def replace_token(transaction: Transaction, request: NewToken) -> Member:
+    """Give a member a new token. The old one can still read tables for a grace period, so its nodes stay current."""
+    digest = transaction.execute(
+        select(members.c.token_digest).where(match_member(request.role, request.name), members.c.state == "active")
+    ).scalar()
+    if digest != request.token_digest:
+        if request.token_digest in _list_used_digests(transaction):
+            raise ConflictError("the new token is revoked or in use; write to a new credentials file")
+        if digest is not None:
+            revocation = _Revocation(transaction.now_ms + round(1000 * request.grace_seconds))
+            _store_revocation(transaction, digest, request.role, request.name, revocation)
+            transaction.log_changes({TOKEN_KEY_PREFIX + digest: revocation})
     _invalidate_callers(transaction)
-    return _update_member(transaction, request.role, request.name, state="revoked")
+    return _update_member(transaction, request.role, request.name, state="active", token_digest=request.token_digest)
+
+
+@procedure("exclusive")
+def revoke_member(transaction: Transaction, request: MemberName) -> Member:
+    """Invalidate all tokens of a member. A revoked firm's acknowledged uploads still count."""
+    member = _update_member(transaction, request.role, request.name, state="revoked")
+    _revoke_tokens(transaction, request.role, request.name, _Revocation())
+    return member
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def remove_member(transaction: Transaction, request: MemberName) -> Member:
-    """Invalidate a member's token and delete its uploads. Manifests and tables stay."""
+    """Invalidate a member's tokens and those of its nodes, and delete its uploads. Manifests and tables stay."""
     member = _update_member(transaction, request.role, request.name, state="removed")
     if request.role == "firm":
-        latest = find_round(transaction)
-        if latest is not None and is_unfinished(latest.state) and member.latest_round_id == latest.round_id:
+        if _has_unfinished_upload(transaction, request.name):
             raise ConflictError(
-                f"firm={request.name!r} has an acknowledged upload in the unfinished round_id={latest.round_id}; "
+                f"firm={request.name!r} has an acknowledged upload in the unfinished "
+                f"round_id={member.latest_round_id}; "
                 "run `round close` to count it or `round cancel` to discard it, then remove the firm"
             )
-        if latest is not None and member.latest_round_id is not None:
+        if (latest := find_round(transaction)) is not None and member.latest_round_id is not None:
             transaction.update_state(removal_round_id=latest.round_id)
         transaction.execute(delete(upload_contents).where(upload_contents.c.firm_id == request.name))
+        for node in _select_members(transaction, (members.c.firm == request.name) & (members.c.state != "removed")):
+            remove_member(transaction, MemberName("node", node.name))
     transaction.execute(delete(nodes).where(nodes.c.member_name == request.name))
-    _invalidate_callers(transaction)
+    _revoke_tokens(transaction, request.role, request.name, _Revocation(is_removed=True))
     return member
+
+
+def adopt_revocation(transaction: Transaction, change: Change) -> None:
+    """Repeat a lost revocation, replacement or removal. No change makes a token valid."""
+    digest, revocation = change.key.removeprefix(TOKEN_KEY_PREFIX), msgspec.json.decode(change.value, type=_Revocation)
+    role, name = find_token_holder(transaction, digest) or (None, None)
+    _store_revocation(transaction, digest, role, name, revocation)
+    is_current = (members.c.token_digest == digest) & (members.c.state == "active")
+    transaction.execute(update(members).where(is_current).values(state="revoked"))
+    _invalidate_callers(transaction)
+    if (
+        revocation.is_removed
+        and role is not None
+        and name is not None
+        and _select_members(transaction, match_member(role, name))[0].state != "removed"
+    ):
+        if role == "firm" and _has_unfinished_upload(transaction, name):
+            refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
+        remove_member(transaction, MemberName(role, name))
+
+
+def find_token_holder(transaction: Transaction, token_digest: str) -> tuple[Any, str] | None:
+    """Return the role and the name of the member that has or had the token."""
+    for table in (members, former_tokens):
+        query = select(table.c.role, table.c.name).where(
+            table.c.token_digest == token_digest, table.c.name.is_not(None)
+        )
+        if (row := transaction.execute(query).first()) is not None:
+            return row.role, row.name
+    return None
+
+
+def _has_unfinished_upload(transaction: Transaction, name: str) -> bool:
+    latest, (firm,) = find_round(transaction), _select_members(transaction, match_member("firm", name))
+    return latest is not None and is_unfinished(latest.state) and firm.latest_round_id == latest.round_id
+
+
+def _list_used_digests(transaction: Transaction) -> set[str]:
+    return set(
+        transaction.execute(select(members.c.token_digest).union(select(former_tokens.c.token_digest))).scalars()
+    )
+
+
+def _revoke_tokens(transaction: Transaction, role: Role, name: str, revocation: _Revocation) -> None:
+    """Revoke the member's former tokens too, because a restored store may know it by any of them."""
+    former = select(former_tokens.c.token_digest).filter_by(role=role, name=name)
+    digests = (
+        transaction.execute(select(members.c.token_digest).where(match_member(role, name)).union(former))
+        .scalars()
+        .all()
+    )
+    for digest in digests:
+        _store_revocation(transaction, digest, role, name, revocation)
+    transaction.log_changes({TOKEN_KEY_PREFIX + digest: revocation for digest in digests})
+    _invalidate_callers(transaction)
+
+
+def _store_revocation(
+    transaction: Transaction, digest: str, role: Role | None, name: str | None, revocation: _Revocation
+) -> None:
+    transaction.execute(delete(former_tokens).where(former_tokens.c.token_digest == digest))
+    expires_ms = 0 if name is None else revocation.expires_ms
+    transaction.execute(insert(former_tokens).values(token_digest=digest, role=role, name=name, expires_ms=expires_ms))
 
 
 def _create_row(role: Role, name: str, token_digest: str, sample_weight: int) -> dict[str, Any]:
@@ -131,7 +233,7 @@ def _create_row(role: Role, name: str, token_digest: str, sample_weight: int) ->
 
 
 def _invalidate_callers(transaction: Transaction) -> None:
-    transaction.update_state(member_revision=secrets.token_hex(8))
+    transaction.update_state(member_revision=generate_revision())
 
 
 def _update_member(transaction: Transaction, role: Role, name: str, **changes: Any) -> Member:

@@ -1,38 +1,75 @@
-"""The routing nodes that polled recently, and the version that each serves."""
+"""The routing nodes that polled recently, the version that each serves, and the copies of their blocks."""
 
-from collections.abc import Mapping
-from typing import Literal
+from collections.abc import Collection
+from typing import NamedTuple
 
-from sqlalchemy import delete, select, text
+import msgspec
+from sqlalchemy import delete, func, insert, select, text
 
-from fedrouter.coordinator.store.schema import nodes, routing_tables
+from fedrouter.coordinator.store.members import list_callers
+from fedrouter.coordinator.store.schema import members, node_blocks, nodes, routing_tables
 from fedrouter.coordinator.store.tables import find_table_record
-from fedrouter.coordinator.store.transactions import Transaction, procedure
-from fedrouter.formats.admin_messages import NodeRecord, Request
+from fedrouter.coordinator.store.transactions import Transaction, encode_json, generate_revision, procedure
+from fedrouter.errors import InputTooLargeError
+from fedrouter.formats.admin_messages import NodeRecord, NodeStatus, Request
+from fedrouter.formats.messages import MAX_BLOCK_COUNT, Blocks, merge_blocks
 
 NODE_RETENTION_MS = 7 * 86_400_000
 SILENCE_MS = 180_000
-
-# (member name, node name) -> (served version, poll time in milliseconds).
-NodePolls = Mapping[tuple[str, str], tuple[int | None, int]]
+# Per credential. Every coordinator holds all blocks in memory.
+MAX_BLOCKING_NODE_COUNT = 10_000
 
 # SQLite and PostgreSQL share this syntax, for which SQLAlchemy has only dialect-specific constructs.
 _UPSERT_NODE = text(
-    "INSERT INTO nodes (member_name, node_name, table_version, last_poll_ms) VALUES (:member, :node, :version, :time) "
-    "ON CONFLICT (member_name, node_name) DO UPDATE "
-    "SET table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms "
-    "WHERE nodes.last_poll_ms <= excluded.last_poll_ms"
+    "INSERT INTO node_polls (member_name, node_name, node_id, token_digest, table_version, last_poll_ms) "
+    "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms) "
+    "ON CONFLICT (member_name, node_name, node_id) DO UPDATE SET token_digest = excluded.token_digest, "
+    "table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms "
+    "WHERE node_polls.last_poll_ms <= excluded.last_poll_ms"
 )
 
 
+class NodePoll(NamedTuple):
+    member_name: str
+    node_name: str
+    node_id: str
+    token_digest: str
+    table_version: int | None
+    last_poll_ms: int
+
+
 @procedure("shared")
-def record_polls(transaction: Transaction, polls: NodePolls) -> None:
+def record_polls(transaction: Transaction, polls: Collection[NodePoll]) -> None:
+    """`polls` has at most one entry per node."""
     # Sorted keys make concurrent coordinators lock rows in the same order.
-    rows = [
-        {"member": member_name, "node": node_name, "version": version, "time": time_ms}
-        for (member_name, node_name), (version, time_ms) in sorted(polls.items())
-    ]
-    transaction.execute(_UPSERT_NODE, rows)
+    transaction.execute(_UPSERT_NODE, [poll._asdict() for poll in sorted(polls)])
+
+
+def read_blocks(transaction: Transaction) -> dict[tuple[str, str], Blocks]:
+    """Return the blocks by member name and node ID."""
+    rows = transaction.execute(select(node_blocks))
+    return {(row.member_name, row.node_id): msgspec.json.decode(row.blocks, type=Blocks) for row in rows}
+
+
+@procedure("exclusive")
+def store_blocks(transaction: Transaction, member_name: str, node_id: str, blocks: Blocks) -> Blocks:
+    """Merge a node's blocks into the stored copy, and return the result."""
+    is_member = node_blocks.c.member_name == member_name
+    is_node = is_member & (node_blocks.c.node_id == node_id)
+    stored = transaction.execute(select(node_blocks.c.blocks).where(is_node)).scalar() or "{}"
+    blocks = merge_blocks(msgspec.json.decode(stored, type=Blocks), blocks)
+    transaction.execute(delete(node_blocks).where(is_node))
+    node_count = 1 + transaction.execute(select(func.count()).where(is_member)).scalar_one()
+    if len(blocks) > MAX_BLOCK_COUNT or node_count > MAX_BLOCKING_NODE_COUNT:
+        raise InputTooLargeError(
+            f"blocks of model_count={len(blocks)} on node_count={node_count}, "
+            f"expected <= {MAX_BLOCK_COUNT} and <= {MAX_BLOCKING_NODE_COUNT}"
+        )
+    transaction.execute(
+        insert(node_blocks).values(member_name=member_name, node_id=node_id, blocks=encode_json(blocks))
+    )
+    transaction.update_state(block_revision=generate_revision())
+    return blocks
 
 
 @procedure("shared")
@@ -48,23 +85,33 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
     query = select(nodes, routing_tables.c.published_ms).outerjoin(
         routing_tables, routing_tables.c.version == nodes.c.table_version
     )
-    records = [
-        NodeRecord(
-            member_name=row.member_name,
-            node_name=row.node_name,
-            table_version=row.table_version,
-            state=_classify_node(now_ms - row.last_poll_ms, row.table_version, latest_version),
-            table_age_seconds=None if row.published_ms is None else (now_ms - row.published_ms) / 1000,
-            poll_age_seconds=(now_ms - row.last_poll_ms) / 1000,
-        )
-        for row in transaction.execute(query)
-    ]
-    return sorted(records, key=lambda record: (record.member_name, record.node_name))
+    rows, callers = transaction.execute(query).all(), list_callers(transaction)
+    holders = transaction.execute(select(members.c.role, members.c.name, members.c.firm))
+    firms = {row.name: row.firm or row.name for row in holders if row.role == "firm" or row.firm}
+    # A node that was upgraded from release 0.2 leaves a row without an ID.
+    upgraded_nodes = {(row.member_name, row.node_name) for row in rows if row.node_id}
+    records = []
+    for row in rows:
+        caller, poll_age_ms = callers.get(row.token_digest), now_ms - row.last_poll_ms
+        if row.node_id or poll_age_ms <= SILENCE_MS or (row.member_name, row.node_name) not in upgraded_nodes:
+            record = NodeRecord(
+                member_name=row.member_name,
+                node_name=row.node_name,
+                table_version=row.table_version,
+                state="refused" if caller is None else _classify_node(poll_age_ms, row.table_version, latest_version),
+                table_age_seconds=None if row.published_ms is None else (now_ms - row.published_ms) / 1000,
+                poll_age_seconds=poll_age_ms / 1000,
+                firm=firms.get(row.member_name),
+                node_id=row.node_id,
+                token_expires_ms=None if caller is None else caller.expires_ms,
+            )
+            records.append(record)
+    return sorted(records, key=lambda record: (record.member_name, record.node_name, record.node_id))
 
 
-def _classify_node(
-    poll_age_ms: int, version: int | None, latest_version: int | None
-) -> Literal["current", "lagging", "silent"]:
+def _classify_node(poll_age_ms: int, version: int | None, latest_version: int | None) -> NodeStatus:
     if poll_age_ms > SILENCE_MS:
         return "silent"
-    return "current" if version == latest_version else "lagging"
+    if version != latest_version:
+        return "lagging"
+    return "waiting" if version is None else "current"

@@ -1,26 +1,38 @@
-"""Detecting a restored store from the proofs that members hold, and recovering from it."""
+"""Detecting a restored store from what members hold, adopting that, and recovering."""
 
 import logging
+from collections.abc import Sequence
 
 from sqlalchemy import select, update
 
+from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX, adopt_revocation, find_token_holder
+from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import members, participants, routing_tables
-from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
+from fedrouter.coordinator.store.schema import changes, members, participants, routing_tables
+from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.coordinator.store.tables import (
+    find_table_record,
+    insert_table,
+    publish_table,
+    read_table_data,
+    republish_latest_table,
+)
 from fedrouter.coordinator.store.transactions import (
     LONG_TIMEOUT_SECONDS,
-    RestoreDetectedError,
+    MAX_CLOCK_SKEW_MS,
     Store,
     Transaction,
     procedure,
 )
+from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import Recovery, Request
-from fedrouter.formats.federation import MAX_IDENTIFIER_STEP
+from fedrouter.formats.changes import Change, ChangeLog
 from fedrouter.formats.proofs import Receipt, TableProof
+from fedrouter.formats.signatures import get_key_chain, get_signer_chain
+from fedrouter.formats.table import TableData
 
 Proof = Receipt | TableProof
-# While identifiers are ahead of the clock, a recovery skips the range of this many that may have been lost.
-_MAX_LOST_IDENTIFIER_COUNT = 1000
+_MAX_LISTED_NODE_COUNT = 20
 
 logger = logging.getLogger(__name__)
 
@@ -44,9 +56,10 @@ def check_proof(store: Store, proof: Proof) -> None:
 
 
 def check_stored_digest(transaction: Transaction, proof: Proof, stored_digest: str | None) -> None:
-    """Raise LostProofError unless `proof` matches the store or predates the last recovery."""
+    """Raise LostProofError unless `proof` matches the store, predates the last recovery or has a superseded key."""
     digest = proof.upload_digest if isinstance(proof, Receipt) else proof.digest
-    if digest != stored_digest and _get_identifier(proof) > transaction.state.recovered_identifier:
+    is_new = _get_identifier(proof) > transaction.state.recovered_identifier
+    if digest != stored_digest and is_new and _has_trusted_signer(transaction, proof):
         raise LostProofError(proof)
 
 
@@ -70,31 +83,161 @@ def _set_alarm(transaction: Transaction, proof: Proof) -> str | None:
     try:
         _look_up_proof(transaction, proof)
     except LostProofError as error:
-        alarm, floor = transaction.state.restore_alarm, max(transaction.state.identifier_floor, _get_identifier(proof))
-        transaction.update_state(restore_alarm=alarm or error.evidence, identifier_floor=floor)
-        return error.evidence if alarm is None else None
+        is_new = transaction.state.restore_alarm is None
+        _record_loss(transaction, _get_identifier(proof), error.evidence)
+        return error.evidence if is_new else None
     return None
+
+
+def read_change_log(transaction: Transaction) -> ChangeLog:
+    rows = transaction.execute(select(*(changes.c[name] for name in Change.__struct_fields__)))
+    return ChangeLog(tuple(sorted(Change(*row) for row in rows)))
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change]) -> int:
+    """Repeat those of the verified `offered_changes` that the store has lost. Return their number."""
+    log = {(change.version, change.key): change for change in read_change_log(transaction).changes}
+    offered = {(change.version, change.key): change for change in offered_changes}
+    lost = {
+        key: change for key, change in offered.items() if key not in log and _has_trusted_signer(transaction, change)
+    }
+    if not lost:
+        return 0
+    version, old_models = max(lost)[0], transaction.state.models
+    _record_loss(transaction, version, f"it does not know change version={version}")
+    transaction.insert_changes(lost.values(), adopted_ms=transaction.now_ms)
+    for change in {change.key: change for change in sorted((log | lost).values())}.values():
+        if (change.version, change.key) not in lost:
+            continue
+        if change.key.startswith(TOKEN_KEY_PREFIX):
+            adopt_revocation(transaction, change)
+        else:
+            transaction.write_state(transaction.state.apply_change(change))
+            if change.key.startswith("setting ") and transaction.state.restore_alarm is None:
+                refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
+    if transaction.state.restore_alarm is None and transaction.state.models != old_models:
+        republish_latest_table(transaction, "recover")
+    return len(lost)
+
+
+@procedure("read")
+def can_adopt_table(transaction: Transaction, proof: TableProof) -> bool:
+    return find_table_record(transaction, proof.version) is None and _has_trusted_signer(transaction, proof)
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, content: bytes) -> None:
+    """Store a verified table that the store has lost. It counts for the latest round that the store knows."""
+    if can_adopt_table(transaction, proof):
+        _record_loss(transaction, proof.version, LostProofError(proof).evidence)
+        latest_round = find_round(transaction)
+        insert_table(transaction, data, content, 0 if latest_round is None else latest_round.round_id, "adopted")
+        if transaction.state.restore_alarm is None and _find_latest_estimates(transaction) == proof.version:
+            _republish_latest_estimates(transaction)
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def renew_table(transaction: Transaction, version: int) -> None:
+    """If `version` is still the latest table, republish it above every version that a restore may have lost."""
+    latest = find_table_record(transaction)
+    if latest is not None and latest.version == version:
+        republish_latest_table(transaction, "start")
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def recover_store(transaction: Transaction, request: Request) -> Recovery:
     """Resume after a restore: refuse any unfinished round, and republish above every version that may be lost."""
-    alarm = transaction.state.restore_alarm
-    latest_round, latest_table = find_round(transaction), find_table_record(transaction)
-    highest_identifier = max(
-        transaction.state.identifier_floor,
-        0 if latest_round is None else latest_round.round_id,
-        0 if latest_table is None else latest_table.version,
+    alarm, adopted, unverified = (
+        transaction.state.restore_alarm,
+        _list_adopted(transaction),
+        _list_unverified(transaction),
     )
-    is_ahead_of_clock = highest_identifier > transaction.now_ms
-    lost_range = _MAX_LOST_IDENTIFIER_COUNT * MAX_IDENTIFIER_STEP
-    floor = highest_identifier + lost_range if is_ahead_of_clock else transaction.now_ms
-    transaction.update_state(restore_alarm=None, identifier_floor=floor, recovered_identifier=floor)
+    latest_round, latest_table = find_round(transaction), find_table_record(transaction)
+    if latest_table is not None:
+        own_chain, chain = (
+            get_key_chain(transaction.private_key),
+            read_table_data(transaction, latest_table.version).header.key_chain,
+        )
+        if chain != own_chain and chain.startswith(own_chain):
+            raise ConflictError(
+                "the signing key was rotated after the restored copy; put the later signing.key in place"
+            )
+    identifier = transaction.allocate_identifier(
+        max(0 if latest_round is None else latest_round.round_id, 0 if latest_table is None else latest_table.version)
+    )
+    # The lost identifiers may come from a coordinator whose clock was ahead of this one's.
+    identifier = transaction.allocate_identifier(identifier + MAX_CLOCK_SKEW_MS)
+    transaction.update_state(restore_alarm=None, recovered_identifier=identifier, recovered_ms=transaction.now_ms)
     # Each firm may once advance from a ledger that is ahead of the restored sequence number.
     transaction.execute(update(members).values(is_ledger_restored=True))
     round_id = refuse_unfinished_round(transaction, "the store was restored, so acknowledged uploads may be missing")
-    # A node that starts with an empty disk must not receive a version below one that it served before.
-    return Recovery(alarm, round_id, republish_latest_table(transaction, "recover"))
+    return Recovery(alarm, round_id, _republish_latest_estimates(transaction), adopted, unverified)
+
+
+def _record_loss(transaction: Transaction, identifier: int, evidence: str) -> None:
+    state = transaction.state
+    if identifier > state.recovered_identifier:
+        transaction.update_state(restore_alarm=state.restore_alarm or evidence)
+    if identifier > state.identifier_floor:
+        transaction.update_state(identifier_floor=identifier, identifier_floor_ms=transaction.now_ms)
+
+
+def _has_trusted_signer(transaction: Transaction, statement: Proof | Change) -> bool:
+    """A superseded key may have leaked, so what it signed proves no loss."""
+    return get_signer_chain(statement.signature).startswith(transaction.state.key_chain)
+
+
+def _find_latest_estimates(transaction: Transaction) -> int | None:
+    """Return the latest version that is not derived from its parent, which may have been out of date."""
+    cause, version = routing_tables.c.cause, routing_tables.c.version
+    query = select(version).where(cause.in_(["round", "adopted"]) | cause.startswith("republish "))
+    return transaction.execute(query.order_by(version.desc()).limit(1)).scalar()
+
+
+def _republish_latest_estimates(transaction: Transaction) -> int | None:
+    source = find_table_record(transaction, _find_latest_estimates(transaction))
+    if source is None:
+        return None
+    return publish_table(transaction, read_table_data(transaction, source.version), source.round_id, "recover").version
+
+
+def _list_adopted(transaction: Transaction) -> tuple[str, ...]:
+    recovered_ms, lines = transaction.state.recovered_ms, []
+    query = select(changes).where(changes.c.adopted_ms > recovered_ms).order_by(changes.c.version, changes.c.key)
+    for row in transaction.execute(query).all():
+        holder = find_token_holder(transaction, row.key.removeprefix(TOKEN_KEY_PREFIX))
+        lines.append(f"{row.key if holder is None else f'token of {holder[0]} {holder[1]}'}: {row.value}")
+    is_adopted = (routing_tables.c.cause == "adopted") & (routing_tables.c.published_ms > recovered_ms)
+    versions = transaction.execute(select(routing_tables.c.version).where(is_adopted)).scalars()
+    return (*lines, *(f"table {version}" for version in sorted(versions)))
+
+
+def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
+    records, uptime_seconds = (
+        list_nodes(transaction, Request()),
+        (transaction.now_ms - transaction.state.started_ms) / 1000,
+    )
+    names = [
+        f"{node.member_name}/{node.node_name}"
+        for node in records
+        if node.poll_age_seconds > uptime_seconds or not node.node_id
+    ]
+    lines = [
+        "Members cannot prove enrolments, new tokens, weights or uploads. Repeat `firm add`, `firm import`, `node add` "
+        "and `firm set-weight` with the same credential files."
+    ]
+    if len(names) == len(records):
+        lines.append(
+            "No routing node has confirmed the latest table and the change log. A later table may be lost, and so may "
+            "retirements, prices, settings and revocations that were not made from this user account."
+        )
+    if names:
+        lines.append(
+            f"{len(names)} of {len(records)} nodes have not reported since the start, or run release 0.2: "
+            f"{', '.join(names[:_MAX_LISTED_NODE_COUNT])}. `node list` shows all."
+        )
+    return tuple(lines)
 
 
 def _get_identifier(proof: Proof) -> int:

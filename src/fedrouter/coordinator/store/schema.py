@@ -2,17 +2,19 @@
 
 from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary, MetaData, Table, Text
 
-REVISION = "0001"
+REVISION = "0002"
 BARRIER_SLOT_COUNT = 256
 
 metadata = MetaData()
 
 # One row. `state` is the JSON of a FederationState, which changes only under the exclusive lock.
+# A coordinator of an earlier release drops the fields that it does not know from it, so `full_state` has a copy.
 federation = Table(
     "federation",
     metadata,
     Column("public_key", Text, primary_key=True),
     Column("state", Text, nullable=False),
+    Column("full_state", Text),
 )
 
 # A removed firm keeps its row, so that enrolling the name again cannot reset its ledger sequence number.
@@ -27,6 +29,35 @@ members = Table(
     Column("ledger_sequence", BigInteger, nullable=False),
     Column("ledger_digest", Text, nullable=False),
     Column("is_ledger_restored", Boolean, nullable=False),
+    Column("firm", Text),
+)
+
+# Revoked and replaced tokens. One can read tables until `expires_ms`. Its member is unknown if a restore lost it.
+former_tokens = Table(
+    "former_tokens",
+    metadata,
+    Column("token_digest", Text, primary_key=True),
+    Column("role", Text),
+    Column("name", Text),
+    Column("expires_ms", BigInteger, nullable=False),
+)
+
+# The change log. `adopted_ms` is set on a change that came back from a member.
+changes = Table(
+    "changes",
+    metadata,
+    Column("version", BigInteger, primary_key=True),
+    Column("key", Text, primary_key=True),
+    Column("value", Text, nullable=False),
+    Column("signature", LargeBinary, nullable=False),
+    Column("adopted_ms", BigInteger),
+)
+
+embedder_files = Table(
+    "embedder_files",
+    metadata,
+    Column("digest", Text, primary_key=True),
+    Column("content", LargeBinary, nullable=False),
 )
 
 rounds = Table(
@@ -82,13 +113,35 @@ routing_tables = Table(
     Column("content", LargeBinary, nullable=False),
 )
 
-nodes = Table(
+# Only coordinators of release 0.2 use it, while an upgrade is in progress.
+Table(
     "nodes",
     metadata,
     Column("member_name", Text, primary_key=True),
     Column("node_name", Text, primary_key=True),
     Column("table_version", BigInteger),
     Column("last_poll_ms", BigInteger, nullable=False),
+)
+
+# A node of release 0.2 has an empty `node_id`.
+nodes = Table(
+    "node_polls",
+    metadata,
+    Column("member_name", Text, primary_key=True),
+    Column("node_name", Text, primary_key=True),
+    Column("node_id", Text, primary_key=True),
+    Column("token_digest", Text, nullable=False),
+    Column("table_version", BigInteger),
+    Column("last_poll_ms", BigInteger, nullable=False),
+)
+
+# The JSON of each node's Blocks, if it has any.
+node_blocks = Table(
+    "node_blocks",
+    metadata,
+    Column("member_name", Text, primary_key=True),
+    Column("node_id", Text, primary_key=True),
+    Column("blocks", Text, nullable=False),
 )
 
 # The reply to each recent admin request, so that a retry has no second effect.

@@ -63,9 +63,14 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     version = transaction.allocate_identifier(0 if parent is None else parent.version)
     parent_digest = "" if parent is None else parent.digest
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
-    content = data.to_bytes(transaction.private_key)
+    data = TableData(msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain), data.arrays)
+    return insert_table(transaction, data, data.to_bytes(transaction.private_key), round_id, cause)
+
+
+def insert_table(transaction: Transaction, data: TableData, content: bytes, round_id: int, cause: str) -> TableRecord:
+    """Store `content`, the signed bytes of `data`."""
     record = TableRecord(
-        version=version,
+        version=data.header.version,
         published_ms=transaction.now_ms,
         cause=cause,
         round_id=round_id,
@@ -153,6 +158,6 @@ def _require_model(transaction: Transaction, name: str) -> ModelSpec:
 
 
 def _publish_pool_change(transaction: Transaction, cause: str) -> PoolChange:
-    # A restored store has lost the latest pool changes. The operator repeats them first, and recovery publishes.
+    # The operator repeats the lost changes that no member could prove, and recovery publishes.
     is_frozen = transaction.state.restore_alarm is not None
     return PoolChange(transaction.state.models, None if is_frozen else republish_latest_table(transaction, cause))

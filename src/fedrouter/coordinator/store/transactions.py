@@ -1,27 +1,22 @@
 """Runs the store's procedures, each in one transaction under the lock that it declares."""
 
-from collections.abc import Callable
-from contextlib import nullcontext
+import secrets
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 import msgspec
-from sqlalchemy import Connection, delete, insert, select, update
+from sqlalchemy import Connection, delete, func, insert, select, update
 
 from fedrouter.coordinator.store import schema
-from fedrouter.coordinator.store.database import Database, LockMode
-from fedrouter.errors import FedRouterError, RetryLaterError, create_remote_error
-from fedrouter.formats.admin_messages import Schedule
-from fedrouter.formats.federation import (
-    DEFAULT_RUBRIC,
-    MIN_CELL_SIZE,
-    MIN_CENTROID_SIZE,
-    EmbeddingSpace,
-    ModelSpec,
-    compute_next_identifier,
-    get_time_ms,
-)
+from fedrouter.coordinator.store.database import Database, LockMode, StoreUnavailableError
+from fedrouter.coordinator.store.state import FederationState
+from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
+from fedrouter.formats.changes import Change
+from fedrouter.formats.federation import compute_next_identifier, get_time_ms
+from fedrouter.formats.signatures import derive_public_key, get_key_chain
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
@@ -33,43 +28,10 @@ REQUEST_RETENTION_MS = 86_400_000
 # Kept whatever their age, because a clock that steps forward makes all requests look old.
 MIN_RETAINED_REQUEST_COUNT = 100
 
-_SELECT_STATE = select(schema.federation.c.state)
+# Between the clocks of two coordinators.
+MAX_CLOCK_SKEW_MS = 1000
 
-
-class RestoreDetectedError(RetryLaterError):
-    """The store is older than something it signed, and stays frozen until `admin recover`."""
-
-    code = "restore_detected"
-
-    def __init__(self, evidence: str) -> None:
-        super().__init__(f"the store was restored ({evidence}); the operator must run `fedrouter admin recover`")
-
-
-class FederationState(msgspec.Struct, frozen=True, kw_only=True):
-    """The settings and flags of a federation.
-
-    `member_revision` is a random value that changes with any credential. `identifier_floor` is the highest round
-    ID or version known to have been issued by a lost store. Unknown proofs up to `recovered_identifier` predate
-    the last recovery and raise no alarm. Tables of rounds up to `removal_round_id` may hold a removed firm's evidence.
-    """
-
-    embedding_space: EmbeddingSpace
-    models: tuple[ModelSpec, ...]
-    retired_models: tuple[ModelSpec, ...] = ()
-    min_centroid_size: int = MIN_CENTROID_SIZE
-    min_cell_size: int = MIN_CELL_SIZE
-    retained_round_count: int = 3
-    schedule: Schedule | None = None
-    member_revision: str = ""
-    restore_alarm: str | None = None
-    identifier_floor: int = 0
-    recovered_identifier: int = 0
-    removal_round_id: int = 0
-    rubric: str = DEFAULT_RUBRIC
-
-    def check_alarm(self) -> None:
-        if self.restore_alarm is not None:
-            raise RestoreDetectedError(self.restore_alarm)
+_SELECT_STATE = select(schema.federation.c.full_state, schema.federation.c.state)
 
 
 class Transaction:
@@ -83,16 +45,52 @@ class Transaction:
 
     @cached_property
     def state(self) -> FederationState:
-        return msgspec.json.decode(self.execute(_SELECT_STATE).scalar_one(), type=FederationState)
+        full_state, state = self.execute(_SELECT_STATE).one()
+        if full_state not in (None, state):
+            state = encode_json(msgspec.json.decode(full_state) | msgspec.json.decode(state))
+        return msgspec.json.decode(state, type=FederationState)
 
-    def update_state(self, **changes: Any) -> None:
-        """Requires the exclusive lock."""
-        self.state = msgspec.structs.replace(self.state, **changes)
-        self.execute(update(schema.federation).values(state=encode_json(self.state)))
+    def check_signing_key(self) -> None:
+        if not get_key_chain(self.private_key).startswith(self.state.key_chain):
+            raise StoreUnavailableError("the signing key was rotated; copy the new signing.key to this coordinator")
 
-    def allocate_identifier(self, previous: int) -> int:
-        """Return the round ID or table version that follows `previous`."""
-        return compute_next_identifier(max(previous, self.state.identifier_floor), self.now_ms)
+    def update_state(self, **fields: Any) -> None:
+        """Set `fields`, and log what a restore must not undo. This and the methods below require the exclusive lock."""
+        old_values = self.state.get_logged_values()
+        self.write_state(msgspec.structs.replace(self.state, **fields))
+        values = self.state.get_logged_values()
+        self.log_changes({key: value for key, value in values.items() if value != old_values.get(key)})
+
+    def write_state(self, state: FederationState) -> None:
+        self.state, content = state, encode_json(state)
+        self.execute(update(schema.federation).values(state=content, full_state=content))
+
+    def log_changes(self, values: Mapping[str, object]) -> None:
+        if values:
+            version = self.allocate_identifier()
+            self.insert_changes(Change(version, key, encode_json(values[key])).sign(self.private_key) for key in values)
+
+    def insert_changes(self, changes: Iterable[Change], adopted_ms: int | None = None) -> None:
+        rows = [{**msgspec.structs.asdict(change), "adopted_ms": adopted_ms} for change in changes]
+        self.execute(insert(schema.changes), rows)
+        self.update_state(change_revision=generate_revision())
+
+    def allocate_identifier(self, previous: int = 0) -> int:
+        """Return a new round ID or version, above `previous`, for something that this transaction's key will sign."""
+        self.check_signing_key()
+        state, now_ms = self.state, self.now_ms
+        start_ms = state.identifier_floor_ms or state.created_ms
+        if start_ms > now_ms + MAX_CLOCK_SKEW_MS:
+            # The clock was set back, so the elapsed time counts from the latest stored time that has passed.
+            published_ms = schema.routing_tables.c.published_ms
+            start_ms = (
+                self.execute(select(func.max(published_ms)).where(published_ms <= now_ms)).scalar() or state.created_ms
+            )
+        identifier = max(previous + 1, compute_next_identifier(state.identifier_floor, now_ms, now_ms - start_ms))
+        self.update_state(
+            identifier_floor=identifier, identifier_floor_ms=now_ms, key_chain=get_key_chain(self.private_key)
+        )
+        return identifier
 
 
 @dataclass(frozen=True)
@@ -117,13 +115,30 @@ def encode_json(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
+def generate_revision() -> str:
+    """Return a random value, because a counter could repeat after a restore."""
+    return secrets.token_hex(8)
+
+
 class Store:
     """A database and the federation's signing key. All methods are thread-safe."""
 
-    def __init__(self, database: Database, private_key: str, clock: Callable[[], int] = get_time_ms) -> None:
+    def __init__(
+        self, database: Database, load_private_key: Callable[[], str], clock: Callable[[], int] = get_time_ms
+    ) -> None:
         self.database = database
-        self.private_key = private_key
+        self._load_private_key = load_private_key
+        self.private_key = load_private_key()
         self.clock = clock
+
+    def reload_private_key(self) -> None:
+        """Take up a rotated key. A missing or partly copied file, or one of another federation, changes nothing."""
+        with suppress(OSError, InvalidInputError):
+            private_key = self._load_private_key()
+            if private_key != self.private_key and derive_public_key(private_key) == derive_public_key(
+                self.private_key
+            ):
+                self.private_key = private_key
 
     def run(
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs

@@ -5,6 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+import msgspec
 from sqlalchemy import Row, bindparam, delete, insert, select, tuple_, update
 from sqlalchemy.exc import IntegrityError
 
@@ -13,10 +14,10 @@ from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
 from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
+from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record
 from fedrouter.coordinator.store.transactions import (
     LONG_TIMEOUT_SECONDS,
-    FederationState,
     Store,
     Transaction,
     procedure,
@@ -90,30 +91,34 @@ def get_round_models(state: FederationState, row: RoundRow) -> tuple[ModelSpec, 
 
 @procedure("read")
 def get_federation_status(transaction: Transaction, caller: Caller) -> FederationStatus:
-    member = _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
     latest_round, table, state = find_round(transaction), find_table_record(transaction), transaction.state
     open_round = None
     if latest_round is not None and latest_round.state == "open":
         open_round = OpenRound(latest_round.round_id, latest_round.deadline_ms, get_round_models(state, latest_round))
-    upload = None
-    if caller.role == "firm":
-        # A restored store would report an old ledger sequence number, which an old ledger could match.
-        state.check_alarm()
-        upload = transaction.execute(_SELECT_LATEST_UPLOAD, {"firm": caller.name}).first()
-    return FederationStatus(
+    status = FederationStatus(
         embedding_space=state.embedding_space,
         models=state.models,
         min_centroid_size=state.min_centroid_size,
         min_cell_size=state.min_cell_size,
         open_round=open_round,
         table_version=None if table is None else table.version,
+        summary_format_version=1 if state.is_upgrade_pending else 2,
+        embedder=state.embedder,
+        rubric=state.rubric,
+    )
+    if caller.role != "firm":
+        return status
+    member = _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
+    # A restored store would report an old ledger sequence number, which an old ledger could match.
+    state.check_alarm()
+    upload = transaction.execute(_SELECT_LATEST_UPLOAD, {"firm": caller.name}).first()
+    return msgspec.structs.replace(
+        status,
         ledger_sequence=member.ledger_sequence,
         ledger_digest=member.ledger_digest,
         # Earlier releases also set the column at enrolment.
         is_ledger_restored=member.is_ledger_restored and state.recovered_identifier > 0,
         latest_receipt=None if upload is None else _create_receipt(upload).sign(transaction.private_key),
-        summary_format_version=2,
-        rubric=state.rubric,
     )
 
 

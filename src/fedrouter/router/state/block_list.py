@@ -1,73 +1,116 @@
 """The models that the firm has blocked on one node, in a file that every process of the node watches.
 
-The follower keeps a copy beside the second floor and the later file counts, so a restore does not lift a block. It
-also records the copy's path in the data directory, because a change on a stopped node must start from the later file.
+The follower keeps one copy beside the second floor and one at the coordinator. For each model, the latest change in any
+copy counts, so a restore lifts no block, and a change may start from an outdated copy.
 """
 
-import os
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
+from io import FileIO
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError, RetryLaterError, convert_os_errors
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import lock_directory, write_file_atomically
+from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block, Blocks, merge_blocks
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.locks import try_lock_file
+from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
 from fedrouter.router.state.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
-_COPY_PATH_FILE_NAME = "blocked-models.path"
 _CHECK_INTERVAL_SECONDS = 0.1
+_BACKUP_TIMEOUT_SECONDS = 2.0
 
 
-class _BlockFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    format_version: Literal[1]
+class _BlockFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format_version", tag=2):
+    """`is_backed_up` means that the coordinator has confirmed these blocks."""
+
+    blocks: Blocks
+    is_backed_up: bool = False
+
+
+class _BlockFileVersion1(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format_version", tag=1):
     models: frozenset[str]
     change_time_ms: int = 0
 
 
+_DECODER: msgspec.json.Decoder[_BlockFile | _BlockFileVersion1] = msgspec.json.Decoder(_BlockFile | _BlockFileVersion1)
+
+
 class BlockList:
+    """Its methods raise RetryLaterError while a file is unreadable."""
+
     def __init__(self, settings: NodeSettings) -> None:
         self._paths = settings.data_directory / _FILE_NAME, open_floors(settings)[1].path.with_suffix(".blocked")
         self._models: frozenset[str] = frozenset()
         self._check_time = -_CHECK_INTERVAL_SECONDS
 
     def get_models(self) -> frozenset[str]:
-        """Return the same object until the set changes. Raises RetryLaterError while a file is unreadable."""
+        """Return the same object until the set changes."""
         if (now := time.monotonic()) >= self._check_time:
-            models = _read_latest_file(self._paths).models
+            models = _get_blocked_models(self.read_blocks())
             self._models = self._models if models == self._models else models
             self._check_time = now + _CHECK_INTERVAL_SECONDS
         return self._models
 
-    def update_copies(self) -> None:
-        """Overwrite the earlier file with the later one."""
-        for path in self._paths:
-            if _read_file(path) != _read_latest_file(self._paths):
-                with lock_directory(self._paths[0].parent):
-                    _write_file(path, _read_latest_file(self._paths))
-        if _read_copy_paths(self._paths[0].parent) != [self._paths[1]]:
-            write_file_atomically(self._paths[0].with_name(_COPY_PATH_FILE_NAME), os.fsencode(self._paths[1]))
+    def read_blocks(self) -> Blocks:
+        return merge_blocks(*(_read_file(path).blocks for path in self._paths))
+
+    def update_copies(self, backed_up_blocks: Blocks | None = None) -> bool:
+        """Merge both files and the coordinator's copy, `backed_up_blocks`. Return whether that copy is current."""
+        if backed_up_blocks is None and (file := _read_file(self._paths[0])) == _read_file(self._paths[1]):
+            return file.is_backed_up
+        with lock_directory(self._paths[0].parent):
+            files = list(map(_read_file, self._paths))
+            local_blocks = merge_blocks(*(file.blocks for file in files))
+            blocks = merge_blocks(local_blocks, backed_up_blocks or {})
+            new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
+            for path, file in zip(self._paths, files, strict=True):
+                if file != new_file:
+                    _write_file(path, new_file)
+        if blocks != local_blocks:
+            time.sleep(_CHECK_INTERVAL_SECONDS)
+        return new_file.is_backed_up
 
 
 @convert_os_errors()
 def change_blocked_models(
     data_directory: Path, added_models: Collection[str] = (), removed_models: Collection[str] = ()
 ) -> list[str]:
-    """Return the blocked models. The change is durable, and applies to every request that is sent afterwards."""
+    """Return the blocked models. The change is durable, and applies to every request that is sent afterwards.
+
+    On a running node, this also waits a short time for the coordinator's copy.
+    """
+    path = data_directory / _FILE_NAME
     with lock_directory(data_directory):
-        old_file = _read_latest_file([data_directory / _FILE_NAME, *_read_copy_paths(data_directory)])
-        if unknown_models := sorted(set(removed_models) - old_file.models):
-            raise InvalidInputError(
-                f"models={unknown_models} are not blocked, expected some of {sorted(old_file.models)}"
-            )
-        models = old_file.models.union(added_models).difference(removed_models)
-        _write_file(data_directory / _FILE_NAME, _BlockFile(1, models, max(get_time_ms(), old_file.change_time_ms + 1)))
+        blocks = _read_file(path).blocks
+        if unknown_models := sorted(set(removed_models) - (old_models := _get_blocked_models(blocks))):
+            raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
+        time_ms = max([get_time_ms(), *(block.change_time_ms + 1 for block in blocks.values())])
+        blocks |= {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
+        if len(blocks) > MAX_BLOCK_COUNT:
+            raise InvalidInputError(f"the node would have blocked {len(blocks)} models, expected <= {MAX_BLOCK_COUNT}")
+        _write_file(path, _BlockFile(blocks))
+    deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if _has_follower(data_directory) else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
-    return sorted(models)
+    while time.monotonic() < deadline and not _read_file(path).is_backed_up:
+        time.sleep(_CHECK_INTERVAL_SECONDS / 4)
+    return sorted(_get_blocked_models(blocks))
+
+
+def _has_follower(data_directory: Path) -> bool:
+    try:
+        with FileIO(data_directory / FOLLOWER_LOCK_NAME) as file:
+            return not try_lock_file(file)
+    except OSError:
+        return False
+
+
+def _get_blocked_models(blocks: Blocks) -> frozenset[str]:
+    return frozenset(model for model, block in blocks.items() if block.is_blocked)
 
 
 def _write_file(path: Path, file: _BlockFile) -> None:
@@ -75,24 +118,14 @@ def _write_file(path: Path, file: _BlockFile) -> None:
     write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
 
 
-def _read_copy_paths(data_directory: Path) -> list[Path]:
-    """Return the copy's path, or nothing if no follower has recorded it."""
-    try:
-        return [Path(os.fsdecode((data_directory / _COPY_PATH_FILE_NAME).read_bytes()))]
-    except FileNotFoundError:
-        return []
-
-
-def _read_latest_file(paths: Iterable[Path]) -> _BlockFile:
-    return max(map(_read_file, paths), key=lambda file: file.change_time_ms)
-
-
 def _read_file(path: Path) -> _BlockFile:
     try:
-        with open(path, "rb", buffering=0) as file:
-            return msgspec.json.decode(file.read(), type=_BlockFile)
+        file = _DECODER.decode(path.read_bytes())
     except FileNotFoundError:
-        return _BlockFile(1, frozenset(), change_time_ms=-1)
+        return _BlockFile({}, is_backed_up=True)
     except (OSError, ValueError) as error:
         # Ignoring the file would lift the block.
         raise RetryLaterError(f"{path} cannot be read; repair or delete it: {error}", "invalid_block_list") from error
+    if isinstance(file, _BlockFileVersion1):
+        return _BlockFile(dict.fromkeys(file.models, Block(file.change_time_ms, is_blocked=True)))
+    return file

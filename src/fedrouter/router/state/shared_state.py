@@ -18,6 +18,7 @@ LAST_CONTACT_MS = 1
 SYNC_FAILURE_COUNT = 2
 REFUSED_MS = 3  # When a coordinator last refused the token, or sent something that the node had to refuse.
 _SIZE = 64
+FOLLOWER_LOCK_NAME = "sync.lock"
 
 
 class _WordFile:
@@ -46,7 +47,7 @@ class SharedState:
         floor_path = open_floors(settings)[1].path
         self._files = _WordFile(settings.data_directory / "state"), _WordFile(floor_path.with_suffix(".state"))
         self._first_words, self._second_words = (file.words for file in self._files)
-        self.follower_lock_paths = settings.data_directory / "sync.lock", floor_path.with_suffix(".sync.lock")
+        self.follower_lock_paths = settings.data_directory / FOLLOWER_LOCK_NAME, floor_path.with_suffix(".sync.lock")
 
     def get_word(self, index: int) -> int:
         first, second = self._first_words[index], self._second_words[index]

@@ -1,49 +1,9 @@
-"""Version floors: files that hold the signed proof of the highest table that a node may have served."""
+"""The two version floors of a node."""
 
-import logging
-import os
-from pathlib import Path
-from typing import Literal
-
-import msgspec
-
-from fedrouter.errors import InvalidInputError, SignatureError
-from fedrouter.formats.files import create_private_directory, create_volatile_directory, write_file_atomically
-from fedrouter.formats.proofs import TableProof
-from fedrouter.formats.signatures import compute_digest
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.files import create_private_directory, create_volatile_directory
+from fedrouter.formats.floors import VersionFloor, open_second_floor
 from fedrouter.router.settings import NodeSettings
-
-_logger = logging.getLogger(__name__)
-
-
-class _FloorFile(msgspec.Struct, frozen=True):
-    format_version: Literal[1]
-    table: TableProof
-
-
-class VersionFloor:
-    def __init__(self, path: Path, public_key: str) -> None:
-        self.path = path
-        self._public_key = public_key
-
-    def read_proof(self) -> TableProof | None:
-        """Return None if the floor is missing or damaged. Neither says that nothing was served."""
-        try:
-            proof = msgspec.json.decode(self.path.read_bytes(), type=_FloorFile).table
-            proof.verify(self._public_key)
-        except FileNotFoundError:
-            return None
-        except (OSError, ValueError, SignatureError) as error:
-            _logger.error("version floor is damaged", extra={"path": self.path, "error": str(error)})
-            return None
-        return proof
-
-    def raise_to(self, proof: TableProof) -> None:
-        """Make the floor durable at `proof.version` or above. If it is there already, no disk space is needed."""
-        stored_proof = self.read_proof()
-        if stored_proof is None or stored_proof.version < proof.version:
-            create_private_directory(self.path.parent)
-            write_file_atomically(self.path, msgspec.json.encode(_FloorFile(1, proof)))
 
 
 def open_floors(settings: NodeSettings) -> tuple[VersionFloor, VersionFloor]:
@@ -54,8 +14,5 @@ def open_floors(settings: NodeSettings) -> tuple[VersionFloor, VersionFloor]:
         raise InvalidInputError(
             f"floor_directory={str(floor_directory)!r} is inside the data directory, so a restore would lower it too"
         )
-    node_key = compute_digest(public_key.encode() + os.fsencode(data_directory))[:32]
-    return (
-        VersionFloor(data_directory / "floor.json", public_key),
-        VersionFloor(create_private_directory(floor_directory) / f"floor-{node_key}.json", public_key),
-    )
+    second_floor = open_second_floor(create_private_directory(floor_directory), data_directory, public_key)
+    return VersionFloor(data_directory / "floor.json", public_key), second_floor

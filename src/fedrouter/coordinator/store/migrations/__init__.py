@@ -1,8 +1,9 @@
 """Alembic migrations. They run inside an exclusive transaction, so coordinators may start concurrently."""
 
 from pathlib import Path
+from typing import Any
 
-from sqlalchemy import Connection, inspect, text
+from sqlalchemy import Column, Connection, inspect, text
 
 from fedrouter.coordinator.store.schema import REVISION
 from fedrouter.errors import InvalidInputError
@@ -27,3 +28,7 @@ def upgrade_schema(connection: Connection) -> None:
     configuration = config.Config(attributes={"connection": connection})
     configuration.set_main_option("script_location", str(Path(__file__).parent).replace("%", "%%"))
     command.upgrade(configuration, REVISION)
+
+
+def define_columns(column_type: Any, *names: str, nullable: bool = False) -> list[Column[Any]]:
+    return [Column(name, column_type, nullable=nullable, autoincrement=False) for name in names]

@@ -1,0 +1,51 @@
+"""The federation's embedder and its files, which members download by digest."""
+
+from sqlalchemy import insert, select
+
+from fedrouter.coordinator.rounds.rules import is_unfinished
+from fedrouter.coordinator.store.federation import get_status
+from fedrouter.coordinator.store.rounds import find_round
+from fedrouter.coordinator.store.schema import embedder_files
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
+from fedrouter.errors import ConflictError, InputTooLargeError, NotFoundError
+from fedrouter.formats.admin_messages import FederationReport, NewEmbeddingSpace, Request
+from fedrouter.formats.signatures import compute_digest
+
+# SQLite and PostgreSQL limit a value to 1 GB, and PostgreSQL's text format doubles it.
+MAX_FILE_SIZE = 500_000_000
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def store_embedder_file(transaction: Transaction, content: bytes) -> None:
+    if len(content) > MAX_FILE_SIZE:
+        raise InputTooLargeError(f"an embedder file has size={len(content)} bytes, expected <= {MAX_FILE_SIZE}")
+    if not _has_file(transaction, digest := compute_digest(content)):
+        transaction.execute(insert(embedder_files).values(digest=digest, content=content))
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def read_embedder_file(transaction: Transaction, digest: str) -> bytes:
+    content = transaction.execute(select(embedder_files.c.content).filter_by(digest=digest)).scalar()
+    if content is None:
+        raise NotFoundError(f"no embedder file has digest={digest}")
+    return bytes(content)
+
+
+@procedure("exclusive")
+def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> FederationReport:
+    """Collect the next rounds in another embedding space. The current table stays in force until one publishes."""
+    transaction.state.check_upgrade_finished()
+    latest = find_round(transaction)
+    if latest is not None and is_unfinished(latest.state):
+        raise ConflictError(f"round_id={latest.round_id} is still {latest.state}; close it first", "round_unfinished")
+    if request.embedder is not None:
+        request.embedding_space.check_match(request.embedder.embedding_space, "the embedder")
+        for file in request.embedder.files:
+            if not _has_file(transaction, file.digest):
+                raise NotFoundError(f"the embedder's file={file.name!r} has not been uploaded")
+    transaction.update_state(embedding_space=request.embedding_space, embedder=request.embedder)
+    return get_status(transaction, Request())
+
+
+def _has_file(transaction: Transaction, digest: str) -> bool:
+    return transaction.execute(select(embedder_files.c.digest).filter_by(digest=digest)).first() is not None

@@ -1,0 +1,63 @@
+"""The change log: the operator's changes of the pool, the settings and the tokens, each signed by the coordinator.
+
+Members keep copies without interpreting them, so that a restored store can adopt what it lost. No change names a
+firm. See journal/restore-recovery.md.
+"""
+
+import itertools
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedrouter.formats.federation import NonNegativeInteger
+from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.signatures import compute_digest, sign_message, verify_signature
+
+
+class Change(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
+    """Sets `key` to the JSON text `value`. For each key, the change with the highest `version` is in force."""
+
+    version: NonNegativeInteger
+    key: str
+    value: str
+    signature: bytes = b""
+
+    def sign(self, private_key: str) -> "Change":
+        return msgspec.structs.replace(self, signature=sign_message(private_key, self._encode_statement()))
+
+    def verify(self, public_key: str) -> None:
+        verify_signature(public_key, self._encode_statement(), self.signature, f"change version={self.version}")
+
+    def _encode_statement(self) -> bytes:
+        return msgspec.json.encode(("fedrouter change 1", self.version, self.key, self.value))
+
+
+class ChangeLog(msgspec.Struct, frozen=True):
+    """Changes in ascending order: a member's file, and the body and the reply of `POST /v1/changes`."""
+
+    changes: tuple[Change, ...] = ()
+    format_version: Literal[1] = 1
+
+    def compute_prefix_digests(self) -> list[str]:
+        """Return the digests of the first 0, 1, ... changes. The last one identifies the whole log."""
+        return list(itertools.accumulate(self.changes, _extend_digest, initial=""))
+
+    def extend(self, changes: Iterable[Change]) -> "ChangeLog":
+        return ChangeLog((*self.changes, *changes))
+
+    def save(self, path: Path) -> None:
+        write_file_atomically(path, msgspec.json.encode(self))
+
+
+def load_change_log(path: Path) -> ChangeLog:
+    """Return an empty log if the file is missing or damaged. The coordinator then sends all changes again."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=ChangeLog)
+    except (OSError, ValueError):
+        return ChangeLog()
+
+
+def _extend_digest(digest: str, change: Change) -> str:
+    return compute_digest(msgspec.json.encode((digest, change)))

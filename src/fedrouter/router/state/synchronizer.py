@@ -1,0 +1,179 @@
+"""One node's exchange with the coordinator, a step at a time: verify, persist, then activate."""
+
+import logging
+import os
+from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
+
+import httpx
+
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, RetryLaterError
+from fedrouter.formats.changes import ChangeLog, load_change_log
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
+from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.http.transport import CoordinatorConnection, decode_reply
+from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.policy.table_delta import apply_table_delta
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.block_list import BlockList
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, SharedState
+from fedrouter.router.state.table_store import SignedTable, TableStore
+from fedrouter.router.state.version_floor import open_floors
+from fedrouter.router.state.version_rules import TrustedVersion, derive_trusted_version
+
+# Covers a coordinator's wait for its members after a start.
+_POLL_TIMEOUT_MARGIN_SECONDS = 6.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Synchronizer:
+    """`prepare_table` is called with each stored table before it becomes active, and may refuse it.
+
+    Every change of a file or a shared word happens inside `lock_changes()`, which raises once the node has stopped.
+    """
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        state: SharedState,
+        prepare_table: Callable[[RoutingTable], None],
+        lock_changes: Callable[[], AbstractContextManager[None]],
+    ) -> None:
+        self._settings = settings
+        self._state = state
+        self._prepare_table = prepare_table
+        self._lock_changes = lock_changes
+        self.store = TableStore(settings.data_directory, settings.credentials.public_key)
+        self.block_list = BlockList(settings)
+        self.connection = CoordinatorConnection(settings.credentials, retry_seconds=0)
+        self._floors = open_floors(settings)
+        # It depends on no file, so that it is the same on an old or an empty disk.
+        self._node_id = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))[:12]
+        self._change_path = settings.data_directory / "changes.json"
+        self._set_change_log(ChangeLog())
+        self._trusted = TrustedVersion()
+        self._table: SignedTable | None = None
+        self._has_delta_failed = False
+
+    def load_stored_state(self) -> None:
+        """Read the floors and the change log, and take the newest intact table that is at or above the floors."""
+        with self._lock_changes():
+            self._set_change_log(load_change_log(self._change_path))
+            (first, second), versions = (floor.read_proof() for floor in self._floors), self.store.list_versions()
+            self._trusted = derive_trusted_version(first, second, versions, self._state.get_word(ACTIVE_VERSION))
+            for version in [version for version in versions if version >= self._trusted.min_version]:
+                try:
+                    table = self.store.load_table(version)
+                    if self._trusted.is_confirmed:
+                        self._activate_table(table)
+                    self._table = table
+                    return
+                except (FedRouterError, OSError) as error:
+                    _logger.error("stored table is unusable", extra={"table_version": version, "error": str(error)})
+
+    def poll_coordinator(self, wait_seconds: float) -> None:
+        """Send one poll and act on its reply."""
+        self._reload_credentials()
+        if self._table is not None and self._trusted.is_confirmed:
+            with self._lock_changes():
+                # Restores files that were deleted or damaged, which a restarted worker would need.
+                self._activate_table(self._table)
+        elif self._table is not None:
+            wait_seconds = 0.0  # Only an immediate reply confirms a table.
+        held = None if self._table is None else self._table.proof
+        response = self._send_poll(held, self._read_blocks(), wait_seconds)
+        if response.headers.get("content-type", "").startswith("application/json"):
+            self._apply_reply(decode_reply(response, PollReply))
+        else:
+            self._accept_table(self.store.verify_table(response.content) if response.content else self._table)
+        with self._lock_changes():
+            self._state.set_word(LAST_CONTACT_MS, get_time_ms())
+
+    def back_up_blocks(self) -> None:
+        """Give the coordinator the node's blocks. Another thread may be inside `poll_coordinator`."""
+        blocks = self.block_list.read_blocks()
+        self._send_poll(self._trusted.proof, blocks, 0.0)
+        with self._lock_changes():
+            self.block_list.update_copies(blocks)
+
+    def _read_blocks(self) -> Blocks:
+        try:
+            return self.block_list.read_blocks()
+        except RetryLaterError:  # The node answers no request until the file is repaired, but its table stays current.
+            return {}
+
+    def _reload_credentials(self) -> None:
+        """Take up a replaced token. A missing or partly written file changes nothing."""
+        if (path := self._settings.credentials_path) is not None:
+            with suppress(InvalidInputError):
+                if (credentials := load_credentials(path)).public_key == self._settings.credentials.public_key:
+                    self.connection.credentials = credentials
+
+    def _send_poll(self, proof: TableProof | None, blocks: Blocks, wait_seconds: float) -> httpx.Response:
+        node = NodeState(
+            node_id=self._node_id,
+            change_digest=self._change_digest,
+            blocks=blocks,
+            is_starting=not self._trusted.is_confirmed,
+            has_table=self._table is not None and not self._has_delta_failed,
+        )
+        poll = TablePoll(self._settings.name, proof, wait_seconds, node)
+        timeout_seconds = wait_seconds + _POLL_TIMEOUT_MARGIN_SECONDS
+        return self.connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=timeout_seconds)
+
+    def _apply_reply(self, reply: PollReply) -> None:
+        if reply.needs_changes:
+            self._save_change_log(self.connection.exchange_changes(self._change_log))
+        if reply.needs_table and self._table is not None:
+            self.connection.send_request("POST", "/v1/tables", self._table.table.to_bytes())
+        if reply.blocks:
+            with self._lock_changes():
+                self.block_list.update_copies(reply.blocks)
+        if reply.changes:
+            self._save_change_log(self._change_log.extend(reply.changes))
+        if reply.delta is not None and self._table is not None:
+            content = apply_table_delta(self._table.table.data, reply.delta)
+            # Another release may encode the table differently. The next poll then gets all of it.
+            self._has_delta_failed = content is None
+            if content is not None:
+                self._accept_table(self.store.verify_table(content))
+
+    def _accept_table(self, table: SignedTable | None) -> None:
+        """Activate the coordinator's latest table, if it has one."""
+        offer, held = (None if entry is None else entry.proof for entry in (table, self._table))
+        try:
+            self._trusted.check_offer(offer, held, self.connection.credentials.key_chain)
+        except InvalidTableError:
+            if held is None and self._trusted.proof is not None:
+                # A signed table that the coordinator does not know tells it that its store was restored.
+                self._send_poll(self._trusted.proof, {}, 0.0)
+            raise
+        if table is not None and (table is not self._table or not self._trusted.is_confirmed):
+            with self._lock_changes():
+                self._activate_table(table)
+            self._table, self._has_delta_failed = table, False
+
+    def _activate_table(self, table: SignedTable) -> None:
+        version = table.proof.version
+        # Persist first: otherwise a restart could load a version below one already served.
+        self.store.save_table(version, table.table.to_bytes())
+        if table is not self._table or not self._trusted.is_confirmed:
+            self._prepare_table(table.table)
+        for floor in self._floors:
+            floor.raise_to(table.proof)
+        self._trusted = TrustedVersion(version, table.proof, is_confirmed=True)
+        if version > self._state.get_word(ACTIVE_VERSION):
+            self._state.set_word(ACTIVE_VERSION, version)
+            _logger.info("table activated", extra={"table_version": version})
+
+    def _save_change_log(self, log: ChangeLog) -> None:
+        with self._lock_changes():
+            log.save(self._change_path)
+        self._set_change_log(log)
+
+    def _set_change_log(self, log: ChangeLog) -> None:
+        self._change_log, self._change_digest = log, log.compute_prefix_digests()[-1]

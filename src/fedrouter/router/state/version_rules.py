@@ -1,0 +1,53 @@
+"""Which table a node may serve, free of I/O and threads.
+
+- The version never falls, and is at or above every floor that can be found.
+- A starting node serves only after it has found the second floor or a coordinator has confirmed its table.
+- Once a node knows that a signing key has a successor, it takes no new table from that key.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from fedrouter.errors import InvalidTableError, SignatureError
+from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.signatures import count_rotations, get_signer_chain
+
+
+@dataclass(frozen=True)
+class TrustedVersion:
+    """`proof` is the highest signed floor. `is_confirmed` means that no version above `min_version` was served."""
+
+    min_version: int = 0
+    proof: TableProof | None = None
+    is_confirmed: bool = False
+
+    def check_offer(self, offer: TableProof | None, held: TableProof | None, pinned_chain: bytes) -> None:
+        """Raise unless the node may serve `offer`, the coordinator's latest table, in place of `held`.
+
+        `pinned_chain` is the key chain in the credentials. It prevails over one that the node has followed.
+        """
+        version = 0 if offer is None else offer.version
+        if version < self.min_version:
+            raise InvalidTableError(f"coordinator has version={version}, expected >= {self.min_version}")
+        if offer is None or offer == held:
+            return
+        if held is not None and version <= held.version:
+            raise InvalidTableError(f"coordinator sent version={version}, expected > {held.version}")
+        followed_chain = b"" if self.proof is None else get_signer_chain(self.proof.signature)
+        chain = followed_chain if followed_chain.startswith(pinned_chain) else pinned_chain
+        if not get_signer_chain(offer.signature).startswith(chain):
+            raise SignatureError(
+                f"table version={version} is not signed by the key of rotation_count={count_rotations(chain)} "
+                "or a successor"
+            )
+
+
+def derive_trusted_version(
+    first_floor: TableProof | None, second_floor: TableProof | None, stored_versions: Sequence[int], active_version: int
+) -> TrustedVersion:
+    """Combine what a starting follower finds. `active_version` is above 0 if another process of the node is serving."""
+    proofs = [proof for proof in (first_floor, second_floor) if proof is not None]
+    # Without the first floor, any stored table may have been served, even one that is now damaged.
+    versions = [active_version, *(proof.version for proof in proofs), *(stored_versions if first_floor is None else ())]
+    highest_proof = max(proofs, key=lambda proof: proof.version, default=None)
+    return TrustedVersion(max(versions), highest_proof, is_confirmed=second_floor is not None or active_version > 0)
