@@ -1,16 +1,18 @@
-"""Numba kernels with the lowest cost per call: no type dispatch, no reference counts and no allocation.
-
-A kernel must not call a compiled function of another file, because Numba's cache watches only the kernel's own file.
-"""
+"""Numba kernels with the lowest cost per call, a cache that follows imports, and compilation in the background."""
 
 import functools
 import itertools
 import math
-from collections.abc import Callable, Sequence
+import sys
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
 import numpy as np
+import xxhash
+from numba.extending import is_jitted, register_jitable
 from numpy.typing import DTypeLike
 
 from fedrouter.numerics.arrays import Array
@@ -22,32 +24,104 @@ FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 ALIGNMENT = 64
 
 # `fastmath` stays off: reassociation and fused multiply-add would make results depend on the CPU.
-_OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+# `_nrt` is private to Numba. It removes reference counting; journal/kernel-compilation.md has its gain.
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
+# Cached kernels load within this time.
+_LOAD_TIMEOUT_SECONDS = 1.0
+
+_compiler_thread: threading.Thread | None = None
+_compiler_lock = threading.Lock()
+_helper_ids: set[int] = set()
+
+
+def njit(**options: Any) -> Callable[[FunctionT], FunctionT]:
+    """Like `numba.njit`, whose cache watches only the function's own file, but also watch what that file imports."""
+
+    def compile_lazily(function: FunctionT) -> FunctionT:
+        # The qualified name is part of the cache file's name.
+        imports = sorted(set(_describe_imports(function.__module__, {function.__module__})))
+        function.__qualname__ += f"_{xxhash.xxh32_hexdigest(repr(imports).encode())}"
+        return cast(FunctionT, numba.njit(**options)(function))
+
+    return compile_lazily
 
 
 def compile_inline(function: FunctionT) -> FunctionT:
-    """Decorate a helper that only compiled code calls."""
-    options: dict[str, Any] = _OPTIONS | {"forceinline": True, "no_cpython_wrapper": True}
-    return cast(FunctionT, numba.njit(**options)(function))
+    """Let kernels call `function`. It stays an ordinary function for Python callers."""
+    _helper_ids.add(id(function))
+    return cast(FunctionT, register_jitable(forceinline=True, **_OPTIONS)(function))
 
 
-def define_kernel(*parameter_types: Any) -> Callable[[Callable[..., Any]], Callable[[], Callable[..., Any]]]:
-    """Replace a function with a loader that compiles it, or reads it from Numba's cache, and returns its entry point.
+class KernelLoader:
+    """A call compiles the kernel, or reads it from Numba's cache, and returns its entry point."""
+
+    def __init__(self, parameter_types: Sequence[Any], function: Callable[..., Any]) -> None:
+        self._function, self._parameter_types = function, parameter_types
+        self._dispatcher: Any = njit(cache=True, **_OPTIONS)(function)
+        self._entry_point: Callable[..., Any] | None = None
+
+    def __call__(self) -> Callable[..., Any]:
+        if self._entry_point is None and not is_compiling():
+            self._entry_point = self._dispatcher.compile(tuple(map(_convert_type, self._parameter_types)))
+        return self._entry_point or self._call_available_version
+
+    def interpret(self, *arguments: Any) -> Any:
+        """Run the kernel's Python source. Integers wrap around, as in its machine code."""
+        with np.errstate(all="ignore"):
+            return self._function(*arguments)
+
+    def _call_available_version(self, *arguments: Any) -> Any:
+        return (self._entry_point or (self.interpret if is_compiling() else self()))(*arguments)
+
+
+def define_kernel(*parameter_types: Any) -> Callable[[Callable[..., Any]], KernelLoader]:
+    """Replace a function with its KernelLoader.
 
     A parameter type is `int`, `float`, `bytes`, or `(dtype, axis_count)` for a C-contiguous array. The entry point
     checks only an array's item size, so its caller is responsible for the rest.
     """
+    return functools.partial(KernelLoader, parameter_types)
 
-    def convert_type(entry: Any) -> Any:
-        if isinstance(entry, tuple):
-            return numba.types.Array(numba.from_dtype(np.dtype(entry[0])), entry[1], "C")
-        return numba.typeof(entry())
 
-    def create_loader(function: Callable[..., Any]) -> Callable[[], Callable[..., Any]]:
-        dispatcher = numba.njit(cache=True, **_OPTIONS)(function)
-        return functools.cache(lambda: dispatcher.compile(tuple(map(convert_type, parameter_types))))
+def compile_in_background(load_kernels: Callable[[], object]) -> None:
+    """Run `load_kernels` in a thread, and wait only as long as cached kernels need. Do not fork until it has ended."""
+    global _compiler_thread
+    with _compiler_lock:
+        if not is_compiling():
+            _compiler_thread = threading.Thread(target=load_kernels, name="compiler", daemon=True)
+            _compiler_thread.start()
+            _compiler_thread.join(_LOAD_TIMEOUT_SECONDS)
 
-    return create_loader
+
+def is_compiling() -> bool:
+    """Return whether another thread runs `compile_in_background`, so that loading a kernel could take seconds."""
+    thread = _compiler_thread
+    return thread is not None and thread is not threading.current_thread() and thread.is_alive()
+
+
+def _convert_type(entry: Any) -> Any:
+    if isinstance(entry, tuple):
+        return numba.types.Array(numba.from_dtype(np.dtype(entry[0])), entry[1], "C")
+    return numba.typeof(entry())
+
+
+def _describe_imports(module_name: str, visited_names: set[str]) -> Iterator[str]:
+    """Yield the module's constants, and recursively those and the source of each module whose kernels it imports."""
+    for name, value in list(vars(sys.modules[module_name]).items()):
+        if isinstance(value, np.ndarray):
+            yield f"{name}={xxhash.xxh3_64_hexdigest(value.tobytes())}"
+        elif _is_constant(value):
+            yield f"{name}={value!r}"
+        elif (is_jitted(value) or id(value) in _helper_ids) and value.__module__ not in visited_names:
+            visited_names.add(value.__module__)
+            yield xxhash.xxh3_64_hexdigest(Path(sys.modules[value.__module__].__file__ or "").read_bytes())
+            yield from _describe_imports(value.__module__, visited_names)
+
+
+def _is_constant(value: Any) -> bool:
+    if isinstance(value, tuple):
+        return all(map(_is_constant, value))
+    return isinstance(value, int | float | bytes | np.generic | np.dtype)
 
 
 def round_up(value: int, multiple: int) -> int:

@@ -18,6 +18,7 @@ from fedrouter.errors import (
 )
 from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
 from fedrouter.formats.table import TableData, TableHeader, decode_table
+from fedrouter.numerics.compilation import is_compiling
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
@@ -28,6 +29,7 @@ from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.packing import PackedTable, pack_table
 from fedrouter.policy.table.prepared import Buffer, PreparedTable, decode_prepared_table, encode_prepared_table
 from fedrouter.policy.table.quantization import load_quantization
+from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.region_products import bind_region_products, has_fast_product
 from fedrouter.policy.table.region_search import bind_region_search
 
@@ -227,7 +229,7 @@ class RoutingTable:
         embeddings, parameters = np.ascontiguousarray(embeddings, np.float32), np.ascontiguousarray(parameters)
         row_count = len(embeddings)
         buffers = self.allocate_buffers(row_count)
-        if row_count < _MIN_PRODUCT_ROW_COUNT:
+        if row_count < _MIN_PRODUCT_ROW_COUNT or is_compiling():
             self.decide_into(embeddings, parameters, row_count, buffers)
             return buffers.queries, buffers.decisions
         first_row, is_pruned = 0, False
@@ -259,8 +261,14 @@ class RoutingTable:
 
         The caller guarantees dtypes, axis counts and C order.
         """
-        quantize_queries, search_regions, choose_models = self._kernels or self._bind_kernels()
         queries, inverse_norms, features, decisions = buffers
+        if self._kernels is None and is_compiling():
+            rows = slice(row_count)
+            queries[rows], decisions[rows], estimates = decide_rows(self.data, embeddings[rows], parameters[rows])
+            if outcomes is not None:
+                outcomes[:2, : len(self.models)] = estimates.quality[-1], estimates.cost[-1]
+            return row_count * self.region_count
+        quantize_queries, search_regions, choose_models = self._kernels or self._bind_kernels()
         quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
         candidate_count: int = (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
         outcomes = self._outcomes if outcomes is None else outcomes
