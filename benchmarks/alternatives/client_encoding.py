@@ -20,9 +20,9 @@ from numba import njit
 
 from benchmarks.alternatives.client_kernels import encoding_kernels as kernels
 from benchmarks.alternatives.client_kernels.int8_product import multiply_rows
+from benchmarks.alternatives.client_kernels.product_session import ProductSession, encode_product_model
 from fedrouter.client.identity.encoding import CenterAssigner, compute_origin, encode_rows
 from fedrouter.numerics.clustering import fit_clusters
-from fedrouter.numerics.product_session import ProductSession, encode_product_model
 from fedrouter.simulation.world import create_world
 
 DIMENSION, WINDOW_ROW_COUNT, HADAMARD_ROW_COUNT = 256, 32768, 16

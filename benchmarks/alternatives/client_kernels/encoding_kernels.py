@@ -4,9 +4,9 @@ import numpy as np
 from numba import njit
 
 from benchmarks.alternatives.client_kernels.int8_product import multiply_rows
+from benchmarks.alternatives.client_kernels.product_session import ProductHandle
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.numerics.product_session import ProductHandle
 
 # A score in [-8, 8] and a center index of 9 bits share one int32, whose maximum vectorizes.
 _INDEX_BIT_COUNT = 9

@@ -10,8 +10,8 @@ import numpy as np
 from llvmlite.binding import add_symbol
 from numba import njit, types
 
+from benchmarks.alternatives.client_kernels.product_session import INT32, UINT8, ProductHandle, get_runtime
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.product_session import INT32, UINT8, ProductHandle, get_runtime
 
 NO_PRODUCT: ProductHandle = (0, 0, 0)
 

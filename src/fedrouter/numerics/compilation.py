@@ -49,15 +49,15 @@ def njit(**options: Any) -> Callable[[FunctionT], FunctionT]:
 def compile_inline(function: FunctionT) -> FunctionT:
     """Let kernels call `function`. It stays an ordinary function for Python callers."""
     _helper_ids.add(id(function))
-    return cast(FunctionT, register_jitable(forceinline=True, **_OPTIONS)(function))
+    return register_jitable(forceinline=True, **_OPTIONS)(function)
 
 
 class KernelLoader:
     """A call compiles the kernel, or reads it from Numba's cache, and returns its entry point."""
 
-    def __init__(self, parameter_types: Sequence[Any], function: Callable[..., Any]) -> None:
+    def __init__(self, parameter_types: Sequence[Any], nogil: bool, function: Callable[..., Any]) -> None:
         self._function, self._parameter_types = function, parameter_types
-        self._dispatcher: Any = njit(cache=True, **_OPTIONS)(function)
+        self._dispatcher: Any = njit(cache=True, nogil=nogil, **_OPTIONS)(function)
         self._entry_point: Callable[..., Any] | None = None
 
     def __call__(self) -> Callable[..., Any]:
@@ -74,13 +74,13 @@ class KernelLoader:
         return (self._entry_point or (self.interpret if is_compiling() else self()))(*arguments)
 
 
-def define_kernel(*parameter_types: Any) -> Callable[[Callable[..., Any]], KernelLoader]:
+def define_kernel(*parameter_types: Any, nogil: bool = False) -> Callable[[Callable[..., Any]], KernelLoader]:
     """Replace a function with its KernelLoader.
 
     A parameter type is `int`, `float`, `bytes`, or `(dtype, axis_count)` for a C-contiguous array. The entry point
     checks only an array's item size, so its caller is responsible for the rest.
     """
-    return functools.partial(KernelLoader, parameter_types)
+    return functools.partial(KernelLoader, parameter_types, nogil)
 
 
 def compile_in_background(load_kernels: Callable[[], object]) -> None:

@@ -10,7 +10,7 @@ import pytest
 from fedrouter.router.serving import body_parsing
 from fedrouter.router.serving.body_parsing import NOT_PARSED, PADDING
 
-parse_floats = numba.njit(body_parsing.parse_floats.py_func)
+parse_floats = numba.njit(body_parsing.parse_floats)
 
 
 def parse_array(text, dimension):

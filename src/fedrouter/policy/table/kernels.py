@@ -4,6 +4,7 @@ The steps before are `quantization`, then `region_search` or `region_products`. 
 """
 
 import functools
+import struct
 from collections.abc import Callable
 from typing import Any
 
@@ -28,13 +29,13 @@ NO_MODEL = 255
 
 # Bit i of `allowed_mask` allows model i. A nonzero `explore` explores. An `input_tokens` of 0 stands for
 # the typical length. With a nonzero `ignores_embedding`, the cooperative-wide estimates decide.
-# The struct format is "<dddQHHI".
 PARAMETER_DTYPE = np.dtype(
     [
         ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("allowed_mask", "<u8"),
         ("explore", "<u2"), ("ignores_embedding", "<u2"), ("input_tokens", "<u4"),
     ]
 )  # fmt: skip
+PARAMETER_STRUCT = struct.Struct("<dddQHHI")
 # Byte i of `ranking`, from the least significant, is the model of rank i. The struct format is "<BBHIff".
 DECISION_DTYPE = np.dtype(
     [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<u4"), ("quality", "<f4"), ("cost", "<f4")]

@@ -14,7 +14,6 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, round_up
@@ -115,7 +114,8 @@ def _list_candidates(bounds: Array, low: Any, high: Any, flags: Array, candidate
         for shift in range(8):
             bits |= words[8 * index + shift] << np.uint64(shift)
         while bits:
-            position = np.int64(trailing_zeros(bits))  # type: ignore[call-arg]
+            # The exponent of the lowest set bit, converted to a float, is its position.
+            position = (np.float64(np.int64(bits) & -np.int64(bits)).view(np.int64) >> 52 & 0x7FF) - 1023
             candidates[count] = 64 * index + 8 * (position & 7) + (position >> 3)
             count += np.uint64(1)
             bits &= bits - np.uint64(1)

@@ -351,15 +351,16 @@ class RoutingTable:
     def _decide_query(self, embedding: ArrayLike, fields: tuple[Any, ...]) -> Decision:
         embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
         try:
-            buffers, parameters = self._idle_buffers.pop()
+            buffers, parameters, record = self._idle_buffers.pop()
         except IndexError:
-            buffers, parameters = self.allocate_buffers(1), np.empty(1, kernels.PARAMETER_DTYPE)
+            record = bytearray(kernels.PARAMETER_STRUCT.size)
+            buffers, parameters = self.allocate_buffers(1), np.frombuffer(record, kernels.PARAMETER_DTYPE)
         try:
-            parameters[0] = fields
+            kernels.PARAMETER_STRUCT.pack_into(record, 0, *fields)
             self.decide_into(embeddings, parameters, 1, buffers)
             return self.create_decision(buffers.decisions)
         finally:
-            self._idle_buffers.append((buffers, parameters))
+            self._idle_buffers.append((buffers, parameters, record))
 
     def _set_header(self, header: TableHeader, region_count: int) -> None:
         self.header, self.version, self.region_count = header, header.version, region_count
@@ -368,7 +369,7 @@ class RoutingTable:
         self.blend_digest = header.blend_digest or None
         self._model_array = np.array(self.models, object)
         # Buffers and parameters for single queries; one entry per concurrent call.
-        self._idle_buffers: list[tuple[DecisionBuffers, NDArray[Any]]] = []
+        self._idle_buffers: list[tuple[DecisionBuffers, NDArray[Any], bytearray]] = []
         self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
 
     def _pack_table(self) -> PackedTable:

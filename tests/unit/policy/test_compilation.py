@@ -1,0 +1,65 @@
+"""Cached kernels follow their imports, and a table decides while its kernels compile."""
+
+import subprocess
+import sys
+import threading
+
+import numpy as np
+
+from fedrouter.numerics.compilation import compile_in_background, define_kernel, is_compiling
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.routing import create_embeddings
+from tests.support.samples import add_input_costs, create_table_data
+
+HELPER_SOURCE = """
+from constants import FACTOR
+from fedrouter.numerics.compilation import compile_inline
+@compile_inline
+def scale_value(value):
+    return FACTOR * value + {offset}
+"""
+KERNEL_SOURCE = """
+from fedrouter.numerics.compilation import njit
+from helper import scale_value
+@njit(cache=True)
+def compute_result():
+    return scale_value(10)
+print(compute_result(), sum(compute_result.stats.cache_hits.values()))
+"""
+
+
+def test_cached_kernel_follows_a_constant_and_a_helper_in_other_files(tmp_path):
+    def run_kernel(factor, offset):
+        (tmp_path / "constants.py").write_text(f"FACTOR = {factor}")
+        (tmp_path / "helper.py").write_text(HELPER_SOURCE.format(offset=offset))
+        return subprocess.check_output([sys.executable, "-B", "-c", "import kernel"], cwd=tmp_path, text=True).strip()
+
+    (tmp_path / "kernel.py").write_text(KERNEL_SOURCE)
+    assert [run_kernel(*values) for values in [(2, 0), (2, 0), (3, 0), (3, 1)]] == ["20 0", "20 1", "30 0", "31 0"]
+
+
+@define_kernel((np.uint8, 1))
+def load_increment(values):
+    values[0] += np.uint8(1)
+
+
+def test_results_are_the_same_during_and_after_compilation(monkeypatch):
+    monkeypatch.setattr("fedrouter.numerics.compilation._compiler_thread", None)
+    table, embeddings = RoutingTable(add_input_costs(create_table_data())), create_embeddings(100)
+    may_finish, threads, values = threading.Event(), [], np.array([255], np.uint8)
+
+    def compute_results():
+        batch = table.route_batch(embeddings, explore=True, input_tokens=range(100))
+        return batch, table.route(embeddings[0]), table.estimate_models(embeddings[1], 900), table.estimate_models(None)
+
+    compile_in_background(lambda: (threads.append(threading.current_thread()), may_finish.wait()))
+    try:
+        results, increment = compute_results(), load_increment()
+        increment(values)
+        assert (is_compiling(), table._kernels, values[0]) == (True, None, 0)
+    finally:
+        may_finish.set()
+        threads[0].join()
+    increment(values)
+    assert (compute_results(), values[0]) == (results, 1)
+    assert table._kernels is not None
