@@ -27,6 +27,12 @@ if [[ ! -x .venv/bin/python ]]; then
     exit 1
 fi
 
+# The tests also run a coordinator's store behind PgBouncer.
+if ! command -v pgbouncer >/dev/null && command -v apt-get >/dev/null && ((EUID == 0)); then
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq pgbouncer >/dev/null
+fi
+
 if has_program postgres && has_program etcd; then
     exit 0
 fi

@@ -18,7 +18,7 @@ from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.postgres import PostgresDatabase
 from fedrouter.coordinator.store.postgres_connections import PrimaryConnector
 from tests.support.cluster import wait_until
-from tests.support.postgres import create_test_tables, run_postgres_server
+from tests.support.postgres import create_test_tables, run_pooler, run_postgres_server
 
 # A call without a working deadline blocks until this timeout fails the test.
 pytestmark = [pytest.mark.replicated, pytest.mark.timeout(120)]
@@ -204,3 +204,15 @@ def test_error_in_the_body_rolls_back_and_passes_through(database):
         connection.exec_driver_sql("INSERT INTO records VALUES (1)")
         connection.exec_driver_sql("INSERT INTO records VALUES (1)")
     assert run_statement(database, "SELECT count(*) FROM records") == [0]
+
+
+def test_transactions_work_behind_a_pooler_in_transaction_mode(url, tmp_path):
+    def insert_record(_):
+        with database.begin_transaction("exclusive", LONG_TIMEOUT_SECONDS) as connection:
+            record_id = connection.exec_driver_sql("SELECT count(*) FROM records").scalar_one()
+            connection.exec_driver_sql("INSERT INTO records VALUES (%s, %s)", (record_id, b"content"))
+
+    with run_pooler(url, tmp_path) as pooler_url, contextlib.closing(PostgresDatabase(pooler_url)) as database:
+        with ThreadPoolExecutor(6) as executor:
+            list(executor.map(insert_record, range(120)))
+        assert run_statement(database, "SELECT record_id FROM records ORDER BY 1") == list(range(120))

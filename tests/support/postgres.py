@@ -9,7 +9,12 @@ import psycopg
 
 from fedrouter.cluster.ports import allocate_port, release_ports
 from fedrouter.cluster.store.postmaster import stop_server_on_exit
-from fedrouter.cluster.store.programs import create_postgres_environment, find_postgres_directory, run_child
+from fedrouter.cluster.store.programs import (
+    create_postgres_environment,
+    find_postgres_directory,
+    find_program,
+    run_child,
+)
 from fedrouter.cluster.store.service import create_unprivileged_command
 from fedrouter.coordinator.store.schema import BARRIER_SLOT_COUNT, commit_barriers
 from tests.support.cluster import wait_until
@@ -52,6 +57,23 @@ def run_postgres_server(directory):
         wait_until(server.is_ready)
         server.execute_statement("CREATE ROLE fedrouter LOGIN")
         yield server
+    release_ports([port], directory)
+
+
+@contextlib.contextmanager
+def run_pooler(url, directory):
+    """Yield the URL of PgBouncer in transaction mode, with two server connections for all its clients."""
+    prefix = create_unprivileged_command(directory) if os.geteuid() == 0 else []
+    parameters, port = psycopg.conninfo.conninfo_to_dict(url), allocate_port(directory)
+    (directory / "pgbouncer.ini").write_text(
+        f"[databases]\npooled = {psycopg.conninfo.make_conninfo(**parameters)}\n"
+        f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
+        "auth_type = any\npool_mode = transaction\ndefault_pool_size = 2\n"
+    )
+    pooler_url = f"postgresql://fedrouter@127.0.0.1:{port}/pooled"
+    with run_child([*prefix, find_program("pgbouncer"), directory / "pgbouncer.ini"], create_postgres_environment()):
+        wait_until(lambda: psycopg.pq.PGconn.ping(pooler_url.encode()) == psycopg.pq.Ping.OK)
+        yield pooler_url
     release_ports([port], directory)
 
 

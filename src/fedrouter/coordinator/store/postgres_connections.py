@@ -87,7 +87,8 @@ class PrimaryConnector:
         if any(_is_remote_address(address) for address in ",".join(addresses).split(",")):
             # libpq's default falls back to plain text, and never verifies the server.
             defaults["sslmode"] = os.environ.get("PGSSLMODE", "verify-full")
-        self._parameters: dict[str, Any] = defaults | parameters
+        # Behind a pooler in transaction mode, a prepared statement stays on a session that another client gets next.
+        self._parameters: dict[str, Any] = defaults | parameters | {"prepare_threshold": None}
 
     def open_connection(self, timeout_seconds: float) -> tuple[psycopg.Connection[Any], Endpoint]:
         """Raise psycopg.OperationalError unless a primary accepts within `timeout_seconds`."""
