@@ -49,5 +49,21 @@ A commit is on W of N nodes, and a new primary reads R. If one node may forget w
 share two nodes: W + R >= N + 2. With three nodes, either every commit or every failover needs all three, so the loss of
 one machine would stop the store. The remaining loss thus needs the commit's only other holder to be unreachable.
 
-One window is the design's own: the file stays in place for one or two polls after a comparison. A FIFO would be read
-exactly once, but would block the receiver, and with it a promotion.
+## The window after a comparison
+
+The first gate was a file that stayed in place for one or two polls after a comparison, about 1 s. A receiver could
+connect, acknowledge commits, and connect again to a primary that had resumed meanwhile.
+
+| Option | Result |
+|---|---|
+| `restore_command` consumes a permit before each attempt | Not built: PostgreSQL runs it several times per attempt, also for history files. |
+| The supervisor relays the replication connection | Not built: all WAL would pass through Python, and stop with a paused supervisor. |
+| **The service file is a FIFO**, answered by a thread. A permit is used once, and is valid only if no connection was open since before the comparison | Built. It closes the second connection. While the supervisor is paused, a receiver that reconnects waits for it. |
+| **The permit names a role that the supervisor creates on the primary after the comparison** | Built, after [the model](election-model.md) showed that the FIFO alone still loses a commit: the primary can resume between the comparison and the *first* connection. |
+
+The receiver connects with `-c role=NAME`, which a server without that role refuses. The role is created in the session
+that made the comparison. A snapshot that has the role therefore has the compared WAL, and an earlier one refuses the
+connection. The role is renamed for each permit, so there are at most three.
+
+The FIFOs were first in the data directory, where they broke `shutil.copytree` in five tests, as they would break a
+user's copy. They are in a temporary directory.

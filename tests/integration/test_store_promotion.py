@@ -1,6 +1,7 @@
 """Each test forces one interleaving in which a vote or a measured disk no longer describes its node."""
 
 import contextlib
+import re
 import shutil
 import signal
 import time
@@ -207,10 +208,8 @@ def test_primary_that_resumes_from_a_memory_snapshot_loses_no_commit(store, tmp_
     monitor = ServerMonitor(store.configuration, store.configuration.nodes[primary])
     patroni_processes = find_patroni(store, primary)
     supervisor_processes = [process for process in find_supervisors(store, primary) if process not in patroni_processes]
-    # A gate is open from a comparison until the first poll after the standby has connected.
     for index in standbys:
         store.find_wal_sender(primary, index)
-    wait_until(lambda: not list(store.directory.glob("postgres-*/upstream-verified.conf")))
     store.execute_statement(primary, "CHECKPOINT")
     with store.pause_processes(supervisor_processes), contextlib.closing(monitor):
         with store.pause_processes(find_server_processes(data_path)):
@@ -234,3 +233,21 @@ def test_primary_that_resumes_from_a_memory_snapshot_loses_no_commit(store, tmp_
     store.start_processes(*ALL_NAMES)
     store.write_records(20)
     assert store.find_lost_ids() == set()
+
+
+def test_standby_connects_only_to_a_primary_that_remembers_the_comparison(store):
+    """A primary that cannot keep the permit's role stands in for one that is rolled back after each comparison."""
+    primary, standby, _ = store.wait_until_healthy()
+    store.write_records(5)
+    # The supervisors open new sessions, in which they cannot create a role.
+    store.execute_statement(primary, "ALTER DATABASE postgres SET default_transaction_read_only = on")
+    store.execute_statement(
+        primary,
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+        "WHERE backend_type = 'walsender' AND datname = 'postgres'",
+    )
+    send_signal(store.find_wal_sender(primary, standby), signal.SIGTERM)
+    refusal = re.compile(rf'role "fedrouter_permit_{standby}_[0-9a-f]+" does not exist')
+    wait_until(lambda: refusal.search(store.read_log(f"postgres-{standby}")), 60, interval_seconds=0.2)
+    store.execute_statement(primary, "SET TRANSACTION READ WRITE; ALTER DATABASE postgres RESET ALL")
+    assert store.find_wal_sender(primary, standby)

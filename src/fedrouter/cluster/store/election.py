@@ -72,6 +72,17 @@ def select_most_advanced(disks: Mapping[str, DiskState]) -> str:
     return max(sorted(disks), key=lambda name: (disks[name].position, disks[name].was_primary))
 
 
+def demote_rolled_back_disk(disk: DiskState) -> DiskState:
+    """The WAL that a primary wrote after its rollback must not outrank the commits that it lost."""
+    return DiskState(disk.position._replace(lsn=0), was_primary=False)
+
+
+def select_winner(announced_disks: Mapping[str, DiskState | None], required_peer_count: int) -> str | None:
+    """Return the winner of an election among stopped nodes, or None while a server runs or a node is missing."""
+    disks = {name: disk for name, disk in announced_disks.items() if disk}
+    return select_most_advanced(disks) if required_peer_count < len(disks) == len(announced_disks) else None
+
+
 def should_step_down(free_byte_count: int, peers: Iterable[ServerState | None]) -> bool:
     """Return whether a primary should make way because its disk is full. `peers` is read only then.
 

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -20,17 +20,18 @@ from fedrouter.cluster.store.election import (
     DiskState,
     ServerState,
     Upstream,
-    may_connect_receiver,
-    select_most_advanced,
-    should_step_down,
+    demote_rolled_back_disk,
+    select_winner,
 )
 from fedrouter.cluster.store.patroni_settings import create_patroni_settings, write_server_wrapper
 from fedrouter.cluster.store.pause_detector import PauseDetector
+from fedrouter.cluster.store.poll_rules import Instructions, Poll, decide_poll
 from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
 from fedrouter.cluster.store.programs import create_postgres_environment, run_child
+from fedrouter.cluster.store.receiver_gate import Permit, ReceiverGate
 from fedrouter.cluster.store.server_monitor import ServerMonitor, ServerPoller
-from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason, select_upstream
-from fedrouter.cluster.store.wal_matching import ReceiverGate, match_primaries
+from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason
+from fedrouter.cluster.store.wal_matching import match_primaries
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import write_file_atomically
 
@@ -56,7 +57,6 @@ class PostgresSupervisor:
         self._monitors = {node.name: ServerMonitor(configuration, node) for node in configuration.nodes}
         self._peer_poller = ServerPoller(configuration, configuration.peers)
         self._pause_detector = PauseDetector(time.time() - time.monotonic())
-        self._gate = ReceiverGate(data_directory)
         self._needs_copy = False
         self._is_rolled_back = False
         self._max_unanswered_polls = _MAX_UNANSWERED_POLLS
@@ -76,19 +76,19 @@ class PostgresSupervisor:
             )
             write_file_atomically(self._settings_path, msgspec.json.encode(settings))
 
-        self._gate.create_closed()
-        write_server_wrapper(self._data.path, self._gate.server_environment)
         write_settings(upstream)
         with contextlib.ExitStack() as outer_stack:
+            gate = outer_stack.enter_context(contextlib.closing(ReceiverGate()))
+            write_server_wrapper(self._data.path, gate.server_environment)
             command = [sys.executable, "-P", "-m", "patroni", self._settings_path]
             with run_child(command, create_postgres_environment(), _SHUTDOWN_TIMEOUT_SECONDS) as patroni:
                 # On the outer stack, so that Patroni's graceful shutdown comes first.
                 outer_stack.enter_context(stop_server_on_exit(self._data.path, patroni.pid))
-                reason = self._watch_server(patroni, upstream, write_settings)
+                reason = self._watch_server(patroni, gate, upstream, write_settings)
                 logger.warning("postgres_stopping", extra={"reason": reason})
                 patroni.kill()
         self._is_rolled_back = reason is StopReason.ROLLED_BACK
-        self._needs_copy = reason in (StopReason.CANNOT_FOLLOW, StopReason.DEPOSED, StopReason.ROLLED_BACK)
+        self._needs_copy = reason.needs_copy
         if reason is StopReason.CANNOT_FOLLOW:
             # A large copy may need more time to become consistent.
             self._max_unanswered_polls *= 2
@@ -132,14 +132,12 @@ class PostgresSupervisor:
 
     def _measure_disk(self) -> DiskState:
         disk = self._data.measure_disk()
-        # The WAL that a primary wrote after its rollback must not outrank the commits that it lost.
-        return DiskState(disk.position._replace(lsn=0), was_primary=False) if self._is_rolled_back else disk
+        return demote_rolled_back_disk(disk) if self._is_rolled_back else disk
 
     def _win_election(self, announced_disks: dict[str, DiskState | None]) -> bool:
         disks = {name: disk for name, disk in announced_disks.items() if disk}
-        if len(disks) < len(announced_disks) or len(disks) <= self._required_peer_count:
-            return False
-        if select_most_advanced(disks) != self._name or not self._coordination.record_election(disks):
+        winner = select_winner(announced_disks, self._required_peer_count)
+        if winner != self._name or not self._coordination.record_election(disks):
             return False
         logger.info("postgres_elected", extra={"disks": disks})
         return True
@@ -160,14 +158,21 @@ class PostgresSupervisor:
         self._needs_copy = False
 
     def _watch_server(
-        self, patroni: "subprocess.Popen[bytes]", upstream: Upstream, write_settings: Callable[[Upstream], None]
+        self,
+        patroni: "subprocess.Popen[bytes]",
+        gate: ReceiverGate,
+        upstream: Upstream,
+        write_settings: Callable[[Upstream], None],
     ) -> StopReason:
         tracker = ServerTracker(self._name, self._required_peer_count, self._max_unanswered_polls)
         monitor = self._monitors[self._name]
+        endpoints = {node.name: node.postgres_endpoint for node in self._configuration.nodes}
         # The time before the start does not count: the server has no vote yet.
         self._detect_pause(self._peer_poller.fetch_states())
         while patroni.poll() is None:
             time.sleep(POLL_INTERVAL_SECONDS)
+            # Read before the local position, which is final only if this period lasts.
+            idle_period = gate.idle_period
             local, shared = monitor.fetch_state(), None
             if local and local.start_time == tracker.voting_start_time and not local.has_vote:
                 logger.info("postgres_has_vote", extra={"position": local.position})
@@ -178,30 +183,19 @@ class PostgresSupervisor:
             peers = self._peer_poller.fetch_states()
             servers = {**peers, self._name: local} if local else peers
             matches = match_primaries(servers, {**self._peer_poller.monitors, self._name: monitor})
-            if not matches.get(self._name, True):
-                return StopReason.ROLLED_BACK
-            if self._detect_pause(peers):
-                return StopReason.PAUSED
-            # A primary without the voters' WAL counts as absent, so no standby follows it or is copied from it.
-            verified_peers = {name: peer for name, peer in peers.items() if matches.get(name, not peer.is_primary)}
-            self._update_gate(local, upstream, verified_peers)
-            peer_states = (peers.get(peer.name) for peer in self._configuration.peers)
-            if local and local.is_primary and should_step_down(shutil.disk_usage(self._data.path).free, peer_states):
-                return StopReason.DISK_FULL
-            if shared is None:
-                continue
-            next_upstream = select_upstream(self._name, shared, peers.get(shared.leader_name or ""))
-            if not peers:
-                # The term is a vote, and without a peer's clock a pause could have gone unnoticed.
-                next_upstream = next_upstream._replace(term=upstream.term if upstream.term == shared.term else None)
-            # Patroni has installed its SIGHUP handler by the time that its server answers.
-            if local and upstream != next_upstream:
-                upstream = next_upstream
+            free_byte_count = shutil.disk_usage(self._data.path.parent).free
+            poll = Poll(local, shared, peers, matches, self._detect_pause(peers), free_byte_count)
+            result = decide_poll(tracker, upstream, poll, endpoints)
+            if isinstance(result, StopReason):
+                return result
+            gate.permit = self._create_permit(idle_period, poll, result)
+            if upstream != result.upstream:
+                upstream = result.upstream
                 logger.info("postgres_upstream_changed", extra={"upstream": upstream.name, "term": upstream.term})
                 write_settings(upstream)
                 patroni.send_signal(signal.SIGHUP)
-            if reason := tracker.record_poll(local, shared, verified_peers):
-                return reason
+            if shared is None:
+                continue
             with contextlib.suppress(RetryLaterError):
                 if self._coordination.expire_leader_lock(shared):
                     logger.warning("leader_lock_expired", extra={"leader": shared.leader_name})
@@ -209,10 +203,16 @@ class PostgresSupervisor:
                     self._coordination.announce_disk(shared, None)
         return StopReason.PATRONI_EXITED
 
-    def _update_gate(self, local: ServerState | None, upstream: Upstream, verified_names: Iterable[str]) -> None:
-        endpoints = {node.name: node.postgres_endpoint for node in self._configuration.nodes}
-        verified_endpoints = {endpoints[name] for name in verified_names}
-        self._gate.set_open(may_connect_receiver(local, endpoints.get(upstream.name or ""), verified_endpoints))
+    def _create_permit(self, idle_period: str | None, poll: Poll, instructions: Instructions) -> Permit | None:
+        """A primary gets a new role after the comparison, so a rollback to an earlier moment voids the permit."""
+        name = instructions.upstream.name
+        if not (idle_period and name and instructions.may_connect):
+            return None
+        if not (poll.peers[name].is_primary and poll.local and poll.local.has_vote):
+            return Permit(idle_period)
+        prefix = f"fedrouter_permit_{self._configuration.nodes.index(self._configuration.address)}_"
+        self._peer_poller.monitors[name].replace_role(prefix, idle_period)
+        return Permit(idle_period, prefix + idle_period)
 
     def _detect_pause(self, peers: Mapping[str, ServerState]) -> bool:
         peer_times = {name: peer.clock_seconds for name, peer in peers.items()}

@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import psycopg
 from psycopg.pq import ExecStatus
 
-from fedrouter.cluster.store.configuration import SUPERUSER_NAME, NodeAddress, NodeConfiguration
+from fedrouter.cluster.store.configuration import REPLICATION_USER_NAME, SUPERUSER_NAME, NodeAddress, NodeConfiguration
 from fedrouter.cluster.store.election import UNKNOWN_UPSTREAM, ServerState, WalPosition
 
 TIMEOUT_SECONDS = 2
@@ -37,6 +37,15 @@ _DIGESTED_BYTE_COUNT = 8192
 _WAL_DIGEST_QUERY = """
 SELECT CASE WHEN NOT pg_is_in_recovery() AND pg_current_wal_insert_lsn() < '0/0'::pg_lsn + {lsn} THEN 'unwritten'
        ELSE encode(sha256(pg_read_binary_file('pg_wal/{file_name}', {offset}, {byte_count}, true)), 'hex') END
+"""
+_ROLE_STATEMENT = """
+DO $$ DECLARE previous name := (SELECT rolname FROM pg_roles WHERE starts_with(rolname, '{prefix}'));
+BEGIN
+    SET LOCAL synchronous_commit = local;
+    IF previous IS NULL THEN CREATE ROLE {name} ROLE {member};
+    ELSIF previous <> '{name}' THEN EXECUTE format('ALTER ROLE %I RENAME TO {name}', previous);
+    END IF;
+END $$; SELECT 1
 """
 
 
@@ -109,23 +118,27 @@ class ServerMonitor:
         query = _WAL_DIGEST_QUERY.format(
             lsn=position.lsn, file_name=file_name, offset=end_offset - byte_count, byte_count=byte_count
         )
-        try:
-            return self._fetch_row(query)[0]
-        except (psycopg.Error, OSError):
-            self.close()
-            return None
+        return self._fetch_value(query)
 
     def grant_vote(self) -> None:
         """Give the vote to the server that answered the last `fetch_state`, and to no later one."""
-        try:
-            self._fetch_row(f"SELECT set_config('application_name', '{_VOTER_SESSION_NAME}', false)")
-        except (psycopg.Error, OSError):
-            self.close()
+        self._fetch_value(f"SELECT set_config('application_name', '{_VOTER_SESSION_NAME}', false)")
+
+    def replace_role(self, prefix: str, suffix: str) -> None:
+        """Make `prefix + suffix` the only role with `prefix`, in the session of the last `fetch_wal_digest`."""
+        self._fetch_value(_ROLE_STATEMENT.format(prefix=prefix, name=prefix + suffix, member=REPLICATION_USER_NAME))
 
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+
+    def _fetch_value(self, query: str) -> str | None:
+        try:
+            return self._fetch_row(query)[0]
+        except (psycopg.Error, OSError):
+            self.close()
+            return None
 
     def _fetch_row(self, query: str) -> list[str]:
         """Return the only row as text, with "" for NULL. psycopg's own `execute` has no timeout."""
@@ -142,7 +155,7 @@ class ServerMonitor:
             result = session.get_result()
             if result is None and row is not None:
                 return row
-            if result is None or result.status != ExecStatus.TUPLES_OK:
+            if result is None or result.status not in (ExecStatus.TUPLES_OK, ExecStatus.COMMAND_OK):
                 raise ConnectionError("the server returned no row")
             row = [(result.get_value(0, column) or b"").decode() for column in range(result.nfields)]
 

@@ -27,6 +27,11 @@ class StopReason(enum.StrEnum):
     NO_PRIMARY = "no_primary"
     NEW_ETCD_CLUSTER = "new_etcd_cluster"
 
+    @property
+    def needs_copy(self) -> bool:
+        """Whether the server can run again only on a copy of the primary."""
+        return self in (StopReason.CANNOT_FOLLOW, StopReason.DEPOSED, StopReason.ROLLED_BACK)
+
 
 def select_upstream(own_name: str, shared: SharedState, leader: ServerState | None) -> Upstream:
     """`leader` is the server of `shared.leader_name`. Patroni alone would follow a deposed primary with the lock."""
@@ -48,7 +53,7 @@ def _needs_election(shared: SharedState, servers: Mapping[str, ServerState], sto
 
 class ServerTracker:
     def __init__(self, name: str, required_peer_count: int, max_unanswered_polls: int) -> None:
-        self._name = name
+        self.name = name
         self._required_peer_count = required_peer_count
         self._max_unanswered_polls = max_unanswered_polls
         self._start_time: str | None = None
@@ -70,7 +75,7 @@ class ServerTracker:
         self, local: ServerState | None, shared: SharedState, peers: Mapping[str, ServerState]
     ) -> StopReason | None:
         """The arguments were read in this order. `peers` holds the servers that answered."""
-        servers = {**peers, self._name: local} if local else peers
+        servers = {**peers, self.name: local} if local else peers
         if local and local.start_time != self._start_time:
             # The disk may have been replaced while Patroni restarted the server.
             self._start_time, self._catch_up_target = local.start_time, None
@@ -85,7 +90,7 @@ class ServerTracker:
                 return StopReason.ROLLED_BACK
             self._primary_position = local.position
         # Also if Patroni has restarted it as a standby: its shutdown checkpoint is not in the new primary's history.
-        if self._primary_position != NO_DATA and shared.promotion.name != self._name:
+        if self._primary_position != NO_DATA and shared.promotion.name != self.name:
             return StopReason.DEPOSED
         primary = servers.get(shared.primary_name or "")
         if primary is None or not primary.is_primary:
@@ -116,7 +121,7 @@ class ServerTracker:
             max_poll_count = _MAX_POLLS_BEFORE_PROMOTION
         elif _needs_election(shared, servers, {name for name, disk in disks.items() if disk}):
             max_poll_count = MAX_POLLS_BEFORE_ELECTION
-        present_peers = disks.keys() - {self._name}
+        present_peers = disks.keys() - {self.name}
         # Stopping costs the vote, so it helps only if an election among all nodes can follow.
         if self._poll_count_without_primary > max_poll_count and len(present_peers) >= self._required_peer_count:
             return StopReason.NO_PRIMARY

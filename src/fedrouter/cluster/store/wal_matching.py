@@ -5,16 +5,10 @@ rollback breaks every connection that has carried the lost WAL, so one compariso
 See journal/snapshot-resume.md.
 """
 
-import contextlib
-import os
 from collections.abc import Mapping
-from pathlib import Path
 
 from fedrouter.cluster.store.election import ServerState
 from fedrouter.cluster.store.server_monitor import ServerMonitor
-from fedrouter.formats.files import write_file_atomically
-
-_SERVICE_NAME = "upstream"
 
 
 def match_primaries(servers: Mapping[str, ServerState], monitors: Mapping[str, ServerMonitor]) -> dict[str, bool]:
@@ -33,22 +27,3 @@ def match_primaries(servers: Mapping[str, ServerState], monitors: Mapping[str, S
             elif all(actual is not None for actual, _ in digest_pairs):
                 matches[name] = True
     return matches
-
-
-class ReceiverGate:
-    """A libpq service file, without which the local WAL receiver opens no connection. An open one is not affected."""
-
-    def __init__(self, directory: Path) -> None:
-        self._open_path = directory / "upstream-verified.conf"
-        self._closed_path = directory / "upstream-unverified.conf"
-        self.server_environment = {"PGSERVICE": _SERVICE_NAME, "PGSERVICEFILE": str(self._open_path)}
-
-    def create_closed(self) -> None:
-        self._open_path.unlink(missing_ok=True)
-        write_file_atomically(self._closed_path, f"[{_SERVICE_NAME}]\n".encode())
-
-    def set_open(self, is_open: bool) -> None:
-        """A rename also works on a full disk."""
-        source, target = (self._closed_path, self._open_path) if is_open else (self._open_path, self._closed_path)
-        with contextlib.suppress(FileNotFoundError):
-            os.rename(source, target)

@@ -1,0 +1,1 @@
+"""An explicit-state model of the replicated store. See journal/election-model.md."""
