@@ -45,6 +45,7 @@ def add_input_costs(data, seed=0):
         data.arrays,
         input_token_costs=rng.uniform(1e-7, 5e-6, shape[1]).astype(np.float32),
         typical_input_tokens=rng.uniform(200, 2000, shape[0]).astype(np.float32),
+        has_assumed_split=np.arange(shape[1], dtype=np.uint8) % 2,
         quality_deviations=rng.uniform(0.01, 0.1, shape).astype(np.float32),
     )
     return TableData(data.header, arrays)

@@ -118,6 +118,8 @@ class TableArrays:
     input_token_costs: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)  # Per token.
     # The mean length, which prices a request without `input_tokens`.
     typical_input_tokens: NDArray[np.float32] = _define_array(np.float32, "K+1", is_optional=True)
+    # 1 where the uploads gave only whole costs. `cost_slopes` then also apply to the typical length.
+    has_assumed_split: NDArray[np.uint8] = _define_array(np.uint8, "M", is_optional=True)
     # The posterior standard deviation of quality.
     quality_deviations: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     # Of one firm's offsets from `quality_scores`, its grader's leniency included.

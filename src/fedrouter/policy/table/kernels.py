@@ -105,11 +105,12 @@ def _compute_outcomes(
     `factors` holds the cost link of each score.
     """
     given_length = np.float32(entry.input_tokens)
-    length = given_length if entry.input_tokens else typical_length
     for model in range(len(costs)):
         outcomes[0, model] = np.float32(1) / (np.float32(1) + factors[model])
     for model in range(len(costs)):
         factor = factors[np.uint64(model_count) + np.uint64(model)]
+        length_factor = factor if model_values[3, model] else np.float32(1)
+        length = given_length if given_length else typical_length * length_factor
         outcomes[1, model] = costs[model] * factor + length * model_values[0, model]
     overflow_mask = np.int64(0)
     for model in range(len(costs)):

@@ -41,7 +41,8 @@ class PackedTable(NamedTuple):
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
     costs_and_margins: NDArray[np.float32]  # [K + 1, 3, M']: costs at current prices, margins and deviations.
     typical_input_tokens: NDArray[np.float32]  # [K + 1]
-    model_values: NDArray[np.float32]  # [3, M']: current cost per input token, context size and monitoring priority.
+    # The current cost per input token, the context size, the monitoring priority, and `has_assumed_split`.
+    model_values: NDArray[np.float32]  # [4, M']
     # The seed and the draw count. A count of 0 selects the rule of format version 2, the highest upper bound.
     exploration: NDArray[np.int64]  # [2]
 
@@ -89,6 +90,7 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     slopes = [_pad_axis(values, SLOPES_PER_PASS, axis=1) for values in (linear_slopes, -arrays.quality_curvatures)]
     padded_slopes = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1)
     costs, token_costs = table.compute_current_costs()
+    model_values = token_costs, get_context_sizes(table), compute_priorities(table), arrays.has_assumed_split
     return (
         _pad_axis(arrays.feature_means, SLOPES_PER_PASS),
         arrays.slope_groups,
@@ -96,7 +98,7 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
         _pad_axis(np.stack([costs, arrays.quality_margins, arrays.quality_deviations], axis=1), padded_model_count),
         arrays.typical_input_tokens,
-        _pad_axis(np.stack([token_costs, get_context_sizes(table), compute_priorities(table)]), padded_model_count),
+        _pad_axis(np.stack(model_values), padded_model_count),
         np.array([header.exploration_seed, header.exploration_draw_count * (header.format_version >= FORMAT_VERSION)]),
     )
 

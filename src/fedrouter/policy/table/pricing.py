@@ -1,6 +1,6 @@
 """Input prices for the models whose uploads do not separate the cost of the prompt from the rest.
 
-See journal/prompt-length.md. Nodes repeat this for a derived table, so it rounds identically on every CPU.
+See journal/prompt-length.md.
 """
 
 from collections.abc import Sequence
@@ -15,6 +15,8 @@ from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays, TableData
 TOKENS_PER_PRICE_UNIT = 1e6
 # Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
 _DEFAULT_INPUT_SHARE = 0.5
+# In a region with low costs, prompts are taken to be shorter rather than answers to be free.
+_MAX_INPUT_SHARE = 0.8
 # Without token counts and list prices. Too high a value halves a cost at most, whereas too low a one multiplies it.
 _DEFAULT_INPUT_TOKENS = 2000.0
 
@@ -39,13 +41,14 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     if not lengths.any():
         is_priced = (token_costs > 0) & (totals[-1] > 0)
         max_lengths = (totals[:, is_priced] / token_costs[is_priced]).min(axis=1, initial=MAX_MAGNITUDE)
-        lengths = np.minimum(_DEFAULT_INPUT_SHARE * equivalent_length, max_lengths)
+        lengths = np.minimum(_DEFAULT_INPUT_SHARE * equivalent_length, _MAX_INPUT_SHARE * max_lengths)
     costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)
     return replace(
         arrays,
         costs=costs.astype(np.float32),
         input_token_costs=token_costs.astype(np.float32),
         typical_input_tokens=lengths.astype(np.float32),
+        has_assumed_split=arrays.has_assumed_split | is_missing,
     )
 
 

@@ -27,6 +27,7 @@ class Estimates(NamedTuple):
     quality: NDArray[np.float32]
     cost: NDArray[np.float32]
     margins: NDArray[np.float32]
+    output_cost: NDArray[np.float32]  # The part of `cost` that does not depend on the prompt's length.
 
 
 def quantize_embeddings(embeddings: NDArray[np.float32]) -> NDArray[np.int8]:
@@ -110,10 +111,11 @@ def _evaluate_regions(
         for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
             quality_scores += (position * position - 1)[:, None] * arrays.quality_curvatures[groups, index]
     costs, token_costs = table.compute_current_costs()
-    lengths = np.asarray(input_tokens, np.float32)
-    lengths = np.where(lengths > 0, lengths, arrays.typical_input_tokens[rows])
-    cost = costs[rows] * apply_cost_link(cost_scores) + lengths[:, None] * token_costs
-    return Estimates(regions, is_unfamiliar, apply_quality_link(quality_scores), cost, arrays.quality_margins[rows])
+    factors, lengths = apply_cost_link(cost_scores), np.asarray(input_tokens, np.float32).reshape(-1, 1)
+    typical_lengths = arrays.typical_input_tokens[rows, None] * np.where(arrays.has_assumed_split, factors, 1)
+    quality, output_cost = apply_quality_link(quality_scores), costs[rows] * factors
+    cost = output_cost + np.where(lengths > 0, lengths, typical_lengths) * token_costs
+    return Estimates(regions, is_unfamiliar, quality, cost, arrays.quality_margins[rows], output_cost)
 
 
 def get_context_sizes(table: TableData) -> NDArray[np.float32]:

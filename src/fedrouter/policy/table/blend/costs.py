@@ -16,6 +16,7 @@ from fedrouter.policy.table.blend.rows import RowDetails
 
 # Prior variances of relative differences from the table: of one model's costs, and of each factor that all share.
 _MODEL_VARIANCE, _SHARED_VARIANCES = 0.03**2, np.array([0.3, 0.3, 0.7]) ** 2
+_ASSUMED_SPLIT_VARIANCES = np.array([0.5, 2.0, 0.7]) ** 2
 # Costs that differ more from the table's are in another unit, such as cents, and are not used.
 _MAX_COST_RATIO = 30
 _MIN_FACTOR = 0.05
@@ -39,13 +40,15 @@ def correct_costs(
     lengths = details.input_tokens.astype(np.float64)
     typical_lengths = arrays.typical_input_tokens[predictions.table_rows].astype(np.float64)
     token_costs = table.compute_current_costs()[1][predictions.models]
-    output_costs = np.maximum(predictions.predicted_costs - token_costs * typical_lengths, 0)
-    parts = np.array([output_costs, token_costs * lengths, token_costs * typical_lengths * (lengths == 0)])
+    output_costs = predictions.predicted_output_costs
+    typical_input_costs = predictions.predicted_costs - output_costs
+    parts = np.array([output_costs, token_costs * lengths, typical_input_costs * (lengths == 0)])
     ratios = predictions.observed_costs / np.maximum(sum_in_order(parts.T), 1e-30)
     for model in np.unique(predictions.models[is_used]):
         rows = is_used & (predictions.models == model)
         is_used[rows] = 1 / _MAX_COST_RATIO < np.median(ratios[rows]) < _MAX_COST_RATIO
-    model_factors, factors = _fit_factors(predictions.select_rows(is_used), parts[:, is_used], len(pool))
+    variances = _ASSUMED_SPLIT_VARIANCES if arrays.has_assumed_split.all() else _SHARED_VARIANCES
+    model_factors, factors = _fit_factors(predictions.select_rows(is_used), parts[:, is_used], len(pool), variances)
     output_factor, input_factor, unknown_length_factor = factors
 
     # Rows with token counts show the firm's typical length, and the costs of the others imply it.
@@ -74,7 +77,7 @@ def apply_prices(table: TableData, prices: Sequence[ModelSpec]) -> TableData:
     return TableData(msgspec.structs.replace(table.header, models=tuple(pool)), table.arrays)
 
 
-def _fit_factors(rows: Predictions, parts: Floats, model_count: int) -> tuple[Floats, Floats]:
+def _fit_factors(rows: Predictions, parts: Floats, model_count: int, variances: Floats) -> tuple[Floats, Floats]:
     """Fit `cost = model_factors[model] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it."""
     model_factors, factors = np.ones(model_count), np.ones(len(parts))
     for _ in range(_STEP_COUNT):
@@ -84,7 +87,7 @@ def _fit_factors(rows: Predictions, parts: Floats, model_count: int) -> tuple[Fl
         dispersion = (sum_in_order(np.square(errors / row_factors)) + 1) / (len(errors) + 1)
         posterior = fit_effects(
             rows.models, covariates, errors + (row_factors - 1) + sum_in_order(covariates.T * (factors - 1)),
-            1 / (dispersion * row_factors * row_factors), _MODEL_VARIANCE * np.eye(model_count), _SHARED_VARIANCES,
+            1 / (dispersion * row_factors * row_factors), _MODEL_VARIANCE * np.eye(model_count), variances,
         )  # fmt: skip
         model_factors, factors = (np.maximum(1 + values, _MIN_FACTOR) for values in posterior[:2])
     return model_factors, factors

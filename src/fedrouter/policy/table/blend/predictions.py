@@ -23,6 +23,7 @@ class Predictions(NamedTuple):
     models: NDArray[np.intp]  # Into the table's pool.
     predicted_quality: Floats
     predicted_costs: Floats  # At the typical length and the latest prices.
+    predicted_output_costs: Floats
     observed_quality: Floats
     observed_costs: Floats
 
@@ -39,7 +40,8 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
         cells = np.arange(len(rows)), models[rows]
         is_used = (models[rows] >= 0) & (estimates.margins[cells] < NO_EVIDENCE_MARGIN)
         table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
-        values = estimates.quality[cells], estimates.cost[cells], blend.quality[rows], blend.costs[rows]
+        predicted = estimates.quality[cells], estimates.cost[cells], estimates.output_cost[cells]
+        values = *predicted, blend.quality[rows], blend.costs[rows]
         columns = rows, table_rows, models[rows], *np.array(values, np.float64)
         parts.append([column[is_used] for column in columns])
     return Predictions(*map(np.concatenate, zip(*parts, strict=True)))

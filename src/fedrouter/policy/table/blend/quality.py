@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import sum_in_order
 from fedrouter.policy.table.blend.predictions import Predictions, estimate_topic_effects, find_current_rows
@@ -22,8 +22,9 @@ _MIN_PREFERENCE_VARIANCE = 0.02**2
 # Standard deviations by which an uncertain preference lowers a bound. With feedback, trying a model corrects its
 # estimate. Without, a poor choice would persist, and could leave the firm behind its own router.
 _MARGIN_DEVIATIONS, _MARGIN_DEVIATIONS_WITH_FEEDBACK = 1.0, 0.0
-# This many of the firm's own rows halve the margin of a model that rests on few firms.
-_PROVISIONAL_ROW_COUNT = 20
+# A margin beyond this many standard deviations guards against the errors of other firms. A firm trusts its own rows,
+# and this many of them halve that part.
+_TRUSTED_MARGIN_DEVIATIONS, _TRUSTED_ROW_COUNT = 0.3, 30
 _NEWTON_STEP_COUNT = 4
 # Limits the weight of a row whose predicted quality is near 0 or 1.
 _MIN_SLOPE = 0.03
@@ -49,9 +50,7 @@ def correct_quality(table: TableData, predictions: Predictions, details: RowDeta
     variances = _center_covariance(posterior.covariance, (row_counts + 1) / (row_counts + 1).sum()).diagonal()
     quality = apply_quality_link(scores.astype(np.float32))
     deviations = quality * (1 - quality) * np.sqrt(np.maximum(variances, 0))
-    is_provisional = np.isin(names, table.header.provisional_models) & (arrays.quality_margins < NO_EVIDENCE_MARGIN)
-    own_shares = is_provisional * row_counts / (row_counts + _PROVISIONAL_ROW_COUNT)
-    margins = arrays.quality_margins - own_shares * np.maximum(arrays.quality_margins - arrays.quality_deviations, 0)
+    margins = _reduce_margins(arrays, rows)
     margins += deviations * (_MARGIN_DEVIATIONS_WITH_FEEDBACK if details.table_versions.any() else _MARGIN_DEVIATIONS)
     arrays = replace(
         arrays,
@@ -60,6 +59,19 @@ def correct_quality(table: TableData, predictions: Predictions, details: RowDeta
         quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(deviations)).astype(np.float32),
     )
     return TableData(table.header, arrays)
+
+
+def _reduce_margins(arrays: TableArrays, rows: Predictions) -> Floats:
+    """Lower the margins of each model by the firm's rows of that model, and those in each region by its rows there."""
+    margins = arrays.quality_margins.astype(np.float64)
+    counts = np.zeros(margins.shape, np.int64)
+    np.add.at(counts, (rows.table_rows, rows.models), 1)
+    excess = np.maximum(margins - _TRUSTED_MARGIN_DEVIATIONS * arrays.quality_deviations, 0)
+    excess *= margins < NO_EVIDENCE_MARGIN
+    model_excess = np.minimum(excess, np.median(excess, axis=0))
+    for part, row_counts in ((model_excess, counts.sum(axis=0)), (excess - model_excess, counts)):
+        margins -= part * row_counts / (row_counts + _TRUSTED_ROW_COUNT)
+    return margins
 
 
 def _fit_preferences(

@@ -22,7 +22,7 @@ _MIN_MODEL_ROW_COUNT = 20
 
 def correct_arrays(table: TableData, predictions: Predictions) -> TableArrays:
     names, arrays = [model.name for model in table.header.models], table.arrays
-    _, rows, models, predicted_quality, predicted_costs, observed_quality, registered_costs = predictions
+    _, rows, models, predicted_quality, predicted_costs, _, observed_quality, registered_costs = predictions
     observed_costs = registered_costs * np.array([model.price_factor for model in table.header.models])[models]
 
     def sum_models(values: Floats | None) -> Floats:
