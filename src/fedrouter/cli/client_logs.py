@@ -3,6 +3,8 @@
 Libraries are imported inside each command, so that the other client commands start quickly.
 """
 
+from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,15 +12,17 @@ import msgspec
 import typer
 
 from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
-from fedrouter.formats.federation import MIN_CENTROID_SIZE
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 
 if TYPE_CHECKING:
     from fedrouter.client.evaluation.comparison import EvaluationReport
+    from fedrouter.client.logs.check import CheckResult
     from fedrouter.client.logs.source import FileLog
 
 LogArgument = Annotated[list[Path], typer.Argument(metavar="LOG...", help="Log files or directories.")]
@@ -50,26 +54,52 @@ def run_check(
     log_config: LogConfigOption = None,
     credentials: OptionalCredentials = None,
     models: Annotated[str | None, typer.Option(help="Comma-separated pool. Default: the federation's.")] = None,
+    embedder: Annotated[
+        str | None, typer.Option(help="Embedder for text, as in `coordinator init`. Default: the federation's.")
+    ] = None,
+    state_directory: Annotated[
+        Path | None, typer.Option(envvar="FEDROUTER_STATE_DIRECTORY", help="Also check the release ledger here.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Report a log's problems by row number. With --credentials, also check it against the federation."""
-    from fedrouter.client.logs import open_log
+    """Try a summary of the log and report what it would use, skip and merge. Nothing is uploaded or stored."""
+    from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.logs.check import check_log
+    from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, check_log_config
+    from fedrouter.client.upload.session import LedgerSession, fetch_status
+    from fedrouter.embedders import resolve_embedder
 
-    source, names, space = open_log(log, log_config), _split_names(models), None
-    if credentials:
-        with CoordinatorConnection(load_credentials(credentials), _RETRY_SECONDS) as connection:
-            status = connection.fetch_json("GET", "/v1/federation", FederationStatus)
-        names, space = names or [model.name for model in status.models], status.embedding_space
-    result = check_log(source, names, space)
-    lines = [format_value({key: value for key, value in msgspec.to_builtins(result).items() if key != "problems"})]
+    source, settings, space, ledger = _open_log(log, log_config, state_directory), DEFAULT_SETTINGS, None, None
+    pool: Sequence[str | ModelSpec] | None = _split_names(models)
+    store = LedgerStore(state_directory) if state_directory else None
+    with ExitStack() as stack:
+        if store:
+            with store.hold_lock():
+                ledger = store.load_ledger()
+            check_log_config(ledger.header, log_config)
+        if credentials:
+            connection = stack.enter_context(CoordinatorConnection(load_credentials(credentials), _RETRY_SECONDS))
+            status = fetch_status(connection)
+            pool, space = pool or (status.open_round or status).models, status.embedding_space
+            settings = ReleaseSettings(min_centroid_size=status.min_centroid_size, min_cell_size=status.min_cell_size)
+            source.set_default_embedder(status.embedder, connection.fetch_file)
+            if store and ledger:
+                LedgerSession(connection, store).check_ledger(ledger.header)
+        if embedder:
+            source.set_default_embedder(resolve_embedder(embedder))
+        result = check_log(source, pool, space, settings, ledger)
+    print_result(result, as_json, _format_check(result))
+    raise typer.Exit(0 if result.is_ready else 1)
+
+
+def _format_check(result: "CheckResult") -> str:
+    fields = msgspec.to_builtins(result)
+    lines = [format_value({key: value for key, value in fields.items() if not isinstance(value, list) and value != {}})]
     for problem in result.problems:
         lines.append(f"{'invalid' if problem.is_invalid else 'skipped'}: {problem.code}, row_count={problem.row_count}")
         lines += [f"  {problem.description}", f"  first at {', '.join(problem.first_rows)}"]
-    if result.usable_row_count < MIN_CENTROID_SIZE:
-        lines.append(f"not ready: usable_row_count={result.usable_row_count}, expected >= {MIN_CENTROID_SIZE}")
-    print_result(result, as_json, "\n".join(lines))
-    raise typer.Exit(0 if result.is_ready else 1)
+    lines += [f"warning: {warning}" for warning in result.warnings]
+    return "\n".join(lines + [f"not ready: {error}" for error in result.errors])
 
 
 def run_evaluation(
@@ -102,7 +132,9 @@ def run_evaluation(
     table = _load_table(table_path, credentials)
     if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
         raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
-    data = hold_out_rows(_open_log(log, log_config, state_directory), table)
+    source = _open_log(log, log_config, state_directory)
+    source.set_default_embedder(table.header.embedder)
+    data = hold_out_rows(source, table)
     if has_target:
         recommendation = recommend_cost_weight(table, data.rows, budget, min_quality, names)
         cost_weight = recommendation.cost_weight
@@ -163,7 +195,12 @@ def _load_table(table_path: Path | None, credentials_path: Path | None) -> Table
         version = connection.fetch_json("GET", "/v1/federation", FederationStatus).table_version
         if version is None:
             raise RetryLaterError("the federation has not published a table yet", "no_table")
-        return decode_table(connection.send_request("GET", f"/v1/tables/{version}").content, credentials.public_key)[0]
+        table = decode_table(connection.send_request("GET", f"/v1/tables/{version}").content, credentials.public_key)[0]
+        if table.header.embedder:
+            from fedrouter.embedders import fetch_embedder_files
+
+            fetch_embedder_files(table.header.embedder, fetch_file=connection.fetch_file)
+    return table
 
 
 def _format_report(report: "EvaluationReport") -> str:

@@ -1,12 +1,13 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace
 
 UNKNOWN_TIMESTAMP = -1
@@ -75,6 +76,10 @@ class SegmentedLogSource(LogSource, Protocol):
 class DescribedLogSource(LogSource, Protocol):
     """A log with import settings."""
 
+    def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
+        """Embed text with the federation's embedder, unless the log names its own."""
+        ...
+
     def detect_embedding_space(self) -> EmbeddingSpace:
         """Return the declared space, or else the default name with the dimension of the first usable row."""
         ...
@@ -90,3 +95,11 @@ class DescribedLogSource(LogSource, Protocol):
     def delete_erased_embeddings(self) -> None:
         """Delete the cached vectors of erased rows, once the ledger has saved the pass that read them."""
         ...
+
+
+def set_default_embedder(
+    source: LogSource, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None
+) -> None:
+    """Give the federation's embedder to a source that can hold text."""
+    if isinstance(source, DescribedLogSource):
+        source.set_default_embedder(spec, fetch_file)

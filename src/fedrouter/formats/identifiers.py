@@ -12,6 +12,10 @@ IdentifierKind = Literal["query_id", "client", "matter"]
 DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})(?:\.(.*))?", re.DOTALL)
 
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
+# Word processors replace quotes and hyphens while the user types. Variation selectors are invisible.
+_PLAIN_PUNCTUATION = str.maketrans(
+    "\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2012\u2013\u2014\u2212", "'''\"\"------", "\ufe0e\ufe0f"
+)
 
 
 def get_short_decision_id(value: str) -> str:
@@ -20,13 +24,34 @@ def get_short_decision_id(value: str) -> str:
 
 
 def normalize_label(value: object) -> str:
-    """Return one spelling of a client or matter, whatever its case, spacing, Unicode form or leading zeros."""
-    text = " ".join(unicodedata.normalize("NFKC", str(value)).casefold().split()).rstrip(".")
+    """Return one spelling of a client or matter.
+
+    Case, spacing, Unicode form, leading zeros, invisible characters and the style of quotes and dashes are ignored.
+    """
+    characters = (
+        character
+        for character in str(value).translate(_PLAIN_PUNCTUATION)
+        if character.isspace() or unicodedata.category(character) not in ("Cc", "Cf")
+    )
+    return _fold_label("".join(characters))
+
+
+def _fold_label(text: str) -> str:
+    text = " ".join(unicodedata.normalize("NFKC", text).casefold().split()).rstrip(".")
     return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
 
 
 @lru_cache(maxsize=1 << 14)
 def hash_identifier(kind: IdentifierKind, value: str) -> int:
     """Return the nonzero 64-bit hash under which the ledger and the audit log store an identifier."""
-    text = get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value)
+    return _hash_text(kind, get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value))
+
+
+def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
+    """Return `hash_identifier`, and then the hash in a ledger of format version 1 if that differs."""
+    first_hash = hash_identifier(kind, value)
+    return list(dict.fromkeys([first_hash, first_hash if kind == "query_id" else _hash_text(kind, _fold_label(value))]))
+
+
+def _hash_text(kind: IdentifierKind, text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1

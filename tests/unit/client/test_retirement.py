@@ -235,7 +235,7 @@ def test_exclusion_after_release_retires_the_sums_that_hold_its_rows(summarize, 
 def test_exclusion_finds_a_row_that_was_labeled_after_its_release(summarize, tmp_path):
     rows, path, config = create_rows(400), tmp_path / "log.parquet", tmp_path / "log.toml"
     first = summarize(rows.replace_columns(client="").write_parquet(path))
-    config.write_text('[exclude]\nclients = ["withdrawn"]\n')
+    config.write_text('[exclude]\nclients = ["withdrawn"]\nunlabeled_rows = "keep"\n')
     second = summarize(rows.replace_columns(client=["withdrawn"] + [""] * 399).write_parquet(path), log_config=config)
     assert first.sizes.sum() - second.sizes.sum() >= 20 and first.counts.sum() - second.counts.sum() >= 5
 

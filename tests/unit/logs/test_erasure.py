@@ -41,7 +41,9 @@ def test_any_label_of_a_list_retires_released_sums(tmp_path, cell, operation):
     assert first_summary.counts.sum() <= ROW_COUNT
     if operation == "erase":
         assert erase_rows(tmp_path / "state", {"client": ["acme ltd"]}).query_count == 1
-    summary = summarize_log(path, 'exclude = {clients = ["acme ltd"]}' if operation == "exclude" else None)
+    summary = summarize_log(
+        path, 'exclude = {clients = ["acme ltd"], unlabeled_rows = "keep"}' if operation == "exclude" else None
+    )
     assert summary.sizes.sum() <= ROW_COUNT - 20
 
 
@@ -57,7 +59,7 @@ def test_erasure_finds_a_row_without_id_that_was_labeled_after_its_release(tmp_p
 @pytest.mark.parametrize("is_excluded_first", [False, True])
 def test_exclusion_does_not_hide_a_row_from_an_erasure(tmp_path, is_excluded_first):
     frame, path = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet"
-    config_text = 'exclude = {clients = ["Acme"]}'
+    config_text = 'exclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
     frame.to_parquet(path)
     first_summary = summarize_log(path)
     frame.assign(client=["Acme", *[None] * (ROW_COUNT - 1)]).to_parquet(path)
@@ -71,7 +73,7 @@ def test_exclusion_does_not_hide_a_row_from_an_erasure(tmp_path, is_excluded_fir
         summarize_log(path, config_text)
 
 
-EXCLUSION = 'exclude = {clients = ["Acme"]}'
+EXCLUSION = 'exclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
 
 
 def write_frame(frame, path):
@@ -151,7 +153,7 @@ def test_exclusion_finds_labeled_text_in_the_cache_and_never_embeds_it(tmp_path)
 def test_exclusion_applies_to_feedback_rows(tmp_path):
     row = {"embedding": [1] * 8, "model": "a", "quality": 1, "cost": 0.01}
     path = write_json_lines(tmp_path / "log.jsonl", [{**row, "client": "Beta"}])
-    config_text = 'feedback_paths = ["feedback"]\nexclude = {clients = ["Acme"]}'
+    config_text = 'feedback_paths = ["feedback"]\nexclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
     for clients, expected_problems in (([None], {}), (["Acme", None], {"excluded": 1})):
         write_json_lines(tmp_path / "feedback" / "day.jsonl", [{**row, "client": client} for client in clients])
         rows, problems = read_log(path, config_text)

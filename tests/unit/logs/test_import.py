@@ -154,7 +154,7 @@ def test_exclusion_survives_changes_of_spelling(tmp_path):
     path = write_json_lines(
         tmp_path / "log.jsonl", [ROW | {"Client": client, "matter_id": matter} for client, matter in labels]
     )
-    config = '[exclude]\nclients = ["Acme Corp", "Müller"]\nmatters = [42]'
+    config = '[exclude]\nclients = ["Acme Corp", "Müller"]\nmatters = [42]\nunlabeled_rows = "keep"'
     assert read_log(path, config)[1] == {"excluded": 5}
     assert hash_identifier("matter", "42") in open_log(path, write_config(tmp_path, config)).get_excluded_hashes()
 
@@ -163,7 +163,7 @@ def test_exclusion_survives_changes_of_spelling(tmp_path):
 def test_exclusion_without_its_column_is_refused(tmp_path, name):
     WRITERS[name](create_frame(), tmp_path / name)
     with pytest.raises(InvalidLogError, match="has no column 'client"):
-        read_log(tmp_path / name, '[exclude]\nclients = ["Acme"]')
+        read_log(tmp_path / name, '[exclude]\nclients = ["Acme"]\nunlabeled_rows = "keep"')
 
 
 def test_scores_and_embeddings_join_by_id(tmp_path):
@@ -190,12 +190,14 @@ def test_directory_and_feedback_are_read_in_order_with_their_own_layouts(tmp_pat
 def test_another_embedding_space_is_refused_at_equal_dimension(tmp_path):
     path, space = write_json_lines(tmp_path / "log.jsonl", [ROW | {"embedding_space": "x"}]), EmbeddingSpace("y", 8)
     for config, message in [
-        (None, "declares no"),
+        (None, ":1 names"),
         ('embedding_space = "x"', "'x'"),
         ('embedding_space = "y"', ":1 names"),
     ]:
         with pytest.raises(EmbeddingSpaceError, match=message):
             read_log(path, config, space=space)
+    with pytest.raises(EmbeddingSpaceError, match="declares no"):
+        read_log(write_json_lines(path, [ROW]), space=space)
     with pytest.raises(EmbeddingSpaceError, match="dimension=8, expected 16"):
         read_log(write_json_lines(path, [ROW]), dimension=16)
 

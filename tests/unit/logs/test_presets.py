@@ -3,9 +3,11 @@ import json
 import pandas as pd
 import pytest
 
+import fedrouter
 from fedrouter.client.logs import open_log
+from fedrouter.client.logs.check import check_log
 from fedrouter.errors import InvalidLogError
-from tests.support.logs import read_log, serve_embeddings, write_config, write_json_lines
+from tests.support.logs import create_frame, read_log, serve_embeddings, write_config, write_json_lines
 
 
 @pytest.fixture
@@ -112,3 +114,80 @@ def test_langfuse_export(tmp_path, read_export):
     batch, problems, inputs = read_export(export, config + '\nscores.name = "accuracy"')
     assert (batch.quality.tolist(), inputs) == ([0.8, 0.5, 1.0], ["plain text", "as JSON", "boolean"])
     assert problems == {"not_a_completion": 1, "failed_call": 1, "ambiguous_score": 2, "missing_quality": 1}
+
+
+def create_observation(index, **changes):
+    fields = {"id": f"o{index}", "trace_id": f"t{index}", "type": "GENERATION", "input": f"question {index}"}
+    return fields | {"provided_model_name": "a", "total_cost": 0.01} | changes
+
+
+def write_export(directory, **tables):
+    scores = [{"id": f"s{index}", "trace_id": f"t{index}", "name": "accuracy", "value": 1} for index in range(1030)]
+    for name, rows in (tables | {"scores": scores}).items():
+        write_json_lines(directory / "export" / name / "0.jsonl", rows)
+    return directory / "export"
+
+
+@pytest.mark.parametrize("overlap_count", [0, 10])
+def test_langfuse_export_with_both_kinds_of_observations(tmp_path, read_export, overlap_count):
+    current_rows = [create_observation(index, total_cost=0.02) for index in range(1000 - overlap_count, 1030)]
+    export = write_export(tmp_path, observations=map(create_observation, range(1000)), observations_v2=current_rows)
+    batch, problems, _ = read_export(export, 'preset = "langfuse"')
+    assert batch.cost.tolist() == [0.01] * (1000 - overlap_count) + [0.02] * (30 + overlap_count)
+    assert problems == ({"superseded": overlap_count} if overlap_count else {})
+
+
+def test_langfuse_export_with_two_equal_files_is_summarized_once(tmp_path):
+    rows = [
+        create_observation(index, embedding=row.tolist()) for index, row in enumerate(create_frame(50, 64).embedding)
+    ]
+    export = write_export(tmp_path, observations=rows, observations_v2=rows)
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, 'preset = "langfuse"')}
+    assert fedrouter.summarize_log(export, firm_id="f", models=["a"], **options).counts.sum() == 50
+
+
+def test_text_of_an_excluded_trace_never_reaches_the_embedder(tmp_path, read_export):
+    traces = [{"id": f"t{index}", "metadata": {"client": "Acme" if index else "Beta"}} for index in range(50)]
+    export = write_export(tmp_path, observations=map(create_observation, range(50)), traces=traces)
+    _, problems, inputs = read_export(export, 'preset = "langfuse"\nexclude.clients = ["Acme"]')
+    assert (problems, inputs) == ({"excluded": 49}, ["question 0"])
+
+
+@pytest.mark.parametrize(
+    "request_body",
+    [
+        {"contents": [{"role": "user", "parts": [{"text": "the question"}]}]},
+        {"args": [], "kwargs": {"messages": [{"role": "user", "content": "the question"}]}},
+        {"args": ["the question"], "kwargs": {}},
+        [{"role": "user", "parts": [{"type": "text", "content": "the question"}]}],
+    ],
+)
+def test_question_is_embedded_and_never_raw_json(tmp_path, read_export, request_body):
+    rows = [create_observation(0, input=json.dumps(request_body)), create_observation(1, input='{"temperature": 1}')]
+    _, problems, inputs = read_export(write_export(tmp_path, observations=rows), 'preset = "langfuse"')
+    assert (problems, inputs) == ({"missing_text": 1}, ["the question"])
+
+
+def test_langfuse_token_counts_and_unpriced_reasoning(tmp_path, read_export):
+    usage = {"input": 100, "input_cached_tokens": "900", "output": 50, "output_reasoning_tokens": 5000, "total": 6050}
+    costs = {"input": 1e-05, "output": 0.001}
+    rows = [
+        create_observation(0, usage_details=usage, cost_details=costs | {"output_reasoning_tokens": 0.1}),
+        create_observation(1, usage_details=usage, cost_details=costs),
+        create_observation(2, metadata={"fedrouter": {"table_version": 1799380800123}}),
+    ]
+    batch, _, _ = read_export(export := write_export(tmp_path, observations_v2=rows), 'preset = "langfuse"')
+    assert (batch.input_tokens.tolist(), batch.output_tokens.tolist()) == ([1000, 1000, -1], [5050, 5050, -1])
+    assert batch.table_versions.tolist() == [-1, -1, 1799380800123]
+    (warning,) = check_log(open_log(export, tmp_path / "log.toml")).warnings
+    assert "in 1 rows" in warning and "0.jsonl:2, the cost seems to omit reasoning tokens" in warning
+
+
+def test_litellm_token_counts_and_decision(tmp_path, read_export):
+    decision = {"table_version": 1799380800123, "is_exploration": True, "expected_quality": 0.5, "expected_cost": 0.25}
+    metadata = {"spend_logs_metadata": {"quality": 1, "fedrouter": decision}}
+    rows = [create_spend_row(metadata=metadata, prompt_tokens=12, completion_tokens=3), create_spend_row()]
+    batch, _, _ = read_export(write_json_lines(tmp_path / "spend.jsonl", rows), 'preset = "litellm"')
+    assert (batch.input_tokens.tolist(), batch.output_tokens.tolist()) == ([12, -1], [3, -1])
+    assert (batch.table_versions.tolist(), batch.is_exploration.tolist()) == ([1799380800123, -1], [True, False])
+    assert (batch.expected_quality[0], batch.expected_cost[0]) == (0.5, 0.25)

@@ -191,6 +191,7 @@ def reset_ledger(
         ledger.bind_identity(credentials.name, status.embedding_space)
         source = open_source(log, log_config, store)
         if isinstance(source, FileLog):
+            source.set_default_embedder(status.embedder, connection.fetch_file)
             # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
             source.accept_all_queries([model.name for model in status.models])
         bar_existing_queries(ledger, source, status.models, settings)

@@ -4,16 +4,16 @@ import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.report import DESCRIPTIONS, Problem
 from fedrouter.errors import InvalidLogError
 
 
@@ -42,6 +42,13 @@ class RawBatch:
     def get_cells(self, name: str) -> pa.Array:
         """Return the cells of a field, all null if the file lacks it."""
         return self.cells[name] if name in self.cells else pa.nulls(len(self.row_numbers), pa.string())
+
+    def check_rows(self) -> Self:
+        """Return the batch, or raise InvalidLogError if it has a malformed row."""
+        for number, problem in self.unreadable_rows.items():
+            if problem == Problem.MALFORMED_ROW:
+                raise InvalidLogError(f"{self.path}:{number}: {DESCRIPTIONS[problem]}")
+        return self
 
 
 @lru_cache(maxsize=1024)
@@ -86,26 +93,41 @@ class FieldRequest:
     def check_fields(self, found_fields: Iterable[str], subject: object) -> None:
         """Raise InvalidLogError if a required field is not among `found_fields`."""
         for name in self.required_fields:
-            if name not in found_fields:
+            # With an embedder, a file may still hold vectors of the embedder's space in place of text.
+            if name not in found_fields and not (name == "query" and "embedding" in found_fields):
                 remedy = _REMEDIES.get(name, "correct the column name")
                 raise InvalidLogError(f"{subject} has no column {' or '.join(self.candidates[name])!r}; {remedy}")
 
     def extract_fields(self, columns: Mapping[str, pa.Array]) -> dict[str, pa.Array]:
-        """Return the cells of each field from the first of its candidates that has any value."""
-        cells = {}
+        """Return the cells of each field. A row's cell is from the first of its candidates that has a value."""
+
+        @cache
+        def get_members(name: str, keys: tuple[str, ...]) -> list[Any]:
+            """Return the decoded objects at `keys` of a column, with normalized keys."""
+            values = get_values(name, keys) if keys else columns[name].to_pylist(maps_as_pydicts="lossy")
+            return [
+                {normalize_name(str(key)): member for key, member in value.items()} if isinstance(value, dict) else {}
+                for value in map(decode_json_cell, values)
+            ]
+
+        def get_values(name: str, keys: tuple[str, ...]) -> list[Any]:
+            return [members.get(keys[-1]) for members in get_members(name, keys[:-1])]
+
+        cells: dict[str, pa.Array] = {}
         for field_name, locations in self.find_locations(columns).items():
             for name, keys in locations:
-                array = _extract_nested_values(columns[name], keys) if keys else columns[name]
-                if array.null_count < len(array):
-                    cells[field_name] = array
-                    break
-                if not keys:
-                    cells[field_name] = array
+                array = _encode_values(get_values(name, tuple(keys))) if keys else columns[name]
+                if array.null_count < len(array) or not (keys or field_name in cells):
+                    cells[field_name] = _fill_missing_cells(cells[field_name], array) if field_name in cells else array
+        get_members.cache_clear()  # The two functions refer to each other, so only the garbage collector frees them.
         return cells
 
 
 _REMEDIES = {
-    "embedding": "name it in [columns], or set [embedder] or [embeddings], in the log config",
+    "embedding": (
+        "text needs the embedder of a federation (give --credentials, or table= in Python); "
+        "otherwise name the column in [columns], or set [embedder] or [embeddings], in the log config"
+    ),
     "quality": "name it in [columns], or set [scores], in the log config",
 } | dict.fromkeys(["model", "cost", "query", "client", "matter"], "name it in [columns] of the log config")
 
@@ -120,21 +142,14 @@ def decode_json_cell(value: Any) -> Any:
     return value
 
 
-def _extract_nested_values(array: pa.Array, keys: Sequence[str]) -> pa.Array:
-    matching_names: dict[tuple[str, str], bool] = {}
-
-    def get_member(value: Any, key: str) -> Any:
-        value = decode_json_cell(value)
-        if isinstance(value, dict):
-            for name, member in value.items():
-                if (name, key) not in matching_names:
-                    matching_names[name, key] = normalize_name(str(name)) == key
-                if matching_names[name, key]:
-                    return member
-        return None
-
-    values = array.to_pylist(maps_as_pydicts="lossy")
-    for key in keys:
-        values = [get_member(value, key) for value in values]
+def _encode_values(values: Iterable[Any]) -> pa.Array:
+    """Return each string as it is, and any other value as JSON text."""
     texts = [value if value is None or isinstance(value, str) else msgspec.json.encode(value) for value in values]
     return pa.array(texts, pa.string())
+
+
+def _fill_missing_cells(cells: pa.Array, other_cells: pa.Array) -> pa.Array:
+    if cells.null_count == len(cells):
+        return other_cells
+    pairs = zip(cells.to_pylist(), other_cells.to_pylist(), strict=True)
+    return _encode_values(other if value in (None, "", "{}") else value for value, other in pairs)

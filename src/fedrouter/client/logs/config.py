@@ -10,7 +10,7 @@ import msgspec
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes
 from fedrouter.formats.settings_files import load_settings_file
 
 MAX_COST_USD = 1000.0
@@ -28,6 +28,7 @@ Role = Literal[
     "embedding_space",
     "input_tokens",
     "output_tokens",
+    "reasoning_tokens",
     "table_version",
     "is_exploration",
     "expected_quality",
@@ -36,13 +37,20 @@ Role = Literal[
 
 
 class Exclusions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Clients and matters whose rows are never used."""
+    """Clients and matters whose rows are never used. Without `unlabeled_rows`, a row with no label stops the read."""
 
     clients: tuple[str | int, ...] = ()
     matters: tuple[str | int, ...] = ()
+    unlabeled_rows: Literal["exclude", "keep"] | None = None
 
     def get_labels(self) -> dict[IdentifierKind, list[str]]:
-        return {"client": list(map(str, self.clients)), "matter": list(map(str, self.matters))}
+        """Return the entries of each kind that has any."""
+        labels: dict[IdentifierKind, tuple[str | int, ...]] = {"client": self.clients, "matter": self.matters}
+        return {kind: list(map(str, values)) for kind, values in labels.items() if values}
+
+    def list_hashes(self) -> list[int]:
+        pairs = ((kind, label) for kind, labels in self.get_labels().items() for label in labels)
+        return [value for pair in pairs for value in list_identifier_hashes(*pair)]
 
 
 class JoinSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -44,7 +44,9 @@ def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator
     if header_index + 1 == len(lines):
         return
     locations = request.find_locations(names)
-    min_field_count = max(names.index(name) for field in request.required_fields for name, _ in locations[field]) + 1
+    min_field_count = (
+        max(names.index(name) for field in request.required_fields for name, _ in locations.get(field, [])) + 1
+    )
 
     def create_batch(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> RawBatch:
         repaired_rows, unreadable_rows = {}, {}

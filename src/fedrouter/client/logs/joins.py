@@ -2,7 +2,7 @@
 
 import tempfile
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -60,8 +60,11 @@ class _MeanScores:
 class ScoreJoin:
     """Scores by row ID. In a Langfuse export, a trace's score also applies to the trace's only generation."""
 
-    def __init__(self, path: Path, settings: JoinSettings, config: LogConfig, log_files: Iterable[Path]) -> None:
-        is_langfuse = config.preset == "langfuse"
+    def __init__(
+        self, paths: Sequence[Path], settings: JoinSettings, config: LogConfig, shared_traces: NDArray[np.uint64]
+    ) -> None:
+        is_langfuse, path_names = config.preset == "langfuse", ", ".join(map(str, paths))
+        segments = list_segments(file for path in paths for file in find_files(path))
         candidates = {
             "key": [settings.key] if settings.key else ["observation_id"] if is_langfuse else KEY_COLUMNS,
             "score": [settings.column] if settings.column else ["quality", "score", "value"],
@@ -74,7 +77,7 @@ class ScoreJoin:
         name_counts: Counter[str] = Counter()
         parts = [np.empty(0, _SCORE_DTYPE)]
         found_fields: set[str] = set()
-        for batch in map_batches(list_segments(find_files(path)), request, config.encoding, _require_readable_rows):
+        for batch in map_batches(segments, request, config.encoding, RawBatch.check_rows):
             found_fields.update(batch.cells)
             scores = np.zeros(len(batch.row_numbers), _SCORE_DTYPE)
             for name in ("key", "trace", "id"):
@@ -92,11 +95,12 @@ class ScoreJoin:
             if settings.name:
                 is_used &= match_labels(batch.get_cells("name"), [settings.name])
             parts.append(scores[is_used])
-        request.check_fields(found_fields, path)
+        request.check_fields(found_fields, path_names)
         scores = np.concatenate(parts)
         if (len(name_counts) > 1 and not settings.name) or (name_counts and not len(scores)):
             raise InvalidLogError(
-                f"{path} has scores of {len(name_counts)} names, such as {list(select_printable_names(name_counts))}; "
+                f"{path_names} has scores of {len(name_counts)} names, "
+                f"such as {list(select_printable_names(name_counts))}; "
                 "set name in [scores] of the log config to the one that measures quality"
             )
         # An edited score is exported again, so only the latest version of each ID counts.
@@ -105,7 +109,7 @@ class ScoreJoin:
         self._row_scores = _MeanScores(scores["key"], scores["quality"])
         trace_scores = scores[scores["key"] == 0]
         self._trace_scores = _MeanScores(trace_scores["trace"], trace_scores["quality"])
-        self._shared_traces = _find_shared_traces(log_files if is_langfuse and len(trace_scores) else [], config)
+        self._shared_traces = shared_traces
 
     def get_quality(self, batch: RawBatch) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
         """Return the result of `parse_quality` for each row, and whether its score is ambiguous."""
@@ -114,33 +118,6 @@ class ScoreJoin:
         trace_quality, is_shared = self._trace_scores.get_quality(traces), find_keys(self._shared_traces, traces)[1]
         is_ambiguous = np.isnan(quality) & ~np.isnan(trace_quality) & is_shared
         return np.where(np.isnan(quality), trace_quality, quality), is_ambiguous
-
-
-def _find_shared_traces(files: Iterable[Path], config: LogConfig) -> NDArray[np.uint64]:
-    """Return the sorted traces that have several generations that did not fail."""
-
-    def read_generations(batch: RawBatch) -> NDArray[np.uint64]:
-        is_used = match_labels(batch.get_cells("type"), ["", "generation"])
-        is_used &= ~match_labels(batch.get_cells("level"), ["error"])
-        return np.stack([hash_identifiers(batch.get_cells(name))[is_used] for name in ("id", "trace_id")])
-
-    request = FieldRequest({name: [name] for name in ("id", "trace_id", "type", "level")}, ["id", "trace_id"])
-    parts = [
-        np.empty((2, 0), np.uint64),
-        *map_batches(list_segments(files), request, config.encoding, read_generations),
-    ]
-    identifiers, traces = np.concatenate(parts, axis=1)
-    traces, generation_counts = np.unique(traces[np.unique(identifiers, return_index=True)[1]], return_counts=True)
-    return np.asarray(traces[generation_counts > 1], np.uint64)
-
-
-def _require_readable_rows(batch: RawBatch) -> RawBatch:
-    for number, problem in batch.unreadable_rows.items():
-        if problem == Problem.MALFORMED_ROW:
-            raise InvalidLogError(
-                f"{batch.path}:{number} is not a JSON object, or has another field count than its header"
-            )
-    return batch
 
 
 class EmbeddingJoin:
@@ -152,14 +129,14 @@ class EmbeddingJoin:
             "embedding": [settings.column or "embedding"],
         }
         request = FieldRequest(candidates, ["key", "embedding"])
-        batches = map_batches(list_segments(find_files(path)), request, config.encoding, _require_readable_rows)
+        batches = map_batches(list_segments(find_files(path)), request, config.encoding, RawBatch.check_rows)
         dimension = next(filter(None, (find_dimension(batch.get_cells("embedding")) for batch in batches)), None)
         if dimension is None:
             raise InvalidLogError(f"{path} has no readable embedding in the column {candidates['embedding'][0]!r}")
         self.dimension = dimension
 
         def convert_batch(batch: RawBatch) -> tuple[NDArray[np.uint64], NDArray[np.float32], NDArray[np.uint8]]:
-            keys = hash_identifiers(_require_readable_rows(batch).get_cells("key"))
+            keys = hash_identifiers(batch.check_rows().get_cells("key"))
             return keys, *parse_embeddings(batch.get_cells("embedding"), dimension)
 
         key_parts, problem_parts = [], []

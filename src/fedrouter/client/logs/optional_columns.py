@@ -1,4 +1,4 @@
-"""Converts the optional columns that describe a request's size and the decision that routed it."""
+"""Converts the optional columns that describe a request: its ID, time and size, and the decision that routed it."""
 
 from typing import Any
 
@@ -8,14 +8,16 @@ from numpy.typing import NDArray
 from fedrouter.client.log_source import NOT_ROUTED, UNKNOWN_TOKEN_COUNT
 from fedrouter.client.logs.columns import RawBatch
 from fedrouter.client.logs.report import Problem, mark_rows
-from fedrouter.client.logs.scalars import parse_numbers
+from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, hash_query_ids, parse_numbers, parse_timestamps
 
 MAX_TOKEN_COUNT = 10**9
 # Cells pass through float64, which holds every integer up to this one.
 _MAX_EXACT_INTEGER = 2**53
 
 
-def convert_optional_columns(batch: RawBatch, problems: NDArray[np.uint8]) -> dict[str, NDArray[Any]]:
+def convert_optional_columns(
+    batch: RawBatch, timestamp_format: str | None, problems: NDArray[np.uint8]
+) -> dict[str, NDArray[Any]]:
     """Return the LogBatch fields whose columns `batch` has, and mark the rows with an invalid value in `problems`."""
 
     def parse_column(name: str, problem: Problem, max_integer: int | None = None) -> NDArray[np.float64]:
@@ -28,6 +30,11 @@ def convert_optional_columns(batch: RawBatch, problems: NDArray[np.uint8]) -> di
         return np.where(is_valid, values, np.nan)
 
     fields: dict[str, NDArray[Any]] = {}
+    if "query_id" in batch.cells:
+        fields["query_id_hashes"] = hash_query_ids(batch.cells["query_id"])
+    if "timestamp" in batch.cells:
+        fields["timestamps_ms"] = parse_timestamps(batch.cells["timestamp"], timestamp_format)
+        mark_rows(problems, fields["timestamps_ms"] == INVALID_TIMESTAMP, Problem.INVALID_TIMESTAMP)
     for name in ("input_tokens", "output_tokens"):
         if name in batch.cells:
             counts = parse_column(name, Problem.INVALID_TOKEN_COUNT, MAX_TOKEN_COUNT)
@@ -42,3 +49,11 @@ def convert_optional_columns(batch: RawBatch, problems: NDArray[np.uint8]) -> di
         if name in batch.cells:
             fields[name] = parse_column(name, Problem.INVALID_DECISION)
     return fields
+
+
+def find_unpriced_reasoning(batch: RawBatch) -> NDArray[np.bool_]:
+    """Return the rows with reasoning tokens that have no price, or that are more than the priced output tokens."""
+    is_unpriced = parse_numbers(batch.get_cells("unpriced_tokens")) > 0
+    if "reasoning_tokens" in batch.cells:
+        is_unpriced |= parse_numbers(batch.cells["reasoning_tokens"]) > parse_numbers(batch.get_cells("output_tokens"))
+    return is_unpriced

@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from pathlib import Path
 from typing import get_args
 
 from fedrouter.client.logs.config import Role
@@ -20,16 +19,21 @@ class RowFilter:
 
 @dataclass(frozen=True)
 class Preset:
+    """Labels are searched at any depth of `metadata_columns`. `owner_columns` may or may not name a client."""
+
     columns: Mapping[str, tuple[str, ...]]
     filters: tuple[RowFilter, ...] = ()
+    metadata_columns: tuple[str, ...] = ()
+    owner_columns: tuple[str, ...] = ()
 
 
-_STANDARD_COLUMNS: dict[str, tuple[str, ...]] = {role: (role,) for role in get_args(Role)} | {
-    "client": ("client", "client_id"),
-    "matter": ("matter", "matter_id"),
+_STANDARD_COLUMNS: dict[str, tuple[str, ...]] = {
+    role: (role,) for role in get_args(Role) if role not in ("client", "matter")
+} | {
     "input_tokens": ("input_tokens", "prompt_tokens"),
     "output_tokens": ("output_tokens", "completion_tokens"),
 }
+_DECISION_FIELDS = ("table_version", "is_exploration", "expected_quality", "expected_cost")
 
 PRESETS = {
     None: Preset(_STANDARD_COLUMNS),
@@ -37,8 +41,12 @@ PRESETS = {
     "litellm": Preset(
         _STANDARD_COLUMNS
         | {
-            "client": ("client", "metadata.spend_logs_metadata.client"),
-            "matter": ("matter", "metadata.spend_logs_metadata.matter"),
+            **{name: (name, f"metadata.spend_logs_metadata.fedrouter.{name}") for name in _DECISION_FIELDS},
+            "query_id": ("query_id", "metadata.spend_logs_metadata.fedrouter.decision_id"),
+            "reasoning_tokens": (
+                "reasoning_tokens",
+                "metadata.usage_object.completion_tokens_details.reasoning_tokens",
+            ),
             "cost": ("spend", "response_cost"),
             "quality": ("quality", "metadata.spend_logs_metadata.quality"),
             "timestamp": ("startTime",),
@@ -55,13 +63,18 @@ PRESETS = {
             RowFilter("request_id", ".*_cache_hit.*", Problem.CACHE_HIT),
             RowFilter("id", ".*_cache_hit.*", Problem.CACHE_HIT),
         ),
+        ("metadata", "request_tags", "proxy_server_request"),
+        ("end_user", "user", "team_id", "organization_id", "session_id"),
     ),
     # `model_id` is an entry of Langfuse's price list, so it is never used.
     "langfuse": Preset(
         _STANDARD_COLUMNS
         | {
-            "client": ("client", "metadata.client"),
-            "matter": ("matter", "metadata.matter"),
+            **{
+                name: (name, f"metadata.fedrouter.{name}", f"metadata.spend_logs_metadata.fedrouter.{name}")
+                for name in _DECISION_FIELDS
+            },
+            **{name: (name,) for name in ("trace_id", "usage_details", "cost_details")},
             "model": ("provided_model_name", "model"),
             "cost": ("total_cost", "cost_details.total"),
             "timestamp": ("start_time",),
@@ -71,10 +84,7 @@ PRESETS = {
             RowFilter("type", "(?!generation$).*", Problem.NOT_A_COMPLETION),
             RowFilter("level", "error", Problem.FAILED_CALL),
         ),
+        ("metadata", "trace_metadata", "tags", "trace_tags"),
+        ("user_id", "session_id"),
     ),
 }
-
-
-def find_langfuse_observations(path: Path) -> Path:
-    """Return the observations of an export directory. An export can hold both versions of the same rows."""
-    return next((path / name for name in ("observations_v2", "observations") if (path / name).is_dir()), path)

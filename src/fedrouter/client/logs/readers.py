@@ -1,6 +1,7 @@
 """Finds a log's files and reads them in batches, whatever their format."""
 
 import itertools
+import os
 import re
 import threading
 from collections import Counter, deque
@@ -38,17 +39,30 @@ _READERS = {
 }
 
 
+def list_directory(path: Path) -> tuple[list[Path], list[Path]]:
+    """Return the log files below `path` in natural order, and the other files that are neither hidden nor markers."""
+    log_files, other_files = [], []
+    # Unlike `Path.rglob`, this follows links to directories and reports one that it cannot read.
+    for directory, subdirectories, names in os.walk(path, onerror=_raise_listing_error, followlinks=True):
+        subdirectories[:] = [name for name in subdirectories if not name.startswith((".", "_"))]
+        for file in (Path(directory, name) for name in names if not name.startswith((".", "~$"))):
+            has_known_format, is_marker = get_format_suffix(file) in _READERS, file.name.startswith("_")
+            if has_known_format and not is_marker and file.is_file():
+                log_files.append(file)
+            elif has_known_format or not (is_marker or file.suffix in (".toml", ".md")):
+                other_files.append(file)
+    log_files.sort(key=lambda file: re.sub(r"\d+", lambda match: match[0].zfill(20), str(file)))
+    return log_files, sorted(other_files)
+
+
+def _raise_listing_error(error: OSError) -> None:
+    raise InvalidLogError(f"cannot list {error.filename}: {error.strerror}")
+
+
 def find_files(path: Path) -> list[Path]:
-    """Return `path`, or the log files below it in natural order, without hidden files and `_` marker files."""
+    """Return `path`, or the log files below it."""
     if path.is_dir():
-        files = [
-            file
-            for file in path.rglob("*")
-            if get_format_suffix(file) in _READERS
-            and file.is_file()
-            and not any(part.startswith((".", "_", "~$")) for part in file.relative_to(path).parts)
-        ]
-        return sorted(files, key=lambda file: re.sub(r"\d+", lambda match: match[0].zfill(20), str(file)))
+        return list_directory(path)[0]
     if not path.is_file():
         raise InvalidLogError(f"{path} is not a file or a directory")
     if get_format_suffix(path) not in _READERS:

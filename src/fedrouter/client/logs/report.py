@@ -22,6 +22,9 @@ class Problem(enum.IntEnum):
 
     NONE = 0
     EXCLUDED = enum.auto()
+    UNLABELED = enum.auto()
+    ERASED = enum.auto()
+    SUPERSEDED = enum.auto()
     INCOMPLETE_LINE = enum.auto()
     NOT_A_COMPLETION = enum.auto()
     FAILED_CALL = enum.auto()
@@ -33,6 +36,7 @@ class Problem(enum.IntEnum):
     AMBIGUOUS_SCORE = enum.auto()
     UNKNOWN_COST = enum.auto()
     MISSING_EMBEDDING = enum.auto()
+    OTHER_EMBEDDING_SPACE = enum.auto()
     MISSING_TEXT = enum.auto()
     REDACTED_TEXT = enum.auto()
     TRUNCATED_TEXT = enum.auto()
@@ -48,10 +52,28 @@ class Problem(enum.IntEnum):
     WRONG_DIMENSION = enum.auto()
     NON_FINITE_EMBEDDING = enum.auto()
     ZERO_EMBEDDING = enum.auto()
+    AMBIGUOUS_MODEL = enum.auto()
+    UNDECIDED_LABEL = enum.auto()
+
+
+# Only the firm can resolve these, so `max_invalid_rows` does not cover them.
+BLOCKING_PROBLEMS = (Problem.AMBIGUOUS_MODEL, Problem.UNDECIDED_LABEL)
 
 
 DESCRIPTIONS = {
     Problem.EXCLUDED: "the row matches [exclude] of the log config",
+    Problem.UNLABELED: 'the row has no client or matter, and [exclude] has unlabeled_rows = "exclude"',
+    Problem.ERASED: "the row's query ID, client or matter was erased",
+    Problem.SUPERSEDED: "the export holds the same observation again, and only its last version counts",
+    Problem.OTHER_EMBEDDING_SPACE: "the row's embedding is of another embedding_space, and it has no text to embed",
+    Problem.AMBIGUOUS_MODEL: (
+        "the model is ambiguous: it matches an alias only if * stands for more than a provider or a date; "
+        "add its whole name to [aliases] of the log config, with a target outside the pool to skip its rows"
+    ),
+    Problem.UNDECIDED_LABEL: (
+        "the row has no client or matter, so it could belong to an excluded one; "
+        'set unlabeled_rows to "exclude" or "keep" in [exclude] of the log config'
+    ),
     Problem.INCOMPLETE_LINE: "the last line is incomplete; its writer may still be appending",
     Problem.NOT_A_COMPLETION: "the row is not a completion call",
     Problem.FAILED_CALL: "the call failed",
@@ -63,7 +85,7 @@ DESCRIPTIONS = {
     Problem.AMBIGUOUS_SCORE: "the only score covers a trace with several generations",
     Problem.UNKNOWN_COST: "cost is empty or zero, which means unknown; see [default_costs] of the log config",
     Problem.MISSING_EMBEDDING: "the row has no embedding",
-    Problem.MISSING_TEXT: "the row has no query text to embed",
+    Problem.MISSING_TEXT: "the row has no query text to embed, or JSON that is no known kind of request",
     Problem.REDACTED_TEXT: "the exporter redacted the query text",
     Problem.TRUNCATED_TEXT: "the exporter removed the middle of the query text",
     Problem.MALFORMED_ROW: "the row is not a JSON object, or its field count differs from the CSV header's",
@@ -93,6 +115,10 @@ class ProblemSummary(msgspec.Struct):
     row_count: int = 0
     first_rows: list[str] = []
 
+    def add_rows(self, path: Path, row_numbers: NDArray[np.int64]) -> None:
+        self.row_count += len(row_numbers)
+        self.first_rows += [f"{path}:{n}" for n in row_numbers[: MAX_EXAMPLE_COUNT - len(self.first_rows)]]
+
 
 class LogReport:
     """The outcome of one pass over a log."""
@@ -100,7 +126,12 @@ class LogReport:
     def __init__(self) -> None:
         self.row_count = 0
         self.usable_row_counts: Counter[str] = Counter()
-        self.unknown_model_counts: Counter[str] = Counter()
+        # By the logged name and the result of `ModelResolver.resolve_name`.
+        self.name_counts: Counter[tuple[str, int]] = Counter()
+        self.unpriced_reasoning = ProblemSummary(
+            "cost_omits_reasoning", False, "the cost seems to omit reasoning tokens, which makes the model look cheap"
+        )
+        self.ignored_files: list[Path] = []
         self.problems: dict[Problem, ProblemSummary] = {}
         self.excluded_query_id_hashes: list[int] = []
 
@@ -115,23 +146,43 @@ class LogReport:
     def add_rows(self, path: Path, row_numbers: NDArray[np.int64], problems: NDArray[np.uint8]) -> None:
         self.row_count += len(row_numbers)
         for problem in map(Problem, np.unique(problems[problems != Problem.NONE]).tolist()):
-            numbers = row_numbers[problems == problem]
             summary = self.problems.setdefault(
                 problem, ProblemSummary(problem.name.lower(), problem >= Problem.MALFORMED_ROW, DESCRIPTIONS[problem])
             )
-            summary.row_count += len(numbers)
-            summary.first_rows += [f"{path}:{n}" for n in numbers[: MAX_EXAMPLE_COUNT - len(summary.first_rows)]]
+            summary.add_rows(path, row_numbers[problems == problem])
+
+    def list_model_names(self, outcome: int) -> dict[str, int]:
+        """Return the row counts of the printable logged names that resolved to `outcome`."""
+        return select_printable_names({key[0]: count for key, count in self.name_counts.items() if key[1] == outcome})
+
+    def find_blocking_problem(self, max_invalid_rows: int) -> Problem | None:
+        """Return a problem that stops a read, if there is one."""
+        has_too_many = self.invalid_row_count > max_invalid_rows
+        problems = (key for key, summary in self.problems.items() if summary.is_invalid and has_too_many)
+        return next(filter(self.problems.__contains__, BLOCKING_PROBLEMS), next(problems, None))
+
+    def describe_blocking_problem(self, problem: Problem, max_invalid_rows: int) -> str:
+        message = f"{self.problems[problem].first_rows[0]}: {DESCRIPTIONS[problem]}"
+        if problem not in BLOCKING_PROBLEMS:
+            return (
+                f"{message}. `fedrouter client check` reports every kind of invalid row, "
+                f"and max_invalid_rows={max_invalid_rows} in the log config is how many may be skipped"
+            )
+        return f"{message}. The names are {list(names)}" if (names := self.list_model_names(-problem)) else message
 
     def describe_problems(self) -> str:
         """Return the counts in one line, for example `unknown_cost=74, cache_hit=3`."""
         return ", ".join(f"{summary.code}={summary.row_count}" for summary in self.problems.values())
 
-
-def describe_invalid_row(location: str, problem: Problem, max_invalid_rows: int) -> str:
-    return (
-        f"{location}: {DESCRIPTIONS[problem]}. `fedrouter client check` reports every kind of invalid row, "
-        f"and max_invalid_rows={max_invalid_rows} in the log config is how many may be skipped"
-    )
+    def list_warnings(self) -> list[str]:
+        """Return what may be wrong although it makes no row unusable."""
+        warnings, reasoning = [], self.unpriced_reasoning
+        if reasoning.row_count:
+            warnings.append(f"in {reasoning.row_count} rows, first {reasoning.first_rows[0]}, {reasoning.description}")
+        if self.ignored_files:
+            examples = ", ".join(map(str, self.ignored_files[:MAX_EXAMPLE_COUNT]))
+            warnings.append(f"{len(self.ignored_files)} files are not read because of their names, such as {examples}")
+        return warnings
 
 
 def select_printable_names(row_counts: Mapping[str, int]) -> dict[str, int]:

@@ -1,9 +1,8 @@
 """Turns the cells of a batch into evaluation rows, and decides which rows are usable."""
 
-import fnmatch
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -12,25 +11,34 @@ from numpy.typing import NDArray
 
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, decode_json_cell
+from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
-from fedrouter.client.logs.optional_columns import convert_optional_columns
+from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
+from fedrouter.client.logs.langfuse import LangfuseIndex, add_token_counts
+from fedrouter.client.logs.model_names import ModelResolver
+from fedrouter.client.logs.optional_columns import convert_optional_columns, find_unpriced_reasoning
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.report import Problem, mark_rows
+from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
-from fedrouter.embedders.messages import extract_query_text
+from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
-from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
 from fedrouter.formats.identifiers import IdentifierKind
 
+EXCLUSION_PROBLEMS = (Problem.EXCLUDED, Problem.UNLABELED)
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
 _QUALITY_TOLERANCE = 1e-6
 
 
 @dataclass(frozen=True, repr=False)
 class ConvertedBatch:
-    """Every row of a RawBatch, usable or not. `texts` holds the queries that still need an embedding, by row."""
+    """Every row of a RawBatch, usable or not.
+
+    `texts` holds, by row, the queries without a vector in the log. Only an inline embedder has filled in theirs.
+    `name_counts` counts the rows that passed the filters by their logged model name and its `resolve_name`.
+    """
 
     segment: Segment
     row_numbers: NDArray[np.int64]
@@ -38,56 +46,55 @@ class ConvertedBatch:
     found_fields: set[str]
     rows: LogBatch
     problems: NDArray[np.uint8]
+    has_unpriced_reasoning: NDArray[np.bool_]
     texts: dict[int, str]
-    unknown_model_counts: Counter[str]
+    name_counts: Counter[tuple[str, int]]
     found_dimension: int | None
-    labels: dict[IdentifierKind, scalars.LabelHashes]
+    labels: dict[IdentifierKind, Labels]
+    matched_exclusions: set[int]
 
-    def list_identifiers(self) -> tuple[NDArray[np.intp], NDArray[np.uint64]]:
-        """Return the row index and the hash of every query ID, client and matter."""
-        row_indices = np.arange(len(self.problems))
-        parts = [(row_indices, hashes) for hashes in [self.rows.query_id_hashes] if hashes is not None]
-        for labels in self.labels.values():
-            parts += [(row_indices, labels.first_hashes), (labels.extra_rows, labels.extra_hashes)]
-        rows, hashes = map(np.concatenate, zip((row_indices[:0], np.empty(0, np.uint64)), *parts, strict=True))
-        return rows[hashes != 0], hashes[hashes != 0]
+    def list_identifiers(self) -> Labels:
+        """Return every query ID, client and matter."""
+        hashes = self.rows.query_id_hashes
+        query_ids = [] if hashes is None else [Labels(np.flatnonzero(hashes), hashes[hashes != 0])]
+        return join_labels([*query_ids, *self.labels.values()])
 
-    def find_rows(self, hashes: Sequence[int]) -> NDArray[np.intp]:
-        """Return the indices of the rows that have one of the identifiers in `hashes`."""
-        rows, row_hashes = self.list_identifiers()
-        return np.unique(rows[np.isin(row_hashes, np.array(hashes, np.uint64))])
+    def omit_rows(self, rows: list[int], problem: Problem) -> None:
+        self.problems[rows] = problem
+        for row in rows:
+            self.texts.pop(row, None)
 
     def select_usable_rows(self) -> LogBatch:
         is_usable = self.problems == Problem.NONE
         return self.rows if is_usable.all() else self._select_rows(is_usable)
 
     def repeat_rows_per_label(self) -> Iterator[LogBatch]:
-        """Yield a copy of a usable row for each further label of its list-valued cells.
+        """Yield a copy of a usable row for each of its further labels.
 
         The ledger averages repeats into one vote and records the label of each, so an erasure finds the query by any.
         """
         for kind, labels in self.labels.items():
-            if (is_usable := self.problems[labels.extra_rows] == Problem.NONE).any():
-                rows, hashes = self._select_rows(labels.extra_rows[is_usable]), labels.extra_hashes[is_usable]
+            extra_rows, extra_hashes = labels.split_first(len(self.problems))[1]
+            if (is_usable := self.problems[extra_rows] == Problem.NONE).any():
+                rows, hashes = self._select_rows(extra_rows[is_usable]), extra_hashes[is_usable]
                 yield replace(rows, client_hashes=hashes) if kind == "client" else replace(rows, matter_hashes=hashes)
 
     def _select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> LogBatch:
         return LogBatch(**{name: array[selection] for name, array in vars(self.rows).items() if array is not None})
 
 
-def create_field_request(config: LogConfig) -> FieldRequest:
+def create_field_request(config: LogConfig, has_embedder: bool = False) -> FieldRequest:
     """Return the fields that `RowConverter` needs."""
     preset = PRESETS[config.preset]
-    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | {
-        role: (name,) for role, name in config.columns.items()
-    }
-    if config.embeddings or (config.embedder and not config.embedding_space):
-        del candidates["embedding"]  # With an embedder, vectors of an undeclared space must not be mixed in.
-    if not config.embedder:
+    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | request_label_fields(config)
+    candidates |= {role: (name,) for role, name in config.columns.items()}
+    if config.embeddings:
+        del candidates["embedding"]
+    if not has_embedder:
         del candidates["query"]
     if config.scores:
         del candidates["quality"]
-    expected_roles = ["model", "quality", "query" if config.embedder else "embedding", *config.columns]
+    expected_roles = ["model", "quality", "query" if has_embedder else "embedding", *config.columns]
     required_fields: list[str] = [
         role for role in expected_roles + ["cost"] * (not config.default_costs) if role in candidates
     ]
@@ -96,128 +103,106 @@ def create_field_request(config: LogConfig) -> FieldRequest:
             default_keys = (join.key, *KEY_COLUMNS) if join.key else KEY_COLUMNS
             candidates[name] = (join.log_key,) if join.log_key else default_keys
             required_fields.append(name)
-    if config.preset == "langfuse":
-        candidates["trace_id"] = ("trace_id",)
     candidates |= {f"filter:{row_filter.column}": (row_filter.column,) for row_filter in preset.filters}
-    required_fields += [kind for kind, labels in config.exclude.get_labels().items() if labels]
     return FieldRequest(candidates, list(dict.fromkeys(required_fields)))
 
 
-def create_model_resolver(models: Sequence[str], aliases: Mapping[str, str]) -> Callable[[str], int]:
-    """Return a function from a logged name to its index in `models`, or to a negated Problem code."""
-    indices = {name.casefold(): index for index, name in enumerate(models)} | {n: i for i, n in enumerate(models)}
-    exact_aliases = {pattern.casefold(): target for pattern, target in aliases.items()}
-
-    def resolve_model(name: str) -> int:
-        key = name.casefold()
-        if key in exact_aliases:
-            name = exact_aliases[key]
-        elif name and key != "auto" and key not in indices:
-            name = next(
-                (target for pattern, target in exact_aliases.items() if fnmatch.fnmatchcase(key, pattern)), name
-            )
-        problem = {"": Problem.MISSING_MODEL, "auto": Problem.ROUTER_ALIAS}.get(key, Problem.MODEL_NOT_IN_POOL)
-        return indices.get(name, indices.get(name.casefold(), -problem))
-
-    return resolve_model
-
-
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class RowConverter:
-    """Has no mutable state, so batches can be converted on several threads."""
+    """Has no mutable state, so batches can be converted on several threads.
+
+    With `accepts_any_model`, a row of a model outside `models` counts for the first.
+    """
 
     config: LogConfig
     models: Sequence[str]
     embedding_space: EmbeddingSpace
+    erased_hashes: Sequence[int]
+    embedder: Embedder | None
     score_join: ScoreJoin | None
     embedding_join: EmbeddingJoin | None
+    langfuse_index: LangfuseIndex | None
+    accepts_any_model: bool
 
     def convert_batch(self, batch: RawBatch) -> ConvertedBatch:
-        problems = self._filter_rows(batch)
-        model_indices, unknown_model_counts = self._convert_models(batch, problems)
+        batch, labels = add_token_counts(batch), self._read_labels(batch)
+        problems = self._filter_rows(batch, labels)
+        model_indices, name_counts = self._convert_models(batch, problems)
         quality = self._convert_quality(batch, problems)
         cost = self._convert_costs(batch, model_indices, problems)
-        timestamps = None
-        if "timestamp" in batch.cells:
-            timestamps = scalars.parse_timestamps(batch.cells["timestamp"], self.config.timestamp_format)
-            mark_rows(problems, timestamps == scalars.INVALID_TIMESTAMP, Problem.INVALID_TIMESTAMP)
-        optional_fields = convert_optional_columns(batch, problems)
-        self._check_space_names(batch, problems)
+        fields = convert_optional_columns(batch, self.config.timestamp_format, problems)
+        if self.config.exclude.unlabeled_rows is None:
+            mark_rows(problems, self._find_unlabeled_rows(labels, len(problems)), Problem.UNDECIDED_LABEL)
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
-        query_ids = scalars.hash_identifiers(batch.cells["query_id"]) if "query_id" in batch.cells else None
-        kinds = self.config.exclude.get_labels()
-        labels = {kind: scalars.hash_labels(kind, batch.cells[kind]) for kind in kinds if kind in batch.cells}
-        clients, matters = (labels[kind].first_hashes if kind in labels else None for kind in kinds)
+        found_kinds = [kind for kind in LABEL_KINDS if len(labels.by_kind[kind].rows)]
+        fields |= {f"{kind}_hashes": labels.by_kind[kind].split_first(len(problems))[0] for kind in found_kinds}
         return ConvertedBatch(
             batch.segment,
             batch.row_numbers,
             batch.unreadable_rows,
             set(batch.cells),
-            LogBatch(
-                embeddings,
-                model_indices,
-                quality,
-                cost,
-                query_ids,
-                timestamps,
-                clients,
-                matters,
-                **optional_fields,
-            ),
+            LogBatch(embeddings, model_indices, quality, cost, **fields),
             problems,
+            find_unpriced_reasoning(batch) & (problems == Problem.NONE),
             texts,
-            unknown_model_counts,
+            name_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
-            labels,
+            labels.by_kind,
+            set(self.config.exclude.list_hashes()).intersection(np.unique(labels.possible.hashes).tolist()),
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
         """Return the valid embeddings of the excluded rows, and the texts of those that have none."""
-        rows = np.flatnonzero(self._filter_rows(batch) == Problem.EXCLUDED)
+        rows = np.flatnonzero(np.isin(self._filter_rows(batch, self._read_labels(batch)), EXCLUSION_PROBLEMS))
         cells = {name: column.take(rows) for name, column in batch.cells.items()}
         excluded_batch = RawBatch(batch.segment, batch.row_numbers[rows], cells)
         embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
+        texts = {} if self.embedder and self.embedder.is_inline else texts
         has_embedding = problems == Problem.NONE
         has_embedding[list(texts)] = False
         return embeddings[has_embedding], list(texts.values())
 
-    def _convert_embeddings(
-        self, batch: RawBatch, problems: NDArray[np.uint8]
-    ) -> tuple[NDArray[np.float32], NDArray[np.uint8], dict[int, str]]:
-        """Return the embeddings, `problems` with theirs added, and the text to embed for each row that needs it."""
-        if self.embedding_join:
-            embeddings, vector_problems = self.embedding_join.get_embeddings(batch)
-        else:
-            embeddings, vector_problems = parse_embeddings(batch.get_cells("embedding"), self.embedding_space.dimension)
-        texts = {}
-        if self.config.embedder:
-            needs_embedding = (vector_problems == Problem.MISSING_EMBEDDING) & (problems == Problem.NONE)
-            texts = _extract_texts(batch.get_cells("query"), np.flatnonzero(needs_embedding), vector_problems)
-        return embeddings, np.where(problems == Problem.NONE, vector_problems, problems), texts
+    def _read_labels(self, batch: RawBatch) -> RowLabels:
+        labels = read_labels(batch)
+        return self.langfuse_index.add_trace_labels(batch, labels) if self.langfuse_index else labels
 
-    def _filter_rows(self, batch: RawBatch) -> NDArray[np.uint8]:
+    def _find_unlabeled_rows(self, labels: RowLabels, row_count: int) -> NDArray[np.bool_]:
+        """Return the rows that lack a kind of label of which `[exclude]` has entries, and have no listed label."""
+        is_unlabeled = np.zeros(row_count, np.bool_)
+        for kind in self.config.exclude.get_labels():
+            is_unlabeled |= np.bincount(labels.by_kind[kind].rows, minlength=row_count) == 0
+        is_unlabeled[join_labels(labels.by_kind.values()).find_rows(self.config.exclude.list_hashes())] = False
+        return is_unlabeled
+
+    def _filter_rows(self, batch: RawBatch, labels: RowLabels) -> NDArray[np.uint8]:
         problems = np.zeros(len(batch.row_numbers), np.uint8)
-        for kind, labels in self.config.exclude.get_labels().items():
-            if labels:
-                mark_rows(problems, scalars.match_labels(batch.get_cells(kind), labels), Problem.EXCLUDED)
+        if listed_hashes := self.config.exclude.list_hashes():
+            problems[labels.possible.find_rows(listed_hashes)] = Problem.EXCLUDED
+            # The ledger must read an erased label's rows: it may have released them before they had the label.
+            problems[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = Problem.NONE
+        if self.config.exclude.unlabeled_rows == "exclude":
+            mark_rows(problems, self._find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
+        if self.langfuse_index:
+            problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         for row_filter in PRESETS[self.config.preset].filters:
             if (cells := batch.cells.get(f"filter:{row_filter.column}")) is not None:
                 pattern = re.compile(f"(?=.)(?:{row_filter.pattern})", re.IGNORECASE)
                 mark_rows(problems, scalars.map_cells(cells, pattern.fullmatch, np.bool_), row_filter.problem)
         return problems
 
-    def _convert_models(self, batch: RawBatch, problems: NDArray[np.uint8]) -> tuple[NDArray[np.int32], Counter[str]]:
+    def _convert_models(
+        self, batch: RawBatch, problems: NDArray[np.uint8]
+    ) -> tuple[NDArray[np.int32], Counter[tuple[str, int]]]:
         names, name_indices = scalars.encode_categories(batch.get_cells("model"))
-        resolved = np.array(list(map(create_model_resolver(self.models, self.config.aliases), names)), np.int32)
-        model_indices = resolved[name_indices]
-        is_unresolved = (model_indices < 0) & (problems == Problem.NONE)
-        problems[is_unresolved] = -model_indices[is_unresolved]
-        unknown_counts: Counter[str] = Counter()
-        row_counts = np.bincount(name_indices[problems == Problem.MODEL_NOT_IN_POOL])
+        resolved = np.array(list(map(ModelResolver(self.models, self.config.aliases).resolve_name, names)), np.int32)
+        row_counts, name_counts = np.bincount(name_indices[problems == Problem.NONE]), Counter[tuple[str, int]]()
         for index in np.flatnonzero(row_counts):
-            unknown_counts[names[index][:256]] += int(row_counts[index])
-        return np.maximum(model_indices, 0), unknown_counts
+            name_counts[names[index][:256], int(resolved[index])] += int(row_counts[index])
+        model_indices = resolved[name_indices]
+        is_unresolved = (model_indices < 0) & (problems == Problem.NONE) & (not self.accepts_any_model)
+        problems[is_unresolved] = -model_indices[is_unresolved]
+        return np.maximum(model_indices, 0), name_counts
 
     def _convert_quality(self, batch: RawBatch, problems: NDArray[np.uint8]) -> NDArray[np.float64]:
         if self.score_join:
@@ -240,40 +225,34 @@ class RowConverter:
         mark_rows(problems, np.isnan(cost), Problem.UNKNOWN_COST)
         return cost
 
-    def _check_space_names(self, batch: RawBatch, problems: NDArray[np.uint8]) -> None:
-        if "embedding_space" not in batch.cells or "embedding" not in batch.cells:
-            return
-        expected_names = ("", self.embedding_space.name)
-        is_foreign = ~scalars.map_cells(batch.cells["embedding_space"], expected_names.__contains__, np.bool_)
-        if len(numbers := batch.row_numbers[is_foreign & (problems == Problem.NONE)]):
-            raise EmbeddingSpaceError(
-                f"{batch.path}:{numbers[0]} names another embedding_space than {self.embedding_space.name!r}"
-            )
-
-
-def _extract_texts(cells: pa.Array, rows: NDArray[np.intp], problems: NDArray[np.uint8]) -> dict[int, str]:
-    """Return the text to embed for each of `rows`, and replace their entries in `problems`."""
-    texts = {}
-    for row, cell in zip(rows.tolist(), cells.take(rows).to_pylist(), strict=True):
-        text = _extract_text(cell)
-        if not text.strip() or text == "\\N":
-            problems[row] = Problem.MISSING_TEXT
-        elif "redacted-by-litellm" in text:
-            problems[row] = Problem.REDACTED_TEXT
-        elif "litellm_truncated" in text:
-            problems[row] = Problem.TRUNCATED_TEXT
+    def _convert_embeddings(
+        self, batch: RawBatch, problems: NDArray[np.uint8]
+    ) -> tuple[NDArray[np.float32], NDArray[np.uint8], dict[int, str]]:
+        """Return the embeddings, `problems` with theirs added, and the text of each row that has no usable vector."""
+        space, default_name = self.embedding_space, self.config.embedding_space or DEFAULT_EMBEDDING_SPACE_NAME
+        names, name_indices = scalars.encode_categories(batch.get_cells("embedding_space"))
+        is_in_space = np.array([(name or default_name) == space.name for name in names])[name_indices]
+        if self.embedding_join:
+            embeddings, vector_problems = self.embedding_join.get_embeddings(batch)
         else:
-            problems[row], texts[row] = Problem.NONE, text
-    return texts
-
-
-def _extract_text(cell: object) -> str:
-    """A cell is plain text, or a request, a message or a list of messages, possibly as JSON text."""
-    value = decode_json_cell(cell)
-    if isinstance(value, dict):
-        value = (
-            [value] if "role" in value else next(filter(None, map(value.get, ("messages", "input", "prompt"))), value)
-        )
-    if isinstance(value, str) or (isinstance(value, list) and any(isinstance(v, dict) and "role" in v for v in value)):
-        return extract_query_text(value)
-    return extract_query_text(cell) if value and isinstance(cell, str) else ""
+            cells = batch.get_cells("embedding") if is_in_space.any() else pa.nulls(len(problems))
+            embeddings, vector_problems = parse_embeddings(cells, space.dimension)
+        vector_problems[~is_in_space] = Problem.MISSING_EMBEDDING
+        texts = {}
+        if self.embedder:
+            rows = np.flatnonzero((vector_problems == Problem.MISSING_EMBEDDING) & (problems == Problem.NONE))
+            texts = extract_texts(batch.get_cells("query"), rows, self.embedder, vector_problems)
+            embeddings = np.require(embeddings, requirements="W") if texts else embeddings
+            if texts and self.embedder.is_inline:
+                embeddings[list(texts)] = embed_distinct_texts(self.embedder, list(texts.values()))
+        has_no_text = np.isin(vector_problems, (Problem.MISSING_EMBEDDING, Problem.MISSING_TEXT))
+        is_foreign = ~is_in_space & has_no_text & (problems == Problem.NONE)
+        if not self.embedding_join:
+            is_foreign &= batch.get_cells("embedding").is_valid().to_numpy(zero_copy_only=False)
+        if len(numbers := batch.row_numbers[is_foreign & (np.array(names) == "")[name_indices]]):
+            raise EmbeddingSpaceError(
+                f"{batch.path}:{numbers[0]} has an embedding, but the log declares no embedding space; if its "
+                f"embeddings come from {space.name!r}, set embedding_space to that name in the log config"
+            )
+        vector_problems[is_foreign] = Problem.OTHER_EMBEDDING_SPACE
+        return embeddings, np.where(problems == Problem.NONE, vector_problems, problems), texts

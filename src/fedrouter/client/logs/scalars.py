@@ -4,8 +4,7 @@ import re
 import warnings
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
-from functools import lru_cache, partial
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import dateutil.parser
 import numpy as np
@@ -15,13 +14,12 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
-from fedrouter.client.logs.columns import decode_json_cell
-from fedrouter.formats.identifiers import IdentifierKind, hash_identifier, normalize_label
+from fedrouter.formats.identifiers import get_short_decision_id, normalize_label
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 
 INVALID_TIMESTAMP = -2
-_NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "n/a", "#N/A", "-")
+NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "n/a", "#N/A", "-")
 _BOOLEANS = {"true": 1.0, "t": 1.0, "yes": 1.0, "false": 0.0, "f": 0.0, "no": 0.0}
 _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s*(\$|usd|%)?")
 # 1,234 is 1.234 in one locale and 1234 in another.
@@ -42,7 +40,7 @@ def convert_to_text(cells: pa.Array) -> pa.Array:
     if isinstance(cells, pa.ExtensionArray) or pa.types.is_nested(cells.type):
         cells = pa.array([None if value is None else str(value) for value in cells.to_pylist()], pa.string())
     text = pc.utf8_trim_whitespace(cells.cast(pa.string()))
-    return pc.if_else(pc.is_in(text, pa.array(_NULL_SPELLINGS)), None, text)
+    return pc.if_else(pc.is_in(text, pa.array(NULL_SPELLINGS)), None, text)
 
 
 def encode_categories(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
@@ -148,7 +146,7 @@ def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.ui
 
 
 def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
-    """Return `hash_identifier("query_id", cell)` of each cell, or 0 for a missing value. 7.0 counts as 7."""
+    """Return a nonzero hash of each cell, or 0 for a missing value. 7.0 counts as 7."""
     hashes = np.zeros(len(cells), np.uint64)
     text = _convert_identifiers(cells)
     present_values = text.drop_null().cast(pa.binary()).to_numpy(zero_copy_only=False)
@@ -157,44 +155,17 @@ def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
     return hashes
 
 
-class LabelHashes(NamedTuple):
-    """The first label of each row, or 0, and the further labels of list-valued cells with their rows."""
-
-    first_hashes: NDArray[np.uint64]
-    extra_rows: NDArray[np.intp]
-    extra_hashes: NDArray[np.uint64]
-
-
-def hash_labels(kind: IdentifierKind, cells: pa.Array) -> LabelHashes:
-    """Do the same for a column with few distinct values: clients or matters."""
-    texts, indices = encode_categories(_convert_labels(cells))
-    first_hashes, extra_hashes = zip(*map(partial(_hash_cell, kind), texts), strict=True)
-    row_hashes = np.array(first_hashes, np.uint64)[indices]
-    if not any(extra_hashes):
-        return LabelHashes(row_hashes, np.empty(0, np.intp), np.empty(0, np.uint64))
-    extra_lists = pa.array(extra_hashes, pa.list_(pa.uint64())).take(indices)
-    return LabelHashes(row_hashes, extra_lists.value_parent_indices().to_numpy(), extra_lists.flatten().to_numpy())
+def hash_query_ids(cells: pa.Array) -> NDArray[np.uint64]:
+    """Return `hash_identifier("query_id", cell)` of each cell, or 0 for a missing value."""
+    text = _convert_identifiers(cells)
+    if pc.any(pc.match_substring(text, ".")).as_py():
+        text = pa.array([value and get_short_decision_id(value) for value in text.to_pylist()], pa.string())
+    return hash_identifiers(text)
 
 
-@lru_cache(maxsize=1 << 14)
-def _hash_cell(kind: IdentifierKind, text: str) -> tuple[int, tuple[int, ...]]:
-    """Return the hash of the first label, or 0, and those of the others."""
-    first_label, *extra_labels = _split_labels(text) or [""]
-    first_hash = hash_identifier(kind, first_label) if first_label else 0
-    return first_hash, tuple(hash_identifier(kind, label) for label in extra_labels if label)
-
-
-def _split_labels(text: str) -> list[str]:
-    """Return the entries of a list as JSON, PostgreSQL (`{a,b}`) or Python (`['a', 'b']`) writes it, or else `text`."""
-    if text[:1] not in ("[", "{", "("):
-        return [text]
-    if isinstance(value := decode_json_cell(text), list):
-        return [str(entry) for entry in value if entry is not None]
-    labels = ["".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text)]
-    # Unquoted text such as `[Old] Acme` or `[Acme Ltd, Beta]` can also be one label, or labels with spaces.
-    if re.fullmatch(r"""(?s).['"].*['"],?[]})]""", text):
-        return labels
-    return list(dict.fromkeys([text, *labels, *map(str.strip, text[1:-1].split(","))]))
+def encode_labels(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
+    """Return the result of `encode_categories` for a column of clients or matters."""
+    return encode_categories(_convert_labels(cells))
 
 
 def _convert_labels(cells: pa.Array) -> pa.Array:
@@ -219,10 +190,6 @@ def _convert_identifiers(cells: pa.Array) -> pa.Array:
 
 
 def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]:
-    """Return which cells equal one of `labels`, or are a list that contains one."""
+    """Return which cells equal one of `labels`, in any spelling."""
     expected_labels = set(map(normalize_label, labels))
-
-    def is_match(text: str) -> bool:
-        return not expected_labels.isdisjoint(map(normalize_label, [text, *_split_labels(text)]))
-
-    return map_cells(_convert_labels(cells), is_match, np.bool_)
+    return map_cells(_convert_labels(cells), lambda text: normalize_label(text) in expected_labels, np.bool_)

@@ -2,8 +2,10 @@
 
 import dataclasses
 import itertools
+import logging
 import os
-from collections.abc import Container, Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 
@@ -13,22 +15,24 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedrouter.client.erasure.cache_locations import record_cache_directory
 from fedrouter.client.log_source import LogBatch
-from fedrouter.client.logs import readers
+from fedrouter.client.logs import langfuse, readers
+from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
-from fedrouter.client.logs.presets import find_langfuse_observations
-from fedrouter.client.logs.report import LogReport, Problem, describe_invalid_row
-from fedrouter.client.logs.rows import ConvertedBatch, RowConverter, create_field_request
+from fedrouter.client.logs.report import LogReport, Problem
+from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
 from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.vectors import find_dimension
-from fedrouter.embedders import Embedder, create_embedder
-from fedrouter.embedders.cache import EmbeddingCache
+from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import IdentifierKind, hash_identifier, normalize_label
+
+logger = logging.getLogger(__name__)
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
 _READER_VERSION = 3
@@ -43,9 +47,15 @@ class _Part:
     files: list[Path]
     segments: list[Segment]
     config: LogConfig
+    score_paths: Sequence[Path] = ()
+    trace_files: Sequence[Path] = ()
 
     def read_cells(self, request: FieldRequest) -> Iterator[RawBatch]:
         return readers.map_batches(self.segments, request, self.config.encoding, lambda batch: batch)
+
+    def create_embedding_join(self) -> EmbeddingJoin | None:
+        settings = self.config.embeddings
+        return EmbeddingJoin(settings.path, settings, self.config) if settings and settings.path else None
 
 
 class FileLog:
@@ -58,26 +68,41 @@ class FileLog:
         cache_directory: Path | None = None,
         erased_hashes: Sequence[int] = (),
     ) -> None:
-        if config.preset == "langfuse":
-            scores = config.scores or JoinSettings()
-            if "quality" not in config.columns:
-                config = replace(config, scores=replace(scores, path=scores.path or paths[0] / "scores"))
-            paths = [find_langfuse_observations(path) for path in paths]
-        self.config = config
-        self.report = LogReport()
-        self._paths, self._erased_hashes = paths, erased_hashes
-        self._cache_directory = config.cache_directory or cache_directory
-        self._erased_texts: set[str] = set()
-        self._config_overrides: dict[str, object] = {}
+        if config.preset == "langfuse" and "quality" not in config.columns:
+            config = replace(config, scores=config.scores or JoinSettings())
+        self.config, self.report, self.erased_hashes = config, LogReport(), erased_hashes
+        self._paths, self._cache_directory, self._accepts_any_model = paths, cache_directory, False
+        self.embedder_spec: EmbedderSpec | None = None
+        self._fetch_file: Callable[[str], bytes] | None = None
         self._listed_parts = self._list_parts()
+
+    def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
+        """Embed text with the federation's embedder, unless the log config names its own or joins vectors."""
+        if spec not in (None, self.embedder_spec) and not (self.config.embedder or self.config.embeddings):
+            self.embedder_spec, self._fetch_file = spec, fetch_file
+            for name in ("embedder", "cached_texts"):
+                vars(self).pop(name, None)
+
+    @cached_property
+    def embedder(self) -> Embedder | None:
+        if self.embedder_spec:
+            return load_embedder(self.embedder_spec, fetch_file=self._fetch_file)
+        return create_embedder(self.config.embedder) if self.config.embedder else None
+
+    @cached_property
+    def cached_texts(self) -> CachedTexts | None:
+        if not self.embedder or self.embedder.is_inline:
+            return None
+        if self._cache_directory:
+            record_cache_directory(self._cache_directory, self.config.cache_directory)
+        return CachedTexts(self.embedder, self.config.cache_directory or self._cache_directory, self.erased_hashes)
 
     def accept_all_queries(self, pool: Sequence[str]) -> None:
         """Stop skipping rows for their model, cost or exclusion, for a caller that releases none of them."""
-        self._config_overrides = {"aliases": {"*": pool[0]}, "default_costs": dict.fromkeys(pool, 0.0)}
-        # An embedder must never receive the text of an excluded row.
-        if not self.config.embedder:
-            self._config_overrides["exclude"] = Exclusions()
-        self._listed_parts = self._list_parts()
+        # An embedder outside this process must never receive the text of an excluded row.
+        exclusions = self.config.exclude if self.config.embedder and self.config.embedder.base_url else Exclusions()
+        self.config = replace(self.config, default_costs=dict.fromkeys(pool, 0.0), exclude=exclusions)
+        self._accepts_any_model, self._listed_parts = True, self._list_parts()
 
     def estimate_row_count(self) -> int | None:
         segments = [segment for part in self._listed_parts for segment in part.segments]
@@ -86,18 +111,14 @@ class FileLog:
         return sum(segment.metadata.row_group(segment.row_group_index).num_rows for segment in segments)
 
     def get_excluded_hashes(self) -> list[int]:
-        return [
-            hash_identifier(kind, label)
-            for kind, labels in self.config.exclude.get_labels().items()
-            for label in labels
-        ]
+        return self.config.exclude.list_hashes()
 
     def detect_embedding_space(self) -> EmbeddingSpace:
         """Return the embedder's space, or else the declared name with the dimension of the first rows."""
-        if self._embedder:
-            return self._embedder.embedding_space
+        if self.embedder:
+            return self.embedder.embedding_space
         name = self.config.embedding_space or DEFAULT_EMBEDDING_SPACE_NAME
-        if join := self._create_embedding_join(self.config):
+        if join := self._listed_parts[0].create_embedding_join():
             return EmbeddingSpace(name, join.dimension)
         for part in self._listed_parts:
             for batch in part.read_cells(create_field_request(part.config)):
@@ -109,14 +130,15 @@ class FileLog:
         return EmbeddingSpace(name)
 
     def list_model_cells(self) -> list[str]:
-        """Return the distinct texts of the model column. They are unvalidated cells: do not print them."""
-        names: set[str] = set()
+        """Return the texts of the model column, most frequent first. They are unvalidated cells: do not print them."""
+        names: Counter[str] = Counter()
         for part in self._listed_parts:
             request = FieldRequest({"model": create_field_request(part.config).candidates["model"]}, ["model"])
             for batch in part.read_cells(request):
                 if len(names) < _MAX_MODEL_NAME_COUNT:
-                    names.update(encode_categories(batch.get_cells("model"))[0])
-        return sorted(names - {""})
+                    texts, indices = encode_categories(batch.get_cells("model"))
+                    names.update(dict(zip(texts, np.bincount(indices).tolist(), strict=False)))
+        return [name for name, _ in names.most_common() if name]
 
     def list_segments(
         self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
@@ -130,23 +152,25 @@ class FileLog:
         self, models: Sequence[str], embedding_space: EmbeddingSpace, in_background: bool
     ) -> Iterator[bytes]:
         for part in self._listed_parts:
-            joins = (part.config.scores, part.config.embeddings)
-            joined_files = [file for join in joins if join and join.path for file in readers.find_files(join.path)]
-            if part.config.preset == "langfuse":
-                joined_files += part.files  # A later generation can make the score of its trace ambiguous.
-            settings = (_READER_VERSION, self._omit_erased_exclusions(part.config), list(models), embedding_space)
+            config, is_langfuse = part.config, part.config.preset == "langfuse"
+            joined_paths = filter(None, [*part.score_paths, config.embeddings.path if config.embeddings else None])
+            joined_files = [file for path in joined_paths for file in readers.find_files(path)]
+            if is_langfuse:
+                # Any other file can supersede a row, label it, or make the score of its trace ambiguous.
+                joined_files += [*part.files, *part.trace_files]
+            erased_hashes = list(self.erased_hashes) if config.exclude.get_labels() else []
+            settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
             context = msgspec.json.encode(settings, enc_hook=str)
             context += b"".join(readers.compute_fingerprints(readers.list_segments(joined_files)))
             digest = xxhash.xxh3_128_digest(context)
-            contents = readers.compute_fingerprints(part.segments, in_background=in_background)
-            yield from (digest + content for content in contents)
+            for index, content in enumerate(readers.compute_fingerprints(part.segments, in_background=in_background)):
+                # Of two equal files of an export, only the later has usable rows.
+                yield digest + content + (index * is_langfuse).to_bytes(4)
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
         self._listed_parts = self._list_parts()
-        for _, batch in self._read_embedded_batches(models, embedding_space, None):
-            if self._erased_hashes:
-                batch.problems[batch.find_rows(self._erased_hashes)] = Problem.EXCLUDED
+        for _, batch in self._read_embedded_batches(models, embedding_space, None, omits_erased_rows=True):
             if len((rows := batch.select_usable_rows()).quality):
                 yield rows
 
@@ -154,180 +178,170 @@ class FileLog:
         self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int] | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
-        for index, batch in self._read_embedded_batches(models, embedding_space, segment_indices):
+        for index, batch in self._read_embedded_batches(
+            models, embedding_space, segment_indices, omits_erased_rows=False
+        ):
             for rows in (batch.select_usable_rows(), *batch.repeat_rows_per_label()):
                 if len(rows.quality):
                     yield index, rows
+        for warning in self.report.list_warnings():
+            logger.warning("%s", warning)
 
     def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
-        """Yield the embeddings of the excluded rows. Their text is only looked up in the cache."""
+        """Yield the embeddings of the excluded rows. Their text reaches only an inline embedder."""
         for part in self._listed_parts:
-            config, request = part.config, create_field_request(part.config)
-            converter = RowConverter(config, (), embedding_space, None, self._create_embedding_join(config))
-            for embeddings, texts in readers.map_batches(
-                part.segments, request, config.encoding, converter.convert_excluded_rows
-            ):
+            convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
+            request = create_field_request(part.config, bool(self.embedder))
+            for embeddings, texts in readers.map_batches(part.segments, request, part.config.encoding, convert):
                 yield embeddings
-                if self._embedder and texts:
-                    with EmbeddingCache(self._embedder, self._cache_directory) as cache:
-                        yield cache.embed_texts(list(filter(cache.has_text, texts)))
+                if self.cached_texts and texts:
+                    yield self.cached_texts.look_up_texts(texts)
 
     def delete_erased_embeddings(self) -> None:
         """Delete the cached vectors of rows that got an erased identifier after they were embedded.
 
         Call after the ledger is saved: until then, only these vectors link such a row to its sums.
         """
-        if self._embedder and self._erased_texts:
-            with EmbeddingCache(self._embedder, self._cache_directory) as cache:
-                cache.delete_texts(self._erased_texts)
-            self._erased_texts.clear()
-
-    def check_rows(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> LogReport:
-        """Read the whole log, past invalid rows, without embedding any text."""
-        for _ in self._convert_batches(models, embedding_space, None):
-            pass
-        return self.report
+        if self.cached_texts:
+            self.cached_texts.delete_erased_texts()
 
     def _read_embedded_batches(
         self,
         models: Sequence[str],
         embedding_space: EmbeddingSpace,
         segment_indices: Container[int] | None,
+        omits_erased_rows: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
-        for index, batch in self._convert_batches(models, embedding_space, segment_indices):
-            if self.report.invalid_row_count > self.config.max_invalid_rows:
-                raise self._create_invalid_row_error(batch, embedding_space)
-            if self._embedder and batch.texts:
-                with EmbeddingCache(self._embedder, self._cache_directory) as cache:
-                    self._embed_rows(batch, cache)
+        for index, batch in self.convert_batches(models, embedding_space, segment_indices, omits_erased_rows):
+            if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
+                raise self._create_invalid_row_error(problem, batch, embedding_space)
+            if self.cached_texts and batch.texts:
+                self.cached_texts.embed_rows(batch)
             yield index, batch
 
-    def _embed_rows(self, batch: ConvertedBatch, cache: EmbeddingCache) -> None:
-        """Fill in the embeddings of `batch.texts`. The text of an erased row never reaches the embedder."""
-        texts = batch.texts
-        for row in batch.find_rows(self._erased_hashes).tolist():
-            if row in texts and cache.has_text(texts[row]):
-                self._erased_texts.add(texts[row])
-            elif row in texts:
-                batch.problems[row] = Problem.EXCLUDED
-                del texts[row]
-        rows, hashes = batch.list_identifiers()
-        cache.record_identifiers(
-            (value, texts[row]) for row, value in zip(rows.tolist(), hashes.tolist(), strict=True) if row in texts
-        )
-        batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))
-
-    def _convert_batches(
+    def convert_batches(
         self,
         models: Sequence[str],
         embedding_space: EmbeddingSpace,
-        segment_indices: Container[int] | None,
+        segment_indices: Container[int] | None = None,
+        omits_erased_rows: bool = True,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
+        """Yield (segment index, batch) and fill `report`, past invalid rows. Only an inline embedder gets any text."""
         self._check_embedding_space(embedding_space)
         self.report, counter = LogReport(), itertools.count()
+        self.report.ignored_files = self._ignored_files
         indices: dict[tuple[Path, int], int] = {}
 
         def is_selected(segment: Segment) -> bool:
             return segment_indices is None or indices[segment[:2]] in segment_indices
 
+        is_whole_log = True
         for part in self._listed_parts:
             indices = {segment[:2]: next(counter) for segment in part.segments}
-            if not any(map(is_selected, part.segments)):
-                continue
-            config, request, found_fields = part.config, create_field_request(part.config), set()
-            scores, embedding_join = config.scores, self._create_embedding_join(config)
-            score_join = ScoreJoin(scores.path, scores, config, part.files) if scores and scores.path else None
-            if embedding_join:
-                embedding_space.check_match(replace(embedding_space, dimension=embedding_join.dimension), "the log")
-            row_config = self._omit_erased_exclusions(config)
-            converter = RowConverter(row_config, models, embedding_space, score_join, embedding_join)
-            for batch in readers.map_batches(
-                part.segments, request, config.encoding, converter.convert_batch, is_selected
-            ):
-                found_fields |= batch.found_fields
-                self._record_batch(batch, models)
-                yield indices[batch.segment[:2]], batch
-            # JSON has no header, so a misspelled column shows only at the end. A few new files may lack an optional
-            # key, but never the one that an exclusion depends on.
+            request, found_fields = create_field_request(part.config, bool(self.embedder)), set()
+            if any(map(is_selected, part.segments)):
+                convert = self._create_converter(part, models, embedding_space).convert_batch
+                for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
+                    found_fields |= batch.found_fields
+                    if omits_erased_rows and self.erased_hashes:
+                        batch.omit_rows(batch.list_identifiers().find_rows(self.erased_hashes).tolist(), Problem.ERASED)
+                    self._record_batch(batch, models)
+                    yield indices[batch.segment[:2]], batch
+            # JSON has no header, so a misspelled column shows only at the end. A few new files may lack a key.
             if not all(map(is_selected, part.segments)):
-                found_fields |= set(request.required_fields) - set(config.exclude.get_labels())
-            if found_fields or self.report.problems.keys() == {Problem.MISSING_MODEL}:
+                is_whole_log = False
+            elif found_fields or (part.segments and self.report.problems.keys() == {Problem.MISSING_MODEL}):
                 request.check_fields(found_fields, part.name)
-
-    def _omit_erased_exclusions(self, config: LogConfig) -> LogConfig:
-        """The ledger must read an erased label's rows: it may have released them before they had the label."""
-        erased_hashes = set(self._erased_hashes)
-
-        def select_labels(kind: IdentifierKind, labels: tuple[str | int, ...]) -> tuple[str | int, ...]:
-            # An exclusion also matches the whole text of a list-valued cell, which the ledger does not record.
-            return tuple(
-                label
-                for label in labels
-                if hash_identifier(kind, str(label)) not in erased_hashes or normalize_label(label)[:1] in "[{("
+            if found_fields and part is self._listed_parts[0]:
+                _check_label_fields(part, found_fields)
+        foreign_rows = self.report.problems.get(Problem.OTHER_EMBEDDING_SPACE)
+        if foreign_rows and is_whole_log and not self.report.usable_row_count:
+            raise EmbeddingSpaceError(
+                f"{foreign_rows.first_rows[0]} names another embedding_space than {embedding_space.name!r}"
             )
 
-        clients, matters = config.exclude.clients, config.exclude.matters
-        return replace(config, exclude=Exclusions(select_labels("client", clients), select_labels("matter", matters)))
+    def _create_converter(self, part: _Part, models: Sequence[str], space: EmbeddingSpace) -> RowConverter:
+        config, embedding_join = part.config, part.create_embedding_join()
+        if embedding_join:
+            space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
+        index = langfuse.LangfuseIndex(part.files, part.trace_files, config) if config.preset == "langfuse" else None
+        shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
+        return RowConverter(
+            config=config,
+            models=models,
+            embedding_space=space,
+            erased_hashes=self.erased_hashes,
+            embedder=self.embedder,
+            score_join=ScoreJoin(part.score_paths, config.scores, config, shared_traces) if config.scores else None,
+            embedding_join=embedding_join,
+            langfuse_index=index,
+            accepts_any_model=self._accepts_any_model,
+        )
 
     def _record_batch(self, batch: ConvertedBatch, models: Sequence[str]) -> None:
         report, path = self.report, batch.segment.path
         if unreadable_rows := batch.unreadable_rows:
             report.add_rows(path, np.array(list(unreadable_rows)), np.array(list(unreadable_rows.values()), np.uint8))
         report.add_rows(path, batch.row_numbers, batch.problems)
+        report.unpriced_reasoning.add_rows(path, batch.row_numbers[batch.has_unpriced_reasoning])
         if (hashes := batch.rows.query_id_hashes) is not None:
-            report.excluded_query_id_hashes += hashes[batch.problems == Problem.EXCLUDED].tolist()
+            report.excluded_query_id_hashes += hashes[np.isin(batch.problems, EXCLUSION_PROBLEMS)].tolist()
         row_counts = np.bincount(batch.rows.model_indices[batch.problems == Problem.NONE]).tolist()
         report.usable_row_counts.update(dict(zip(models, row_counts, strict=False)))
-        if len(report.unknown_model_counts) < _MAX_MODEL_NAME_COUNT:
-            report.unknown_model_counts.update(batch.unknown_model_counts)
+        if len(report.name_counts) < _MAX_MODEL_NAME_COUNT:
+            report.name_counts.update(batch.name_counts)
 
     def _list_parts(self) -> list[_Part]:
-        config, name = self.config, ", ".join(map(str, self._paths))
-        feedback_files, main_files = (
-            {file.resolve(): file for path in paths for file in readers.find_files(path)}
-            for paths in (filter(Path.exists, config.feedback_paths), self._paths)
+        config, paths, name = self.config, self._paths, ", ".join(map(str, self._paths))
+        score_paths, trace_paths = [config.scores.path] if config.scores and config.scores.path else [], []
+        if config.preset == "langfuse":
+            if config.scores:
+                score_paths = score_paths or langfuse.find_tables(paths, "scores") or [paths[0] / "scores"]
+            trace_paths = langfuse.find_tables(paths, "traces")
+            paths = [table for path in paths for table in langfuse.find_observations(path)]
+        feedback_files, main_files, trace_files = (
+            {file.resolve(): file for path in group for file in readers.find_files(path)}
+            for group in (filter(Path.exists, config.feedback_paths), paths, trace_paths)
         )
         if not main_files and not feedback_files:
             raise InvalidLogError(f"{name} contains no Parquet, CSV or JSON Lines file")
+        self._ignored_files = [file for path in filter(Path.is_dir, paths) for file in readers.list_directory(path)[1]]
+        files, other_files = (
+            [file for key, file in main_files.items() if key not in feedback_files],
+            [*feedback_files.values()],
+        )
         # Feedback rows are written by fedrouter in the standard layout, whatever the layout of the main log.
-        feedback_config = LogConfig(exclude=config.exclude, default_costs=config.default_costs)
-        layouts = [
-            (name, [file for key, file in main_files.items() if key not in feedback_files], config),
-            ("the feedback log", list(feedback_files.values()), feedback_config),
-        ]
+        feedback_config = LogConfig(
+            exclude=config.exclude, default_costs=config.default_costs, embedding_space=config.embedding_space
+        )
         return [
-            _Part(name, files, readers.list_segments(files), replace(config, **self._config_overrides))
-            for name, files, config in layouts
+            _Part(name, files, readers.list_segments(files), config, score_paths, list(trace_files.values())),
+            _Part("the feedback log", other_files, readers.list_segments(other_files), feedback_config),
         ]
 
     def _check_embedding_space(self, expected_space: EmbeddingSpace) -> None:
-        declared_name = self.config.embedding_space
-        if self._embedder:
-            expected_space.check_match(self._embedder.embedding_space, "the embedder")
-        elif declared_name is None and expected_space.name != DEFAULT_EMBEDDING_SPACE_NAME:
-            raise EmbeddingSpaceError(
-                f"the log declares no embedding space; if its embeddings come from {expected_space.name!r}, "
-                "set embedding_space to that name in the log config"
-            )
-        expected_space.check_match(replace(expected_space, name=declared_name or expected_space.name), "the log")
+        if self.embedder:
+            expected_space.check_match(self.embedder.embedding_space, "the embedder")
+        declared_space = replace(expected_space, name=self.config.embedding_space or expected_space.name)
+        expected_space.check_match(declared_space, "the log")
 
-    def _create_invalid_row_error(self, batch: ConvertedBatch, space: EmbeddingSpace) -> InvalidInputError:
-        problem, summary = next(entry for entry in self.report.problems.items() if entry[1].is_invalid)
-        location = summary.first_rows[0]
+    def _create_invalid_row_error(
+        self, problem: Problem, batch: ConvertedBatch, space: EmbeddingSpace
+    ) -> InvalidInputError:
         if problem == Problem.WRONG_DIMENSION and batch.found_dimension:
+            location = self.report.problems[problem].first_rows[0]
             return EmbeddingSpaceError(
                 f"{location}: embedding has dimension={batch.found_dimension}, expected {space.dimension}"
             )
-        return InvalidLogError(describe_invalid_row(location, problem, self.config.max_invalid_rows))
+        return InvalidLogError(self.report.describe_blocking_problem(problem, self.config.max_invalid_rows))
 
-    @cached_property
-    def _embedder(self) -> Embedder | None:
-        return create_embedder(self.config.embedder) if self.config.embedder else None
 
-    @staticmethod
-    def _create_embedding_join(config: LogConfig) -> EmbeddingJoin | None:
-        settings = config.embeddings
-        return EmbeddingJoin(settings.path, settings, config) if settings and settings.path else None
+def _check_label_fields(part: _Part, found_fields: set[str]) -> None:
+    """Whatever the firm decided about unlabeled rows, a log without the column of an exclusion is a mistake."""
+    found_roles = {name.partition(":")[0] for name in found_fields}
+    for kind in part.config.exclude.get_labels():
+        if not (found_roles & {kind, "metadata"} or part.trace_files):
+            raise InvalidLogError(f"{part.name} has no column {kind!r}; name it in [columns] of the log config")
 
 
 def open_log(

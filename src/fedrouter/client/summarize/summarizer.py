@@ -23,7 +23,7 @@ from fedrouter.client.ledger.retirement import (
 )
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import DescribedLogSource, LogSource
+from fedrouter.client.log_source import DescribedLogSource, LogSource, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -110,10 +110,11 @@ def summarize_with_ledger(
     settings: ReleaseSettings = DEFAULT_SETTINGS,
 ) -> Summary:
     """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
-    space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
     table_data = getattr(table, "data", None)
     if table is not None and not isinstance(table_data, TableData):
         raise InvalidInputError(f"table has type={type(table).__name__}, expected a RoutingTable or None")
+    set_default_embedder(source, table_data.header.embedder if table_data else None)
+    space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
     summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings, table_data)[0]
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
@@ -140,12 +141,7 @@ def open_source(
         # Only a reset continues with an unreadable ledger. Every other caller reports it when it loads the ledger.
         with suppress(LedgerError):
             header = store.load_header()
-        if header.has_exclusions and log_config is None:
-            raise InvalidInputError(
-                "the latest release had [exclude] entries, but no log config is given; pass --log-config, "
-                "with a config that has no [exclude] if the exclusions have ended",
-                "missing_log_config",
-            )
+        check_log_config(header, log_config)
         return open_log(
             log,
             log_config,
@@ -156,6 +152,15 @@ def open_source(
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
     return log
+
+
+def check_log_config(header: LedgerHeader, log_config: PathLike | None) -> None:
+    if header.has_exclusions and log_config is None:
+        raise InvalidInputError(
+            "the latest release had [exclude] entries, but no log config is given; pass --log-config, "
+            "with a config that has no [exclude] if the exclusions have ended",
+            "missing_log_config",
+        )
 
 
 def detect_embedding_space(source: LogSource) -> EmbeddingSpace:

@@ -1,0 +1,142 @@
+"""Finds the clients and matters of each row, wherever a log keeps them, and applies `[exclude]`."""
+
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedrouter.client.logs.columns import RawBatch, decode_json_cell, normalize_name
+from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.logs.presets import PRESETS
+from fedrouter.client.logs.scalars import NULL_SPELLINGS, encode_labels
+from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, normalize_label
+
+LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
+_NAME_SUFFIXES = ("", "_id", "_name", "_number")
+_KINDS_BY_KEY = {normalize_name(kind + suffix): kind for kind in LABEL_KINDS for suffix in _NAME_SUFFIXES}
+_TAG_PATTERN = re.compile(r"([^:=]{1,40})[:=](.+)", re.DOTALL)
+# These members of a request hold the conversation and schemas, whose keys are no labels.
+_CONTENT_KEYS = frozenset(["messages", "input", "prompt", "contents", "tools", "functions", "response_format", "text"])
+
+
+class Labels(NamedTuple):
+    """Pairs of a row index and the hash of one of that row's labels."""
+
+    rows: NDArray[np.intp]
+    hashes: NDArray[np.uint64]
+
+    def find_rows(self, hashes: Iterable[int]) -> NDArray[np.intp]:
+        return np.unique(self.rows[np.isin(self.hashes, np.fromiter(hashes, np.uint64))])
+
+    def split_first(self, row_count: int) -> "tuple[NDArray[np.uint64], Labels]":
+        """Return the first hash of each row, or 0, and the other pairs."""
+        first_hashes = np.zeros(row_count, np.uint64)
+        rows, positions = np.unique(self.rows, return_index=True)
+        first_hashes[rows] = self.hashes[positions]
+        is_extra = self.hashes != first_hashes[self.rows]
+        return first_hashes, Labels(self.rows[is_extra], self.hashes[is_extra])
+
+
+def join_labels(parts: Iterable[Labels]) -> Labels:
+    rows, hashes = zip(Labels(np.empty(0, np.intp), np.empty(0, np.uint64)), *parts, strict=True)
+    return Labels(np.concatenate(rows), np.concatenate(hashes))
+
+
+class RowLabels(NamedTuple):
+    """`possible` also has values that only may name a client or matter, such as tags. Only exclusion uses them."""
+
+    by_kind: dict[IdentifierKind, Labels]
+    possible: Labels
+
+
+def list_label_columns(config: LogConfig, kind: IdentifierKind) -> list[str]:
+    """Return the columns whose cells are labels of `kind`."""
+    return [config.columns[kind]] if kind in config.columns else [kind + suffix for suffix in _NAME_SUFFIXES]
+
+
+def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
+    """Return the candidates of the fields that `read_labels` needs."""
+    preset = PRESETS[config.preset]
+    columns: dict[str, Sequence[str]] = {kind: list_label_columns(config, kind) for kind in LABEL_KINDS}
+    columns["metadata"] = preset.metadata_columns
+    if config.exclude.list_hashes():
+        replaced_columns = [kind + end for kind in LABEL_KINDS if kind in config.columns for end in _NAME_SUFFIXES]
+        columns["possible"] = [*preset.owner_columns, *replaced_columns]
+    return {f"{role}:{name}": (name,) for role, names in columns.items() for name in names}
+
+
+def read_labels(batch: RawBatch) -> RowLabels:
+    parts: dict[str, list[Labels]] = {role: [] for role in (*LABEL_KINDS, "possible")}
+    for field_name, cells in batch.cells.items():
+        role, separator, _ = field_name.partition(":")
+        if separator and role == "metadata":
+            for found_role, labels in _search_metadata(cells).items():
+                parts[found_role].append(labels)
+        elif separator and role in parts:
+            texts, indices = encode_labels(cells)
+            lists = pa.array([_hash_cell(role, text) for text in texts], pa.list_(pa.uint64())).take(indices)
+            parts[role].append(Labels(lists.value_parent_indices().to_numpy(), lists.flatten().to_numpy()))
+    by_kind = {kind: join_labels(parts[kind]) for kind in LABEL_KINDS}
+    return RowLabels(by_kind, join_labels([*by_kind.values(), *parts["possible"]]))
+
+
+def _search_metadata(cells: pa.Array) -> Mapping[str, Labels]:
+    pairs: dict[str, list[tuple[int, int]]] = {}
+    for row, cell in enumerate(cells.to_pylist(maps_as_pydicts="lossy")):
+        for role, text in dict.fromkeys(_iterate_labels(cell)):
+            pairs.setdefault(role, []).extend((row, value) for value in _hash_cell(role, text))
+    arrays = {role: np.array(entries, np.uint64).reshape(-1, 2) for role, entries in pairs.items()}
+    return {role: Labels(array[:, 0].astype(np.intp), array[:, 1]) for role, array in arrays.items()}
+
+
+def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
+    """Yield the role and text of each member named like a label, and of each tag, at any depth of `cell`."""
+    pending: list[tuple[str | None, Any]] = [("possible", cell)]
+    while pending:
+        role, value = pending.pop()
+        value = decode_json_cell(value)
+        if isinstance(value, dict):
+            inherited_role = role if role in LABEL_KINDS else None
+            pending += [
+                (_get_role(str(key)) or (inherited_role if key in ("id", "name", "number") else None), member)
+                for key, member in value.items()
+                if key not in _CONTENT_KEYS
+            ]
+        elif isinstance(value, list):
+            pending += [(role, entry) for entry in value]
+        elif role and value is not None and (text := str(value).strip()) not in NULL_SPELLINGS:
+            yield role, text
+            if role == "possible" and (tag := _TAG_PATTERN.fullmatch(text)):
+                yield _get_role(tag[1]) or role, tag[2].strip()
+
+
+@lru_cache(maxsize=1 << 12)
+def _get_role(key: str) -> str | None:
+    """OpenTelemetry flattens keys, as in `langfuse.trace.metadata.client`, and a header is `x-fedrouter-client`."""
+    name = normalize_name(key.rpartition(".")[2]).removeprefix("xfedrouter")
+    return "possible" if name.endswith(("tags", "user", "userid", "teamalias")) else _KINDS_BY_KEY.get(name)
+
+
+@lru_cache(maxsize=1 << 14)
+def _hash_cell(role: str, text: str) -> tuple[int, ...]:
+    kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
+    labels = filter(normalize_label, _split_labels(text))
+    return tuple(value for label in labels for kind in kinds for value in list_identifier_hashes(kind, label))
+
+
+def _split_labels(text: str) -> list[str]:
+    """Return the entries of a list as JSON, PostgreSQL (`{a,b}`) or Python (`['a', 'b']`) writes it, or else `text`."""
+    if text[:1] not in ("[", "{", "("):
+        # A spreadsheet cell lists labels as `Acme; Beta`.
+        return list(dict.fromkeys([text, *map(str.strip, re.split(r"[;|\n]", text))]))
+    if isinstance(value := decode_json_cell(text), list):
+        return [str(entry) for entry in value if entry is not None]
+    labels = ["".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text)]
+    # Unquoted text such as `[Old] Acme` or `[Acme Ltd, Beta]` can also be one label, or labels with spaces.
+    if re.fullmatch(r"""(?s).['"].*['"],?[]})]""", text):
+        return labels
+    return list(dict.fromkeys([text, *labels, *map(str.strip, text[1:-1].split(","))]))

@@ -1,0 +1,39 @@
+"""Finds the text to embed in a cell: plain text, or a request or its messages, possibly as JSON text."""
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from fedrouter.client.logs.columns import decode_json_cell
+from fedrouter.client.logs.report import Problem
+from fedrouter.embedders import Embedder
+
+
+def extract_texts(
+    cells: pa.Array, rows: NDArray[np.intp], embedder: Embedder, problems: NDArray[np.uint8]
+) -> dict[int, str]:
+    """Return the text to embed for each of `rows` that has one, and replace their entries in `problems`."""
+    texts = {}
+    problems[rows] = Problem.NONE
+    for row, cell in zip(rows.tolist(), cells.take(rows).to_pylist(maps_as_pydicts="lossy"), strict=True):
+        value = decode_json_cell(cell)
+        is_request = isinstance(value, dict) or (
+            isinstance(value, list) and all(isinstance(entry, dict | str) for entry in value)
+        )
+        text = embedder.extract_text(value) if is_request else cell.strip() if isinstance(cell, str) else ""
+        if not text or text == "\\N":
+            problems[row] = Problem.MISSING_TEXT
+        elif "redacted-by-litellm" in text:
+            problems[row] = Problem.REDACTED_TEXT
+        elif "litellm_truncated" in text:
+            problems[row] = Problem.TRUNCATED_TEXT
+        else:
+            texts[row] = text
+    return texts
+
+
+def embed_distinct_texts(embedder: Embedder, texts: list[str]) -> NDArray[np.float32]:
+    """Return [len(texts), dimension]. A log that evaluates a query on several models repeats its text."""
+    indices: dict[str, int] = {}
+    text_indices = [indices.setdefault(text, len(indices)) for text in texts]
+    return embedder.embed_texts(list(indices))[text_indices]
