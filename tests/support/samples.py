@@ -1,7 +1,6 @@
 """Small valid tables and summaries with random content."""
 
-import dataclasses
-
+import msgspec
 import numpy as np
 
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
@@ -38,17 +37,25 @@ def create_table_data(
     return TableData(TableHeader(version=version, models=parse_model_pool(models), embedding_space=space), arrays)
 
 
+def change_table(data, **changes):
+    """Return `data` with other header fields and arrays. A value is broadcast to its array's shape."""
+    arrays = {
+        name: np.broadcast_to(changes.pop(name, array), array.shape).astype(array.dtype, order="C")
+        for name, array in data.arrays.get_mapping().items()
+    }
+    return TableData(msgspec.structs.replace(data.header, **changes), TableArrays(**arrays))
+
+
 def add_input_costs(data, seed=0):
     """Return `data` with the optional arrays that decisions use."""
     rng, shape = np.random.default_rng(seed), data.arrays.costs.shape
-    arrays = dataclasses.replace(
-        data.arrays,
-        input_token_costs=rng.uniform(1e-7, 5e-6, shape[1]).astype(np.float32),
-        typical_input_tokens=rng.uniform(200, 2000, shape[0]).astype(np.float32),
+    return change_table(
+        data,
+        input_token_costs=rng.uniform(1e-7, 5e-6, shape[1]),
+        typical_input_tokens=rng.uniform(200, 2000, shape[0]),
         has_assumed_split=np.arange(shape[1], dtype=np.uint8) % 2,
-        quality_deviations=rng.uniform(0.01, 0.1, shape).astype(np.float32),
+        quality_deviations=rng.uniform(0.01, 0.1, shape),
     )
-    return TableData(data.header, arrays)
 
 
 def create_summary(firm_id="firm-0", models=("a", "b", "c"), centroid_count=8, dimension=256, seed=0, **identifiers):

@@ -1,69 +1,142 @@
-from dataclasses import replace
+"""The blend recovers what is particular to a firm, and leaves the table alone where the firm is like the others."""
+
 from pathlib import Path
 
+import msgspec
 import numpy as np
+import pandas as pd
 import pytest
+from numpy.testing import assert_allclose
+from scipy.special import expit, logit
 
-from fedrouter.errors import EmbeddingSpaceError, InvalidInputError
-from fedrouter.formats.signatures import compute_digest
-from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend, load_blend
-from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings
-from tests.support.samples import create_table_data
+from fedrouter import ModelSpec, RoutingTable, create_blend
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import PriceChange
+from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.table import ModelChange
+from fedrouter.policy.table.blend import Blend
+from fedrouter.policy.table.reference import compute_estimates
+from tests.support.samples import add_input_costs, change_table, create_table_data
 
-FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/blend-v1.blend"
-TABLE = create_table_data(models=("a", "b", "c", "untried"), dimension=16)
-
-
-def sample_blend(offsets, cost_factor=1.0, row_count=30_000):
-    """Draw binary scores whose log-odds differ from the table's by `offsets`."""
-    rng = np.random.default_rng(0)
-    queries, models = quantize_embeddings(rng.normal(size=(row_count, 16))), rng.integers(0, 3, row_count, np.uint8)
-    estimates, cells = compute_estimates(TABLE, queries), (np.arange(row_count), models)
-    odds = estimates.quality[cells] / (1 - estimates.quality[cells]) * np.exp(offsets)[models]
-    quality = (rng.random(row_count) < odds / (1 + odds)).astype(np.float32)
-    header = BlendHeader(("a", "b", "c"), TABLE.header.embedding_space)
-    return Blend(header, queries, models, quality, estimates.cost[cells] * np.float32(cost_factor))
-
-
-def test_preferences_and_cost_level_are_recovered():
-    blend = sample_blend([0.6, -0.6, 0], cost_factor=2)
-    blended = apply_blend(TABLE, blend)
-    shifts = (blended.arrays.quality_scores - TABLE.arrays.quality_scores).mean(axis=0)
-    np.testing.assert_allclose(shifts, [0.6, -0.6, 0, 0], atol=0.06)
-    np.testing.assert_allclose(blended.arrays.costs, 2 * TABLE.arrays.costs, rtol=1e-3)
-    added_margins = (blended.arrays.quality_margins - TABLE.arrays.quality_margins).mean(axis=0)
-    np.testing.assert_allclose(added_margins, [0, 0, 0, 0.049], atol=0.005)  # 0.1 * sqrt((0.36 + 0.36 + 0) / 3)
-    assert (blended.header.version, blended.header.blend_digest) == (TABLE.header.version, blend.digest)
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+POOL = tuple(ModelSpec(name, input_price=2.0, output_price=8.0) for name in ("a", "b", "c", "untried"))
+TABLE = change_table(
+    add_input_costs(create_table_data(models=POOL, dimension=16)),
+    input_token_costs=[2e-6] * 4,
+    has_assumed_split=0,
+    firm_covariance=0.1 + 0.02**2 * np.eye(4),
+)
+QUERY = np.ones(16)
 
 
-def test_lenient_grader_does_not_favor_the_tried_models():
-    blended = apply_blend(TABLE, sample_blend([0.8, 0.8, 0.8]))
-    np.testing.assert_allclose(blended.arrays.quality_scores, TABLE.arrays.quality_scores, atol=0.05)
+def create_rows(offsets=(0, 0, 0), row_count=15_000, seed=0):
+    """Return a log with binary scores whose log-odds differ from the table's by `offsets`."""
+    rng = np.random.default_rng(seed)
+    embeddings, models = rng.normal(size=(row_count, 16)).astype(np.float32), np.arange(row_count) % 3
+    lengths, cells = rng.integers(100, 8000, row_count), (np.arange(row_count), models)
+    estimates = compute_estimates(TABLE, embeddings, lengths)
+    quality = rng.random(row_count) < expit(logit(estimates.quality[cells]) + np.take(offsets, models))
+    columns = {"embedding": list(embeddings), "model": np.take(list("abc"), models), "quality": quality.astype(float)}
+    return pd.DataFrame(columns | {"cost": estimates.cost[cells].astype(float), "input_tokens": lengths})
 
 
-def test_blend_applies_to_a_later_table_with_other_regions_and_models():
-    blend = sample_blend([1, -1, 0], row_count=3000)
-    later = create_table_data(version=2, models=("new", "b", "a"), region_count=9, dimension=16, seed=5)
-    shifts = (apply_blend(later, blend).arrays.quality_scores - later.arrays.quality_scores).mean(axis=0)
-    assert shifts[1] < shifts[0] == 0 < shifts[2]
-    unrelated = create_table_data(models=("x", "y"), dimension=16)
-    np.testing.assert_array_equal(apply_blend(unrelated, blend).arrays.costs, unrelated.arrays.costs)
-    with pytest.raises(EmbeddingSpaceError):
-        apply_blend(create_table_data(dimension=32), blend)
+@pytest.fixture
+def blend_table(tmp_path):
+    def blend_table(rows, data=TABLE, **options):
+        rows.to_parquet(tmp_path / "log.parquet")
+        table = RoutingTable(data)
+        return table.apply_blend(create_blend(tmp_path / "log.parquet", table, **options))
+
+    return blend_table
 
 
-def test_format_version_1_gives_the_recorded_table():
-    """Audit replay depends on these exact bits, on every CPU and in every later release."""
-    blend = load_blend(FIXTURE_PATH)
-    assert blend.digest == compute_digest(FIXTURE_PATH.read_bytes())
-    arrays = apply_blend(TABLE, blend).arrays
-    assert compute_digest(arrays.quality_scores.tobytes() + arrays.costs.tobytes())[:16] == "f3c6d9c5bfad65d8"
+def get_shifts(table):
+    return (table.data.arrays.quality_scores - TABLE.arrays.quality_scores).mean(axis=0)
 
 
-def test_damaged_blend_is_refused(tmp_path):
-    (tmp_path / "cut.blend").write_bytes(FIXTURE_PATH.read_bytes()[:-9])
-    with pytest.raises(InvalidInputError, match="truncated"):
-        load_blend(tmp_path / "cut.blend")
-    blend = load_blend(FIXTURE_PATH)
-    with pytest.raises(InvalidInputError, match="out of range"):
-        replace(blend, model_indices=blend.model_indices + 3)
+def get_cost_ratios(table, input_tokens, data=TABLE):
+    blended, shared = (entry.estimate_models(QUERY, input_tokens) for entry in (table, RoutingTable(data)))
+    return [blended[name].cost / shared[name].cost for name in table.models]
+
+
+def test_firm_that_differs_is_followed_although_the_others_are_alike(blend_table):
+    assert_allclose(get_shifts(blend_table(create_rows([0.6, -0.6, 0]))), [0.6, -0.6, 0, 0], atol=0.12)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        create_rows([0.8, 0.8, 0.8]),
+        create_rows().eval("quality = 0.3 + 0.5 * quality"),
+        create_rows().eval("quality = 1 - quality"),
+        create_rows(row_count=3),
+        create_rows(row_count=60),
+    ],
+    ids=["lenient", "compressed", "inverted", "3 rows", "60 rows"],
+)
+def test_grader_and_noise_cause_no_preference(blend_table, rows):
+    assert_allclose(blend_table(rows).data.arrays.quality_scores, TABLE.arrays.quality_scores, atol=0.03)
+
+
+def test_untried_model_follows_the_model_that_similar_firms_rate_alike(blend_table):
+    pattern = np.array([1, -1, -1, 1])
+    data = change_table(TABLE, firm_covariance=0.25 * np.outer(pattern, pattern) + 0.003 * np.eye(4))
+    assert_allclose(get_shifts(blend_table(create_rows([0.5, -0.5, -0.5]), data)), 0.5 * pattern, atol=0.12)
+
+
+def test_rows_from_before_a_model_changed_do_not_undo_the_change(blend_table):
+    change = ModelChange(model="a", metric="quality", since_version=7, detected_version=8, size=-0.2, query_share=1)
+    old_rows, new_rows = create_rows([1, 0, 0]).assign(table_version=6), create_rows(seed=1).assign(table_version=7)
+    rows = pd.concat([old_rows, new_rows])
+    assert get_shifts(blend_table(rows))[0] > 0.2
+    assert_allclose(get_shifts(blend_table(rows, change_table(TABLE, model_changes=(change,)))), 0, atol=0.03)
+
+
+def test_own_rows_remove_the_margin_of_a_model_that_rests_on_few_firms(blend_table):
+    data = change_table(TABLE, quality_margins=[0.7, 0, 0, 0.7], quality_deviations=0.02)
+    assert_allclose(blend_table(create_rows(), data).data.arrays.quality_margins[0], [0, 0, 0, 0.7], atol=0.02)
+
+
+def test_costs_follow_the_firms_discount_and_typical_length(blend_table):
+    rows = create_rows()
+    rows.loc[rows.model == "a", "cost"] *= 0.5
+    table = blend_table(rows)
+    for input_tokens in (10, 50_000):
+        assert_allclose(get_cost_ratios(table, input_tokens)[:3], [0.5, 1, 1], rtol=0.02)
+    assert table.data.arrays.typical_input_tokens.mean() == pytest.approx(rows.input_tokens.mean(), rel=0.15)
+
+
+@pytest.mark.parametrize("factor", [0, 100])
+def test_unknown_costs_and_costs_in_cents_are_ignored(blend_table, factor):
+    assert_allclose(get_cost_ratios(blend_table(create_rows().eval(f"cost = cost * {factor}")), 1000), 1, rtol=1e-5)
+
+
+@pytest.mark.parametrize("columns", [{}, {"timestamp": "2026-01-01"}])
+def test_rows_at_an_earlier_price_do_not_undo_a_price_change(blend_table, columns):
+    cheaper_model = msgspec.structs.replace(POOL[0], price_changes=(PriceChange(1_790_000_000_000, 0.25),))
+    data = change_table(TABLE, models=(cheaper_model, *POOL[1:]))
+    assert_allclose(get_cost_ratios(blend_table(create_rows().assign(**columns), data), 1000, data), 1, rtol=1e-3)
+
+
+def test_stated_prices_replace_the_list_prices(blend_table):
+    prices = [ModelSpec("a", input_price=1, output_price=2), ModelSpec("untried", input_price=0, output_price=0)]
+    table = blend_table(create_rows(), prices=prices)
+    assert_allclose(get_cost_ratios(table, 0), [0.25, 1, 1, 0], rtol=0.01)
+    assert_allclose(get_cost_ratios(table, 10**9), [0.5, 1, 1, 0], rtol=0.01)
+    assert RoutingTable.from_bytes(table.to_bytes()).estimate_models(QUERY) == table.estimate_models(QUERY)
+
+
+@pytest.mark.parametrize("price", [ModelSpec("a", input_price=1), ModelSpec("x", input_price=1, output_price=1)])
+def test_incomplete_or_unknown_price_is_refused(blend_table, price):
+    with pytest.raises(InvalidInputError, match=f"model='{price.name}'"):
+        blend_table(create_rows(row_count=9), prices=[price])
+
+
+def test_rows_are_erased_by_label_and_an_empty_blend_changes_no_estimate(tmp_path):
+    create_rows(row_count=9).assign(matter=list("xxyyyyzzz")).to_parquet(tmp_path / "log.parquet")
+    blend = create_blend(tmp_path / "log.parquet", RoutingTable(TABLE))
+    assert blend.find_rows({hash_identifier("matter", "Y")}).sum() == 4
+    table = RoutingTable(TABLE).apply_blend(Blend.from_bytes(blend.select_rows(np.zeros(9, bool)).to_bytes()))
+    assert (get_shifts(table).tolist(), get_cost_ratios(table, None)) == ([0] * 4, [1] * 4)
+    with pytest.raises(InvalidInputError, match="expected a shared table"):
+        table.apply_blend(blend)
