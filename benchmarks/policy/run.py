@@ -14,7 +14,6 @@ from pathlib import Path
 from benchmarks.policy import (
     blend,
     cache,
-    feedback,
     incremental,
     pool_changes,
     regret,
@@ -37,7 +36,6 @@ EXPERIMENTS = {
     "thin-regions": thin_regions.measure_thin_regions,
     "pool-changes": pool_changes.measure_pool_changes,
     "new-model": pool_changes.measure_new_model,
-    "feedback": feedback.measure_feedback,
     "incremental": incremental.measure_incremental_rounds,
 }
 

@@ -44,7 +44,8 @@ def test_well_observed_outlier_is_not_shrunk_to_the_other_regions():
     assert estimate_quality(build_data(summaries), cooperative, 0)[0] == pytest.approx(0.75, abs=0.06)
 
 
-def compute_joint_step_gain(seed):
+@pytest.mark.parametrize("seed", range(3))
+def test_model_that_firms_tried_in_one_region_is_estimated_there(seed):
     cooperative = create_cooperative(topic_count=40, seed=seed)
     logits = logit(np.tile([0.3, 0.5, 0.6], (40, 1))) + cooperative.rng.normal(0, 0.3, (40, 3))
     logits[0, 0] = logit(0.8)
@@ -56,15 +57,7 @@ def compute_joint_step_gain(seed):
         counts[slice(1, None) if is_trial_firm else 0, 0] = 0
         quality = expit(logits + (0 if is_trial_firm else cooperative.rng.normal(0, 0.5, 3)))
         summaries.append(replace(cooperative, quality=quality).create_summary(index, counts))
-    joint_error, backfitting_error = (
-        abs(estimate_quality(build_data(summaries, **changes), cooperative, 0)[0] - 0.8)
-        for changes in ({}, {"first_joint_iteration": DEFAULT_SETTINGS.iteration_count})
-    )
-    return backfitting_error - joint_error
-
-
-def test_joint_step_reduces_the_error_for_a_model_that_firms_tried_in_one_region():
-    assert np.mean([compute_joint_step_gain(seed) for seed in range(3)]) > 0.03
+    assert estimate_quality(build_data(summaries), cooperative, 0)[0] == pytest.approx(0.8, abs=0.08)
 
 
 def test_model_tried_only_in_small_topics_wins_only_there():

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -18,10 +20,13 @@ from fedrouter.policy.builder.carry_over import carry_over_regions
 from fedrouter.policy.builder.changes import follow_changes
 from fedrouter.policy.builder.design import create_design
 from fedrouter.policy.builder.evidence import stack_summaries
+from fedrouter.policy.builder.flags import describe_flags
+from fedrouter.policy.builder.prices import separate_input_costs
 from fedrouter.policy.builder.regions import fit_regions
 from fedrouter.policy.builder.regression import CostRegression, QualityRegression, Regression
-from fedrouter.policy.builder.routed_rows import compute_routing_shifts
+from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
 
 _MAX_THREAD_COUNT = 16
@@ -76,10 +81,12 @@ def build_table_data(
         initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
         regions = fit_regions(evidence, initial_centers, settings, executor)
         design = create_design(evidence, regions, settings, executor)
-        shifts = compute_routing_shifts(design)
-        quality, cost = QualityRegression(design, shifts, settings), CostRegression(design, shifts, settings)
+        is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool)
+        qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
+        design = replace(design, quality=qualities, costs=input_costs.net_costs)
+        quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
         list(executor.map(Regression.fit, (quality, cost)))
-        arrays = assemble_arrays(evidence, regions, quality, cost, executor)
+        arrays, is_provisional = assemble_arrays(regions, pool, input_costs, (quality, cost), executor)
         if previous:
             arrays = carry_over_regions(
                 arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
@@ -92,22 +99,7 @@ def build_table_data(
         manifest_digest=manifest_digest,
         firm_count=len(evidence.firm_ids),
         model_changes=model_changes,
+        provisional_models=tuple(model.name for model in compress(pool, is_provisional)),
     )
-    return BuildResult(TableData(header, arrays), _describe_flags(evidence.firm_ids, pool, quality, cost))
-
-
-def _describe_flags(
-    firm_ids: Sequence[str], models: Sequence[ModelSpec], quality: QualityRegression, cost: CostRegression
-) -> dict[str, str]:
-    flags = {}
-    for firm_id, is_inverted, errors in zip(firm_ids, quality.is_inverted, cost.cost_errors, strict=True):
-        reasons = []
-        if is_inverted:
-            reasons.append("quality scores fall where the other firms' rise (inverted scale?); reversed")
-        if errors.any():
-            names = ", ".join(models[index].name for index in np.flatnonzero(errors).tolist())
-            ratio = np.exp(errors[np.abs(errors).argmax()])
-            reasons.append(f"costs of {names} are about {ratio:.3g} times the other firms' (wrong unit?); rescaled")
-        if reasons:
-            flags[firm_id] = ". Also, ".join(reasons)
-    return flags
+    flags = describe_flags(evidence.firm_ids, pool, is_inverted, quality, cost)
+    return BuildResult(TableData(header, complete_input_costs(arrays, pool)), flags)

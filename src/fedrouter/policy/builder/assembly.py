@@ -1,21 +1,22 @@
 """From fitted regressions to the arrays of a table: quantization, confidence margins and evidence counts."""
 
+from collections.abc import Sequence
 from concurrent.futures import Executor
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit
 
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
+from fedrouter.policy.builder.bound import compute_uncertainty, find_extrapolated_estimates
 from fedrouter.policy.builder.curvature import fit_curvatures
-from fedrouter.policy.builder.design import MIN_COST
-from fedrouter.policy.builder.effects import count_evidence
-from fedrouter.policy.builder.evidence import Evidence
-from fedrouter.policy.builder.margins import compute_margins, find_extrapolated_estimates
+from fedrouter.policy.builder.effects import ROOT_VARIANCE
+from fedrouter.policy.builder.prices import InputCosts, complete_costs
 from fedrouter.policy.builder.regions import Metric, Regions
 from fedrouter.policy.builder.regression import Regression
-from fedrouter.policy.builder.shrinkage import Floats
+from fedrouter.policy.builder.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
 from fedrouter.policy.builder.smoothing import fit_smoothing_matrix
 from fedrouter.policy.table.reference import invert_quality_link
 
@@ -23,6 +24,7 @@ from fedrouter.policy.table.reference import invert_quality_link
 _FAMILIAR_SCORE_RATIO = 0.4
 # This share of the mean region vector is subtracted from all. That changes no ranking and saves int8 range.
 _CENTERING_SHARE = 0.9
+_COVARIANCE_ITERATION_COUNT, _COVARIANCE_PRIOR_COUNT = 8, 5.0
 
 
 def quantize_regions(centers: NDArray[np.float32], metric: Metric) -> tuple[NDArray[np.int8], NDArray[np.float32]]:
@@ -35,24 +37,42 @@ def quantize_regions(centers: NDArray[np.float32], metric: Metric) -> tuple[NDAr
     return vectors.astype(np.int8), thresholds.astype(np.float32)
 
 
+class Assembly(NamedTuple):
+    arrays: TableArrays
+    is_provisional: NDArray[np.bool_]  # [M]; whether a model's quality or price rests on few firms.
+
+
 def assemble_arrays(
-    evidence: Evidence, regions: Regions, quality: Regression, cost: Regression, executor: Executor
-) -> TableArrays:
-    design = quality.design
-    weights = np.bincount(regions.labels, evidence.sizes) / evidence.sizes.sum()
-    sample_counts, firm_counts = count_evidence(design)
-    tree_averages = executor.map(_average_trees, (quality, cost))
+    regions: Regions,
+    pool: Sequence[ModelSpec],
+    input_costs: InputCosts,
+    regressions: tuple[Regression, Regression],
+    executor: Executor,
+) -> Assembly:
+    (quality, cost), design = regressions, regressions[0].design
+    weights = np.bincount(regions.labels, design.centroid_sizes) / design.centroid_sizes.sum()
+    sample_counts, firm_counts = design.sample_counts, design.firm_counts
+    tree_averages = executor.map(_average_trees, regressions)
+    smoothing = executor.submit(fit_smoothing_matrix, quality, regions.centers, weights)
+    firm_covariance = executor.submit(_fit_firm_covariance, quality)
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = tree_averages
-    smoothing_matrix = fit_smoothing_matrix(quality, regions.centers, weights)
-    qualities, costs = smoothing_matrix @ expit(scores), np.exp(np.minimum(log_costs, 20))
-    costs[costs < 2 * MIN_COST] = 0
-    region_margins = compute_margins(
-        quality, scores, variances, sample_counts, firm_counts, smoothing_matrix.diagonal()
+    uncertainty, smoothing_matrix = compute_uncertainty(quality, variances, weights, executor), smoothing.result()
+    qualities, bounds, lower_qualities, upper_qualities = (
+        smoothing_matrix @ expit(scores + shifts)
+        for shifts in (0, -uncertainty.margins, -uncertainty.deviations, uncertainty.deviations)
     )
-    region_margins = np.where(find_extrapolated_estimates(sample_counts), qualities, smoothing_matrix @ region_margins)
-    margins = _append_mean_row(region_margins, weights)
+    is_extrapolated = find_extrapolated_estimates(design, weights)
+    bounds[is_extrapolated], lower_qualities[is_extrapolated], upper_qualities[is_extrapolated] = 0, 0, 1
+    margins = _append_mean_row(np.maximum(qualities - bounds, 0), weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
+    fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
+    costs, is_price_missing = complete_costs(fitted_costs, design, pool, input_costs.token_costs)
+    grader_counts, payer_counts = (np.count_nonzero(fit.get_included_sources().precisions, 0) for fit in regressions)
+    # With this many sources, the suspect ones are a minority. A small federation needs half of its firms at most.
+    min_source_count = min(2 * max(design.suspect_count, 1) + 1, design.firm_count / 2)
+    is_price_provisional = is_price_missing | ((payer_counts < min_source_count) & (payer_counts > 0))
+    is_provisional = (firm_counts[-1] > 0) & (is_price_provisional | (grader_counts < min_source_count))
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
     feature_vectors = np.rint(design.feature_directions * scales)
@@ -61,7 +81,7 @@ def assemble_arrays(
     def convert_slopes(regression: Regression) -> NDArray[np.float32]:
         return _append_zero_group(regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales)
 
-    return TableArrays(
+    arrays = TableArrays(
         region_vectors=region_vectors,
         min_region_scores=min_region_scores,
         feature_vectors=feature_vectors.astype(np.int8),
@@ -79,11 +99,16 @@ def assemble_arrays(
         region_centers=regions.centers.astype(np.float16),
         region_weights=weights.astype(np.float32),
         region_ages=np.zeros(len(weights), np.uint8),
+        input_token_costs=input_costs.token_costs.astype(np.float32),
+        typical_input_tokens=_append_mean_row(input_costs.typical_tokens, weights),
+        quality_deviations=_append_mean_row(np.maximum(upper_qualities - lower_qualities, 0) / 2, weights),
+        firm_covariance=firm_covariance.result().astype(np.float32),
     )
+    return Assembly(arrays, is_provisional)
 
 
 def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.float32]:
-    return np.vstack([values, weights @ values]).astype(np.float32)
+    return np.concatenate([values, [weights @ values]]).astype(np.float32)
 
 
 def _append_zero_group(values: Floats) -> NDArray[np.float32]:
@@ -91,12 +116,23 @@ def _append_zero_group(values: Floats) -> NDArray[np.float32]:
     return np.concatenate([values, np.zeros_like(values[:1])]).astype(np.float32)
 
 
+def _fit_firm_covariance(quality: Regression) -> Floats:
+    """Return the covariance [M, M] of a firm's source effects, with which a blend predicts an untried model."""
+    (means, precisions), variances = quality.get_included_sources(), quality.firms.variances
+    covariance = create_covariance(means.shape[1], variances[0], variances[-1])
+    tree, root = [np.zeros(len(means), np.intp)], create_covariance(means.shape[1], 0, ROOT_VARIANCE)
+    for _ in range(_COVARIANCE_ITERATION_COUNT):
+        posterior = TreeSolver(tree, [covariance, root], precisions).compute_posterior(precisions * means)
+        covariance = update_covariance(covariance, posterior.statistics[0], _COVARIANCE_PRIOR_COUNT)
+    return covariance
+
+
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
     """Return scores [K, M] averaged over the trees, and their variances."""
-    effects = regression.regions
+    fit = regression.joint_fit
     posteriors = [
-        effects.infer(index, effects.precisions, effects.weighted_sums) for index in range(len(regression.design.trees))
+        regression.regions.create_solver(fit.precisions, index).compute_posterior(fit.weighted_sums)[:2]
+        for index in range(len(regression.design.trees))
     ]
-    covariances = np.mean([posterior.covariances for posterior in posteriors], axis=0)
-    variances = np.einsum("kii->ki", covariances)
-    return np.mean([posterior.means for posterior in posteriors], axis=0), np.maximum(variances, 0)
+    scores, variances = np.mean(posteriors, axis=0)
+    return scores + regression.initial_scores, variances

@@ -16,8 +16,7 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.clustering import run_on_chunks
 from fedrouter.policy.builder.assembly import quantize_regions
-from fedrouter.policy.builder.design import MIN_COST
-from fedrouter.policy.builder.effects import sum_cells
+from fedrouter.policy.builder.design import MIN_COST, sum_cells
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, compute_merge_distances, count_firms
 from fedrouter.policy.builder.regression import Regression
@@ -25,7 +24,7 @@ from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.derivation import select_models
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
-_CELL_ARRAYS = ("quality_scores", "quality_margins", "costs", "sample_counts", "firm_counts")
+_CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
 _RETAINED_SHARE = 0.9
 # The share if no fewer firms took part. Smaller losses then come from centroids that moved to a neighboring region.
 _FULL_ROUND_RETAINED_SHARE = 0.5
@@ -51,6 +50,10 @@ def carry_over_regions(
     `regressions` are this round's fits of quality and of cost.
     """
     previous = select_models(previous_table, models)
+    # The previous costs are split into an input part and the rest as this round's are.
+    tokens = previous.typical_input_tokens * current.typical_input_tokens.any()
+    costs = np.maximum(previous.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
+    previous = replace(previous, costs=costs)
     is_carried = previous.region_ages < settings.max_region_age
     labels = _assign_centroids(previous, evidence.centroids, executor)
     # Absent small firms take few samples with them. If many are absent and little is new, every region is weakened.
@@ -117,6 +120,7 @@ def carry_over_regions(
         min_region_scores=min_region_scores,
         feature_means=join_rows(current.feature_means, old_centers[carried] @ current.feature_vectors.T),
         slope_groups=join_rows(current.slope_groups, len(current.quality_slopes) + groups),
+        typical_input_tokens=join_rows(current.typical_input_tokens, tokens[carried]),
         region_centers=centers.astype(np.float16),
         region_weights=weights / weights.sum(),
         region_ages=join_rows(current.region_ages, previous.region_ages[carried] + 1),
@@ -201,12 +205,13 @@ def _find_contradictions(
     scales = qualities * (1 - qualities) / _QUALITY_TOLERANCE, np.full(shape, 1 / _LOG_COST_TOLERANCE)
     is_cell_changed, is_model_changed = np.zeros(shape, bool), np.zeros(design.model_count, bool)
     for regression, predicted, scale in zip(regressions, predictions, scales, strict=True):
-        weights = regression.regions.cell_weights * is_compared.ravel()[region_models]
+        weights = regression.capped_weights * is_compared.ravel()[region_models]
         precisions = sum_cells(region_models, weights, *shape) + 1e-12
         differences = regression.regions.values + regression.slopes.values - predicted[design.centroids, design.models]
+        differences += regression.initial_scores[design.models]
         fitted, observed = (
             scale * sum_cells(region_models, weights * values, *shape) / precisions
-            for values in (differences, differences + regression.compute_residuals()[0])
+            for values in (differences, differences + regression.residuals)
         )
         # The fit alone differs where it pools other queries, and the observations alone where they are outliers.
         changes = np.clip(observed, np.minimum(fitted, 0), np.maximum(fitted, 0))

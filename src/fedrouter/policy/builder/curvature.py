@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
-from fedrouter.policy.builder.design import Design
+from fedrouter.policy.builder.design import Design, sum_cells
 from fedrouter.policy.builder.regression import Regression
 from fedrouter.policy.builder.shrinkage import Floats, create_covariance
 
@@ -93,10 +93,12 @@ def fit_curvatures(quality: Regression, executor: Executor) -> Curvatures:
 
 def _select_samples(quality: Regression, feature_count: int) -> list[_Sample]:
     """Return the sample of each slope group."""
-    design, (residuals, cell_precisions) = quality.design, quality.compute_residuals()
-    responses, precisions = np.zeros((2, len(design.centroid_firms), design.model_count), np.float32)
-    responses[design.centroids, design.models] = residuals * cell_precisions
-    precisions[design.centroids, design.models] = cell_precisions
+    design = quality.design
+    indices, weights = design.centroids * design.model_count + design.models, quality.weights * ~design.is_routed
+    responses, precisions = (
+        sum_cells(indices, values, len(design.centroid_firms), design.model_count).astype(np.float32)
+        for values in (quality.residuals * weights, weights)
+    )
     groups = np.where(design.centroid_shares < 1, design.region_groups[design.centroid_regions], -1)
     return [
         _Sample(

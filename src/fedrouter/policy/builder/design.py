@@ -2,6 +2,7 @@
 
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +16,6 @@ from fedrouter.policy.builder.shrinkage import Tree, create_tree
 MIN_COST = 1e-9
 _REGIONS_PER_GROUP = 10
 _MIN_FEATURE_GAIN = 0.3
-_MIN_FIRM_SAMPLE_COUNT = 30
-_MAX_STRAY_SHARE = 0.02
 # Centroids of more queries than this weigh the same in the choice of features.
 _MAX_FEATURE_WEIGHT = 500
 
@@ -27,9 +26,9 @@ class Design:
 
     model_count: int
     firm_count: int
+    suspect_count: int  # The number of firms whose uploads the table must not depend on.
     region_count: int
     trees: list[Tree]
-    median_costs: NDArray[np.float64]  # [M]; at least MIN_COST.
     region_groups: NDArray[np.intp]  # [K]
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
@@ -50,10 +49,28 @@ class Design:
     region_models: NDArray[np.intp]  # [C]
     contributions: NDArray[np.intp]  # [C]; one index per firm, region and model.
     contribution_firm_models: NDArray[np.intp]  # The firm and model of each contribution.
-    is_fitted: NDArray[np.bool_]  # [C]; false for a cell that is counted as evidence but moves no estimate.
+    contribution_region_models: NDArray[np.intp]
+    sample_counts: NDArray[np.float64]  # [K + 1, M]; the cooperative's totals are last.
+    firm_counts: NDArray[np.float64]  # [K + 1, M]
+    source_counts: NDArray[np.float64]  # [firm_count, M]; samples.
+    is_routed: NDArray[np.bool_]  # [C]
+    quality_offsets: NDArray[np.float32]  # [C]
+    cost_offsets: NDArray[np.float32]  # [C]
     counts: NDArray[np.float32]  # [C]
     quality: NDArray[np.float32]  # [C]
     costs: NDArray[np.float32]  # [C]
+    input_tokens: NDArray[np.float32]  # [C]; NaN if unknown.
+
+    def sum_by_source(self, values: NDArray[Any] | None) -> NDArray[np.float64]:
+        """Return sums [firm_count, M] of `values` [C]. A source is one firm's evidence on one model."""
+        return sum_cells(self.firm_models, values, self.firm_count, self.model_count)
+
+
+def sum_cells(
+    indices: NDArray[np.intp], values: NDArray[Any] | None, row_count: int, model_count: int
+) -> NDArray[np.float64]:
+    """Return sums [row_count, model_count] of `values` by combined index."""
+    return np.bincount(indices, values, row_count * model_count).reshape(row_count, model_count).astype(np.float64)
 
 
 def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings, executor: Executor) -> Design:
@@ -84,14 +101,19 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
     contribution_keys = firm_regions[centroids] * model_count + models
     firms = evidence.firms[centroids]
     contributions = (np.cumsum(np.bincount(contribution_keys) > 0) - 1)[contribution_keys]
-    contribution_firm_models = np.empty(contributions.max() + 1, np.intp)
-    contribution_firm_models[contributions] = firms * model_count + models
+    firm_models, region_models = firms * model_count + models, regions.labels[centroids] * model_count + models
+    contribution_firm_models, contribution_region_models = np.empty((2, contributions.max() + 1), np.intp)
+    contribution_firm_models[contributions], contribution_region_models[contributions] = firm_models, region_models
+    counts = evidence.cell_counts[order]
+    sample_counts = sum_cells(region_models, counts, region_count, model_count)
+    firm_counts = sum_cells(contribution_region_models, None, region_count, model_count)
+    source_counts = sum_cells(firm_models, counts, len(evidence.firm_ids), model_count)
     return Design(
         model_count=model_count,
         firm_count=len(evidence.firm_ids),
+        suspect_count=sum(len(evidence.firm_ids) >= count for count in settings.suspect_thresholds),
         region_count=region_count,
         trees=[create_tree(points, settings.branching, settings.seed + index) for index in range(settings.tree_count)],
-        median_costs=_compute_median_costs(evidence),
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
@@ -108,35 +130,22 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         centroids=centroids,
         models=models,
         firms=firms,
-        firm_models=firms * model_count + models,
-        region_models=regions.labels[centroids] * model_count + models,
+        firm_models=firm_models,
+        region_models=region_models,
         contributions=contributions,
         contribution_firm_models=contribution_firm_models,
-        is_fitted=~_find_stray_cells(evidence)[order],
-        counts=evidence.cell_counts[order].astype(np.float32),
+        contribution_region_models=contribution_region_models,
+        sample_counts=np.vstack([sample_counts, sample_counts.sum(axis=0)]),
+        firm_counts=np.vstack([firm_counts, np.count_nonzero(source_counts, axis=0)]),
+        source_counts=source_counts,
+        input_tokens=evidence.cell_input_tokens[order].astype(np.float32),
+        is_routed=evidence.cell_is_routed[order],
+        quality_offsets=evidence.cell_quality_offsets[order].astype(np.float32),
+        cost_offsets=evidence.cell_cost_offsets[order].astype(np.float32),
+        counts=counts.astype(np.float32),
         quality=evidence.cell_quality[order].astype(np.float32),
         costs=evidence.cell_costs[order].astype(np.float32),
     )
-
-
-def _compute_median_costs(evidence: Evidence) -> NDArray[np.float64]:
-    """A model without cells gets the highest cost of any cell."""
-    medians = np.full(evidence.model_count, evidence.cell_costs.max())
-    for model in np.flatnonzero(np.bincount(evidence.cell_models)):
-        medians[model] = np.median(evidence.cell_costs[evidence.cell_models == model])
-    return np.asarray(np.maximum(medians, MIN_COST))
-
-
-def _find_stray_cells(evidence: Evidence) -> NDArray[np.bool_]:
-    """Return the cells of firms that barely tried a model, if they are a negligible share of its evidence.
-
-    Where firms differ widely, each firm has a similar say in a model's overall level, however few its samples.
-    """
-    models, counts = evidence.cell_models, evidence.cell_counts
-    firm_models = evidence.firms[evidence.cell_centroids] * evidence.model_count + models
-    is_stray = np.bincount(firm_models, counts)[firm_models] < _MIN_FIRM_SAMPLE_COUNT
-    is_negligible = np.bincount(models, counts * is_stray) < _MAX_STRAY_SHARE * np.bincount(models, counts)
-    return np.asarray(is_stray & is_negligible[models])
 
 
 def _select_features(

@@ -15,8 +15,8 @@ from fedrouter.policy.builder.shrinkage import (
     CovarianceStatistics,
     Floats,
     TreePosterior,
+    TreeSolver,
     create_covariance,
-    infer_tree,
     update_covariance,
 )
 
@@ -28,68 +28,38 @@ ROOT_VARIANCE = 25.0
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 
 
-def sum_cells(indices: NDArray[np.intp], values: Cells | None, row_count: int, model_count: int) -> Floats:
-    """Return sums [row_count, model_count] of `values` by combined index."""
-    return np.bincount(indices, values, row_count * model_count).reshape(row_count, model_count).astype(np.float64)
-
-
-def count_evidence(design: Design) -> tuple[Floats, Floats]:
-    """Return the samples and the firms [K + 1, M] behind each estimate, with the cooperative's totals last."""
-    shape = design.region_count, design.model_count
-    sample_counts = sum_cells(design.region_models, design.counts, *shape)
-    shares = (1 / np.bincount(design.contributions)).astype(np.float32)[design.contributions]
-    firm_counts = np.rint(sum_cells(design.region_models, shares, *shape))
-    model_firm_counts = np.count_nonzero(sum_cells(design.firm_models, None, design.firm_count, shape[1]), axis=0)
-    return np.vstack([sample_counts, sample_counts.sum(axis=0)]), np.vstack([firm_counts, model_firm_counts])
-
-
 class RegionEffects:
-    """One score per region and model, shrunk along a tree of regions."""
+    """One score per region and model, relative to the model's initial score and shrunk along a tree of regions."""
 
-    def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
-        self._design, self._settings, self._initial_scores = design, settings, initial_scores
-        self._covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
-        self.scores = np.tile(initial_scores, (design.region_count, 1))
-        self.variances, self.precisions, self.weighted_sums = np.zeros((3, *self.scores.shape))
+    def __init__(self, design: Design, settings: PolicySettings) -> None:
+        self._design, self._settings = design, settings
+        self.covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
+        self.scores: Floats = np.zeros((design.region_count, design.model_count))
+        self.variances: Floats = np.zeros_like(self.scores)
         # Prior variances of deviations that belong to one region and model alone. They make the prior heavy-tailed.
-        self._outlier_variances: Floats = np.zeros_like(self.scores)
-        sample_counts, firm_counts = count_evidence(design)
-        is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
-        self._is_well_observed = is_well_observed[:-1]
-        self.cell_responses, self.cell_weights = np.zeros((2, len(design.counts)), np.float32)
-        self.values: Cells = initial_scores.astype(np.float32)[design.models]
+        self.outlier_variances: Floats = np.zeros_like(self.scores)
+        self._is_well_observed = (design.sample_counts[:-1] >= _MIN_OUTLIER_SAMPLE_COUNT) & (
+            design.firm_counts[:-1] >= _MIN_OUTLIER_FIRM_COUNT
+        )
+        self.values: Cells = np.zeros_like(design.counts)
 
-    def update(self, residuals: Cells, weights: Cells) -> None:
-        design, self.cell_responses, self.cell_weights = self._design, residuals.copy(), weights
-        self.precisions = sum_cells(design.region_models, weights, *self.scores.shape)
-        self.weighted_sums = sum_cells(design.region_models, weights * residuals, *self.scores.shape)
-        posterior = self.infer(0, self.precisions, self.weighted_sums)
-        self._covariances = [
+    def create_solver(self, precisions: Floats, tree_index: int = 0) -> TreeSolver:
+        covariances = [*self.covariances, create_covariance(self._design.model_count, 0, ROOT_VARIANCE)]
+        return TreeSolver(self._design.trees[tree_index], covariances, precisions, self.outlier_variances)
+
+    def update(self, posterior: TreePosterior, precisions: Floats, weighted_sums: Floats) -> None:
+        self.covariances = [
             update_covariance(covariance, statistics, self._settings.covariance_prior_count)
-            for covariance, statistics in zip(self._covariances, posterior.statistics[:-1], strict=True)
+            for covariance, statistics in zip(self.covariances, posterior.statistics[:-1], strict=True)
         ]
-        self.scores, self.variances = posterior.means, np.einsum("kii->ki", posterior.covariances)
-        self.values = self.scores.astype(np.float32).ravel()[design.region_models]
-
-    def infer(self, tree_index: int, precisions: Floats, weighted_sums: Floats) -> TreePosterior:
-        root = create_covariance(self._design.model_count, 0, ROOT_VARIANCE)
-        centered_sums = weighted_sums - precisions * self._initial_scores
-        shares = 1 / (1 + precisions * self._outlier_variances)
-        tree = self._design.trees[tree_index]
-        posterior = infer_tree(tree, [*self._covariances, root], shares * precisions, shares * centered_sums)
-        means = shares * (posterior.means + self._outlier_variances * centered_sums)
-        covariances = posterior.covariances * shares[:, :, None] * shares[:, None, :]
-        np.einsum("kii->ki", covariances)[:] += shares * self._outlier_variances
-        return posterior._replace(means=means + self._initial_scores, covariances=covariances)
-
-    def update_outlier_variances(self) -> None:
-        """Widen the prior of each well-observed score that is far from what all other evidence predicts."""
-        # Leave-one-out residuals and their precisions.
-        precisions = np.maximum(self.precisions * (1 - self.precisions * self.variances), 1e-9)
-        residuals = (self.weighted_sums - self.precisions * self.scores) / precisions
-        variances = np.maximum(1 / precisions - self._outlier_variances, 0)
+        self.scores, self.variances = posterior.means, posterior.variances
+        self.values = self.scores.astype(np.float32).ravel()[self._design.region_models]
+        # A well-observed score gets a wider prior if it is far from what all other evidence predicts.
+        residual_precisions = np.maximum(precisions * (1 - precisions * self.variances), 1e-9)
+        residuals = (weighted_sums - precisions * self.scores) / residual_precisions
+        variances = np.maximum(1 / residual_precisions - self.outlier_variances, 0)
         excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
-        self._outlier_variances = np.where(self._is_well_observed, excess, 0)
+        self.outlier_variances = np.where(self._is_well_observed, excess, 0)
 
 
 class SlopeEffects:
@@ -122,7 +92,8 @@ class SlopeEffects:
         for feature in range(feature_count):
             self.slopes[:, :, feature] = 0
             weighted_sums = moments[:, :, feature] - np.einsum("gmf,gmf->gm", grams[:, :, feature], self.slopes)
-            posterior = infer_tree(tree, self._covariances, grams[:, :, feature, feature], weighted_sums)
+            solver = TreeSolver(tree, self._covariances, grams[:, :, feature, feature])
+            posterior = solver.compute_posterior(weighted_sums)
             self.slopes[:, :, feature] = posterior.means
             self._global_slopes[:, feature] = posterior.root_means
             statistics.append(posterior.statistics)

@@ -5,71 +5,78 @@ from itertools import pairwise
 import numpy as np
 
 from fedrouter.policy.builder.design import Design
-from fedrouter.policy.builder.effects import ROOT_VARIANCE, Cells, sum_cells
+from fedrouter.policy.builder.effects import ROOT_VARIANCE, Cells
+from fedrouter.policy.builder.joint_fit import SourcePrior
+from fedrouter.policy.builder.screening import SourceMeans
+from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import Floats
 
 _SELECTION_VARIANCE = 0.1
 # A stretch near -1 would cancel the scores that a firm helps to fit, and backfitting would diverge.
 _MAX_COEFFICIENT = 0.7
-# Degrees of freedom of the Student t prior on firm effects, under which one extreme firm does not move the others.
-_FIRM_FREEDOM = 5.0
 
 
 class FirmEffects:
     """Per firm: a constant, a coefficient on each selection covariate, on each grader covariate, and on each model.
 
-    `biases` [C] are the standard deviations of errors that a firm's cells of one model share. They widen the prior
-    of that firm's effect on that model, so those cells say little about the model's level.
+    All have Student t priors, under which one extreme firm does not move the others.
     """
 
-    def __init__(self, design: Design, selection_count: int, grader_count: int, biases: Cells) -> None:
+    def __init__(self, design: Design, selection_count: int, grader_count: int, settings: PolicySettings) -> None:
         basis_count, shape = 1 + selection_count + grader_count, (design.firm_count, design.model_count)
-        self._design, self._basis_count, self._selection_count = design, basis_count, selection_count
-        bias_sums, counts = (sum_cells(design.firm_models, design.counts * values, *shape) for values in (biases, 1))
-        self._bias_variances = np.pad((bias_sums / np.maximum(counts, 1e-9)) ** 2, ((0, 0), (basis_count, 0)))
+        self._design, self._settings = design, settings
+        self._basis_count, self._selection_count = basis_count, selection_count
         self._order = np.argsort(design.firm_models, kind="stable")
         sorted_firm_models = design.firm_models[self._order]
         self._run_starts = np.flatnonzero(np.diff(sorted_firm_models, prepend=-1))
         self._run_firm_models = np.divmod(sorted_firm_models[self._run_starts], design.model_count)
         firm_starts = np.searchsorted(sorted_firm_models, np.arange(design.firm_count + 1) * design.model_count)
         self._firm_rows = [slice(*bounds) for bounds in pairwise(firm_starts.tolist())]
-        self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 0.01), np.full(design.model_count, 0.01)])
+        self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 1e-3), np.full(design.model_count, 0.01)])
         self._scales = np.ones((design.firm_count, len(self.variances)))
-        # Of each firm's effect on each model, given its other coefficients.
-        self.model_variances: Floats = np.zeros((design.firm_count, design.model_count))
-        self.coefficients, self.means = np.zeros_like(self._scales), np.zeros_like(self.variances)
+        # A source's effect is the sum of its firm's constant and its firm's coefficient on its model.
+        self.source_effects: Floats = np.zeros(shape)
         self.parameter_count = 0.0
-        self.values: Cells = np.zeros_like(design.counts)
+        self.covariate_values: Cells = np.zeros_like(design.counts)
+
+    def get_prior(self) -> SourcePrior:
+        variances = self.variances * self._scales
+        return SourcePrior(variances[:, 0], variances[:, self._basis_count :])
+
+    def remove_constants(self, sources: SourceMeans) -> SourceMeans:
+        """Subtract from each source's mean its firm's constant, as the firm's other sources estimate it."""
+        prior = self.get_prior()
+        weights = sources.precisions / (1 + sources.precisions * prior.source_variances)
+        sums, totals = (values.sum(axis=1, keepdims=True) - values for values in (weights * sources.means, weights))
+        totals += 1 / prior.firm_variances[:, None]
+        variance = self.variances[-1] / (1 - 2 / self._settings.firm_freedom)
+        precisions = sources.precisions / (1 + sources.precisions * (variance + 1 / totals))
+        return SourceMeans(sources.means - sums / totals, precisions)
 
     def update(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> None:
-        """Refit jointly with the means over firms of the per-model effects and of the selection coefficients.
+        """Refit the covariates' coefficients and all prior variances, to `residuals` that include the firms' term.
 
-        A grader's offset is confounded with the models that the firm tried, so alternating updates converge slowly.
-        The per-model means stay in the residuals for the regions to absorb.
+        The source effects and the means over firms are integrated out; `joint_fit` then fits them with the regions.
         """
         design, basis_count = self._design, self._basis_count
         grams, moments = self._compute_normal_equations(residuals, weights, bases)
-        prior_variances = self.variances * self._scales + self._bias_variances
+        prior_variances = self.variances * self._scales
         posteriors = np.linalg.inv(grams + np.eye(len(self.variances)) / prior_variances[:, None, :])
         gains, own = posteriors @ grams, np.einsum("fij,fj->fi", posteriors, moments)
         mean_precisions = np.full(len(self.variances), 1 / ROOT_VARIANCE)
         mean_precisions[:basis_count] = 1e12
         mean_precisions[1 : 1 + self._selection_count] = 1 / _SELECTION_VARIANCE
-        mean_gram = (gains / prior_variances[:, :, None]).sum(axis=0) + np.diag(mean_precisions)
-        self.means = np.linalg.solve(mean_gram, (own / prior_variances).sum(axis=0))
-        self.coefficients = own - gains @ self.means
-        models = slice(basis_count, None)
-        self.model_variances = 1 / (np.einsum("fii->fi", grams) + 1 / prior_variances)[:, models]
-        # The variances are fitted to the part of each coefficient that is not attributed to bias.
-        shares = 1 - self._bias_variances / prior_variances
-        explained_ratios = 1 - np.einsum("fii->fi", posteriors) / prior_variances
-        self._update_variances(shares * self.coefficients, 1 - shares * explained_ratios)
-        coefficients = self.coefficients.astype(np.float32)
-        self.values = (coefficients[:, basis_count:] + coefficients[:, :1]).ravel()[design.firm_models]
+        mean_covariance = np.linalg.inv((gains / prior_variances[:, :, None]).sum(axis=0) + np.diag(mean_precisions))
+        means = mean_covariance @ (own / prior_variances).sum(axis=0)
+        coefficients = own - gains @ means
+        variances = np.einsum("fii->fi", posteriors) + np.einsum("fij,fij->fi", gains @ mean_covariance, gains)
+        self._update_variances(coefficients**2, np.minimum(variances / prior_variances, 1))
+        self.covariate_values = np.zeros_like(design.counts)
         for index, basis in enumerate(bases, 1):
             # Any other mean over firms belongs to the regions' scores.
             deviations = np.clip(coefficients[:, index], -_MAX_COEFFICIENT, _MAX_COEFFICIENT)
-            self.values += (deviations + np.float32(self.means[index] - deviations.mean()))[design.firms] * basis
+            deviations += means[index] - deviations.mean()
+            self.covariate_values += deviations.astype(np.float32)[design.firms] * basis
 
     def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, Floats]:
         design, basis_count = self._design, self._basis_count
@@ -90,12 +97,13 @@ class FirmEffects:
         grams[:, diagonal, diagonal] = grams[:, 0, basis_count:]
         return grams, moments
 
-    def _update_variances(self, coefficients: Floats, uncertainty_ratios: Floats) -> None:
+    def _update_variances(self, squares: Floats, uncertainty_ratios: Floats) -> None:
         """`uncertainty_ratios` are posterior over prior variances; 1 minus each is an effective observation count."""
-        squares = coefficients**2
+        models, freedom = slice(self._basis_count, None), self._settings.firm_freedom
+        expected_squares = squares / self.variances + uncertainty_ratios * self._scales
+        self._scales = (freedom + expected_squares) / (freedom + 1)
         scatter, counts = (squares / self._scales).sum(axis=0), (1 - uncertainty_ratios).sum(axis=0)
-        self.parameter_count, models = float(counts.sum()), slice(self._basis_count, None)
+        self.parameter_count = float(counts.sum())
         scatter[models], counts[models] = scatter[models].sum(), counts[models].sum()
         self.variances = np.maximum((scatter + self.variances) / (counts + 1), 1e-5)
-        expected_squares = squares / self.variances + uncertainty_ratios * self._scales
-        self._scales = (_FIRM_FREEDOM + expected_squares) / (_FIRM_FREEDOM + 1)
+        self.variances[models] = np.maximum(self.variances[models], self._settings.min_firm_deviation**2)

@@ -46,25 +46,23 @@ class PolicySettings:
     # Quadratic terms per slope group. Validation on held-out firms chooses from 0 to this count.
     max_curvature_count: int = 4
 
-    # Regression.
-    iteration_count: int = 10
-    # Regions and firm effects are updated jointly from this iteration. Earlier, that can reach a worse local optimum.
-    first_joint_iteration: int = 5
+    # Regression. It ends when an iteration changes the regions' scores by less than `tolerance`.
+    tolerance: float = 0.01
+    max_iteration_count: int = 30
     # In logits. A firm's weight in one region and model is at most the inverse of its square.
     min_firm_deviation: float = 0.03
-    has_firm_effects: bool = True
+    # Degrees of freedom of the Student t priors on firm effects.
+    firm_freedom: float = 5.0
     has_grader_scale: bool = True
     has_selection_term: bool = True
-    has_routing_terms: bool = True
-    # In logits per unit of routing shift: the standard deviation of the bias that the routing terms leave.
-    routing_deviation: float = 0.25
-    has_mixture_variance: bool = True
-    has_leverage_correction: bool = True
 
-    # Margins: standard deviations below the estimate, and logits per unit of variance for an upset on thin evidence.
-    margin_deviations: float = 0.3
-    has_thin_margin: bool = True
-    upset_penalty: float = 5.0
+    # The bound. From each of these federation sizes on, one more firm is left out for each model.
+    suspect_thresholds: tuple[int, ...] = (30, 80)
+    # Logits of margin per unit of posterior variance.
+    variance_penalty: float = 1.0
+    # In logits. If the dominant firms, or thin evidence, raise an estimate by this much, its margin grows by 1.
+    dominant_scale: float = 1.0
+    thin_scale: float = 0.6
 
     # Rounds for which a region may be carried over.
     max_region_age: int = 3

@@ -5,6 +5,7 @@ level share a covariance across models, so evidence on one model also informs th
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,9 +30,19 @@ class CovarianceStatistics(NamedTuple):
 
 class TreePosterior(NamedTuple):
     means: Floats  # [K, M]
-    covariances: Floats  # [K, M, M]
+    variances: Floats  # [K, M]
     root_means: Floats  # [M]
     statistics: list[CovarianceStatistics]
+
+
+class _Level(NamedTuple):
+    """Given its parent's vector p, a node has the covariance `conditionals`, and its mean is linear in `gains @ p`."""
+
+    parents: NDArray[np.intp]
+    membership: Any
+    prior_precision: Floats
+    conditionals: Floats
+    gains: Floats
 
 
 def create_tree(points: NDArray[np.float32], branching: float, seed: int) -> Tree:
@@ -48,38 +59,58 @@ def create_covariance(model_count: int, shared_variance: float, own_variance: fl
     return np.asarray(shared_variance + own_variance * np.eye(model_count))
 
 
-def infer_tree(tree: Tree, covariances: Sequence[Floats], precisions: Floats, weighted_sums: Floats) -> TreePosterior:
-    """Return the posterior given observations `weighted_sums / precisions` [K, M] of the leaves' vectors.
+class TreeSolver:
+    """The posterior given observations `weighted_sums / precisions` [K, M] of the leaves' vectors.
 
     `covariances` and the returned statistics have one entry per level, then one for the root, whose mean is 0.
+    `outlier_variances` [K, M] are the prior variances of further deviations that belong to one leaf and model alone.
     """
-    model_count = precisions.shape[1]
-    identity = np.eye(model_count)
-    information: Floats = precisions[:, :, None] * identity
-    potentials = weighted_sums
-    messages = []
-    for parents, covariance in zip(tree, covariances[:-1], strict=True):
-        prior_precision = np.linalg.inv(covariance)
-        # Given its parent's vector p, a node has mean `gains @ p + offsets` and covariance `conditionals`.
-        conditionals = np.linalg.inv(information + prior_precision)
-        gains = (conditionals.reshape(-1, model_count) @ prior_precision).reshape(conditionals.shape)
-        offsets = np.einsum("kij,kj->ki", conditionals, potentials)
-        messages.append((prior_precision, conditionals, gains, offsets))
-        information = _sum_children(parents, information @ gains)
-        potentials = _sum_children(parents, offsets @ prior_precision)
-    root_precision = np.linalg.inv(covariances[-1])
-    posteriors = np.linalg.inv(information + root_precision)
-    means = np.einsum("kij,kj->ki", posteriors, potentials)
-    root_means, statistics = means[0], [compute_statistics(means, posteriors[0], root_precision)]
-    for parents, (prior_precision, conditionals, gains, offsets) in zip(tree[::-1], messages[::-1], strict=True):
-        parent_means, parent_posteriors = means[parents], posteriors[parents]
-        means = np.einsum("kij,kj->ki", gains, parent_means) + offsets
-        cross = gains @ parent_posteriors
-        posteriors = conditionals + cross @ gains.transpose(0, 2, 1)
-        cross_sum = cross.sum(axis=0)
-        uncertainty = posteriors.sum(axis=0) + parent_posteriors.sum(axis=0) - cross_sum - cross_sum.T
-        statistics.append(compute_statistics(means - parent_means, uncertainty, prior_precision))
-    return TreePosterior(means, posteriors, root_means, statistics[::-1])
+
+    def __init__(
+        self, tree: Tree, covariances: Sequence[Floats], precisions: Floats, outlier_variances: Floats | float = 0.0
+    ) -> None:
+        self._outlier_variances, self._shares = outlier_variances, 1 / (1 + precisions * outlier_variances)
+        information: Floats = (self._shares * precisions)[:, :, None] * np.eye(precisions.shape[1])
+        self._levels = []
+        for parents, covariance in zip([*tree, np.zeros(1, np.intp)], covariances, strict=True):
+            prior_precision = np.linalg.inv(covariance)
+            conditionals = np.linalg.inv(information + prior_precision)
+            gains = (conditionals.reshape(-1, len(covariance)) @ prior_precision).reshape(conditionals.shape)
+            membership = create_membership_matrix(parents, int(parents.max()) + 1, np.ones(len(parents)))
+            self._levels.append(_Level(parents, membership, prior_precision, conditionals, gains))
+            information = (membership @ (information @ gains).reshape(len(parents), -1)).reshape(-1, *covariance.shape)
+
+    def compute_means(self, weighted_sums: Floats) -> Floats:
+        return self._add_outliers(self._compute_node_means(weighted_sums)[-1], weighted_sums)
+
+    def compute_posterior(self, weighted_sums: Floats) -> TreePosterior:
+        node_means, statistics = self._compute_node_means(weighted_sums), []
+        posteriors = np.zeros_like(self._levels[-1].gains)
+        for level, (parent_means, means) in zip(self._levels[::-1], pairwise(node_means), strict=True):
+            parent_posteriors = posteriors[level.parents]
+            cross = level.gains @ parent_posteriors
+            posteriors = level.conditionals + cross @ level.gains.mT
+            cross_sum = cross.sum(axis=0)
+            uncertainty = posteriors.sum(axis=0) + parent_posteriors.sum(axis=0) - cross_sum - cross_sum.T
+            deviations = means - parent_means[level.parents]
+            statistics.append(compute_statistics(deviations, uncertainty, level.prior_precision))
+        variances = self._shares * (self._shares * np.einsum("kii->ki", posteriors) + self._outlier_variances)
+        leaf_means = self._add_outliers(node_means[-1], weighted_sums)
+        return TreePosterior(leaf_means, np.maximum(variances, 0), node_means[1][0], statistics[::-1])
+
+    def _add_outliers(self, leaf_means: Floats, weighted_sums: Floats) -> Floats:
+        return np.asarray(self._shares * (leaf_means + self._outlier_variances * weighted_sums))
+
+    def _compute_node_means(self, weighted_sums: Floats) -> list[Floats]:
+        """Return the root's prior mean, and then the posterior means of each level from the root down."""
+        potentials, offsets = self._shares * weighted_sums, []
+        for level in self._levels:
+            offsets.append(np.einsum("kij,kj->ki", level.conditionals, potentials))
+            potentials = (level.membership @ offsets[-1]) @ level.prior_precision
+        means: list[Floats] = [np.zeros_like(potentials)]
+        for level, offset in zip(self._levels[::-1], offsets[::-1], strict=True):
+            means.append(np.einsum("kij,kj->ki", level.gains, means[-1][level.parents]) + offset)
+        return means
 
 
 def compute_statistics(deviations: Floats, uncertainty: Floats, prior_precision: Floats) -> CovarianceStatistics:
@@ -107,13 +138,6 @@ def update_covariance(covariance: Floats, statistics: CovarianceStatistics, prio
     inverse_root = np.linalg.inv(root)
     scatter = statistics.scatter + prior_count * target
     return np.asarray(inverse_root @ _compute_matrix_power(root @ scatter @ root, 0.5) @ inverse_root)
-
-
-def _sum_children(parents: NDArray[np.intp], values: Floats) -> Floats:
-    if not parents.any():
-        return np.asarray(values.sum(axis=0, keepdims=True))
-    sums = create_membership_matrix(parents, int(parents.max()) + 1) @ values.reshape(len(parents), -1)
-    return np.asarray(sums.reshape(-1, *values.shape[1:]))
 
 
 def _compute_matrix_power(matrix: Floats, exponent: float) -> Floats:

@@ -7,7 +7,7 @@ neighbors approximates the mean over those assignments, at no cost per decision.
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.builder.effects import sum_cells
+from fedrouter.policy.builder.design import sum_cells
 from fedrouter.policy.builder.regions import normalize_rows
 from fedrouter.policy.builder.regression import Regression
 from fedrouter.policy.builder.shrinkage import Floats
@@ -20,6 +20,8 @@ _BANDWIDTHS = np.geomspace(0.1, 1.4, 16)
 # Queries are noisier than the centroids that validation uses, and need a wider kernel. The bandwidth grows past the
 # best one until the loss exceeds the unsmoothed loss by this multiple of the best gain, so no gain means no smoothing.
 _LOSS_TOLERANCE = 6.0
+# In units of chi-squared. A smaller gain is chance.
+_MIN_GAIN = 2.0
 
 
 def fit_smoothing_matrix(quality: Regression, centers: NDArray[np.float32], weights: Floats) -> NDArray[np.float32]:
@@ -42,7 +44,7 @@ def fit_smoothing_matrix(quality: Regression, centers: NDArray[np.float32], weig
         predictions = candidate @ held_out_scores.astype(np.float32)
         return float(np.vdot(predictions, precisions * predictions - 2 * sums))
 
-    unsmoothed_loss, best_gain = compute_loss(matrix), 0.0
+    smoothed, unsmoothed_loss, best_gain = matrix, compute_loss(matrix), 0.0
     for bandwidth in _BANDWIDTHS:
         # The cap keeps the weights away from subnormal numbers, which are slow.
         candidate = np.exp(-np.minimum(distances / np.float32(bandwidth), 40)) * np.sqrt(weights, dtype=np.float32)
@@ -51,22 +53,23 @@ def fit_smoothing_matrix(quality: Regression, centers: NDArray[np.float32], weig
         best_gain = max(best_gain, gain)
         if gain < -_LOSS_TOLERANCE * best_gain:
             break
-        matrix = candidate
-    return matrix
+        smoothed = candidate
+    return smoothed if best_gain > _MIN_GAIN * repeat_count else matrix
 
 
 def _cross_validate(quality: Regression, rng: np.random.Generator) -> Floats:
     """Return [3, fold_count, K, M]: the scores fitted without each fold, and its precisions and weighted sums."""
     design, effects = quality.design, quality.regions
     region_count, model_count = effects.scores.shape
+    responses, weights = quality.residuals + effects.values, quality.capped_weights
     folds = rng.integers(_FOLD_COUNT, size=len(design.centroid_firms))
     indices = folds[design.centroids] * effects.scores.size + design.region_models
     precisions, sums = (
         sum_cells(indices, values, _FOLD_COUNT * region_count, model_count).reshape(_FOLD_COUNT, region_count, -1)
-        for values in (effects.cell_weights, effects.cell_weights * effects.cell_responses)
+        for values in (weights, weights * responses)
     )
     scores = [
-        effects.infer(0, effects.precisions - precisions[fold], effects.weighted_sums - sums[fold]).means
+        effects.create_solver(precisions.sum(axis=0) - precisions[fold]).compute_means(sums.sum(axis=0) - sums[fold])
         for fold in range(_FOLD_COUNT)
     ]
     # A region with all its evidence in one fold would always favor its neighbors, so it is not validated.

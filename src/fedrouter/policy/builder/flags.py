@@ -1,0 +1,54 @@
+"""What the operator is told about the firms whose uploads contradict the others'."""
+
+from collections.abc import Sequence
+from itertools import compress
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.policy.builder.regression import CostRegression, QualityRegression
+from fedrouter.policy.builder.screening import MIN_SCREENED_FIRM_COUNT
+
+# Screening also removes smaller errors. Only those beyond doubt are reported.
+_MIN_COST_RATIO = 5.0
+_MIN_QUALITY_ERROR, _MIN_STANDARD_SCORE = 0.75, 7.0
+
+
+def describe_flags(
+    firm_ids: Sequence[str],
+    pool: Sequence[ModelSpec],
+    is_inverted: NDArray[np.bool_],
+    quality: QualityRegression,
+    cost: CostRegression,
+) -> dict[str, str]:
+    """Return the reason for each flagged firm, by firm ID."""
+    if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
+        return {}
+    is_paid, (firm_errors, source_errors) = cost.sources.precisions > 0, cost.cost_errors
+    # Prompts differ more between firms than prices do, so all of a firm's costs may be twice as far off.
+    cost_errors = source_errors + firm_errors * is_paid * (np.abs(firm_errors) > np.log(2 * _MIN_COST_RATIO))
+    # One or two firms that pay more do not show that the others are wrong.
+    is_price_known = np.count_nonzero(cost.get_included_sources().precisions, axis=0) >= MIN_SCREENED_FIRM_COUNT
+    standard_scores = np.abs(quality.quality_errors) * np.sqrt(quality.estimate_levels().precisions)
+    quality_errors = quality.quality_errors * (standard_scores > _MIN_STANDARD_SCORE)
+    sources_by_reason = {
+        "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
+        "scores of {models} are far below the other firms'; not used": quality_errors < -_MIN_QUALITY_ERROR,
+        "costs of {models} are about {ratio:.3g} times the other firms' (discount or wrong unit?); not used": (
+            (np.abs(cost_errors) > np.log(_MIN_COST_RATIO)) & (is_price_known | (source_errors >= 0))
+        ),
+        "costs of {models} are 0, or below the list price of the prompts; not used": (
+            (cost.design.source_counts > 0) & ~is_paid & is_paid.any(axis=0)
+        ),
+    }
+    reasons: dict[str, list[str]] = {
+        firm_id: ["quality scores fall where the other firms' rise (inverted scale?); reversed"]
+        for firm_id in compress(firm_ids, is_inverted)
+    }
+    for reason, is_flagged in sources_by_reason.items():
+        for firm in np.flatnonzero(is_flagged.any(axis=1)).tolist():
+            models = ", ".join(model.name for model in compress(pool, is_flagged[firm]))
+            ratio = np.exp(cost_errors[firm, np.abs(cost_errors[firm]).argmax()])
+            reasons.setdefault(firm_ids[firm], []).append(reason.format(models=models, ratio=ratio))
+    return {firm_id: ". Also, ".join(reasons[firm_id]) for firm_id in sorted(reasons)}

@@ -1,0 +1,73 @@
+"""The variance of a cell's score around the regression's prediction."""
+
+import numpy as np
+
+from fedrouter.policy.builder.design import Design
+from fedrouter.policy.builder.effects import Cells
+from fedrouter.policy.builder.screening import compute_medians
+
+# A firm's or a source's own residual variance gets half the weight once it has this many cells.
+_DISPERSION_PRIOR_COUNT = 30
+_MIN_DISPERSION = 0.5
+# A noisy grader explains up to this dispersion. Larger errors are systematic and do not average out over the cells.
+_MAX_GRADER_DISPERSION = 3.0
+# A source's weight grows by at most this factor per iteration, so it must agree with the others before it leads them.
+_MAX_WEIGHT_GROWTH = 3.0
+_MAX_SQUARED_RESIDUAL = 25
+_MIN_VARIANCES = (0.02, 1e-4, 0.0)
+
+
+class NoiseModel:
+    """A cell's variance is its source's dispersion times the sum of three components.
+
+    `variances` are their factors: per unit of sampling variance, constant, and per unit of mixture distance.
+    """
+
+    def __init__(self, design: Design, max_variances: tuple[float, float, float]) -> None:
+        self._design, self._max_variances = design, max_variances
+        self.variances = np.array([0.5, 0.05, 0.5])
+        # At first, no source outweighs its model's median source, whatever counts it claims.
+        median_counts = np.maximum(
+            compute_medians(np.ma.masked_array(design.source_counts, design.source_counts == 0)), 1
+        )
+        self.dispersions = np.maximum(design.source_counts / median_counts, 1)
+
+    def compute_variances(self, sampling_variances: Cells) -> Cells:
+        """Return each cell's variance at a dispersion of 1."""
+        sampling, constant, mixture = self.variances.astype(np.float32)
+        return np.asarray(sampling * sampling_variances + (constant + mixture * self._design.mixture_distances))
+
+    def get_dispersions(self) -> Cells:
+        return np.asarray(self.dispersions.astype(np.float32).ravel()[self._design.firm_models])
+
+    def update(self, residuals: Cells, sampling_variances: Cells, freedoms: Cells) -> None:
+        """`freedoms` are the shares of each cell's noise that the fit leaves in its residual; 0 for an unused cell."""
+        design, precisions = self._design, (freedoms > 0) / self.compute_variances(sampling_variances)
+        ratios = residuals**2 * precisions
+        totals, counts, sums, precision_sums = map(
+            design.sum_by_source, (ratios, freedoms, residuals * precisions, precisions)
+        )
+        # A source's mean residual is a matter of its level, which screening judges.
+        totals -= sums**2 / np.maximum(precision_sums, 1e-30)
+        firm_totals, firm_counts = (values.sum(axis=1, keepdims=True) for values in (totals, counts))
+        if not (has_cells := firm_counts > 0).any():
+            return
+        typical_ratio = max(float(np.median(firm_totals[has_cells] / firm_counts[has_cells])), 1e-6)
+        dispersions = np.ones(1)
+        for total, count in ((firm_totals, firm_counts), (totals, counts)):
+            prior_total = _DISPERSION_PRIOR_COUNT * np.minimum(dispersions, _MAX_GRADER_DISPERSION)
+            dispersions = (total / typical_ratio + prior_total) / (count + _DISPERSION_PRIOR_COUNT)
+        dispersions = np.maximum(dispersions, _MIN_DISPERSION)
+        penalties = np.maximum(dispersions / _MAX_GRADER_DISPERSION, 1) ** 2
+        self.dispersions = np.maximum(dispersions * penalties, self.dispersions / _MAX_WEIGHT_GROWTH)
+        ratios /= dispersions.astype(np.float32).ravel()[design.firm_models]
+        ratios = np.minimum(ratios, _MAX_SQUARED_RESIDUAL * typical_ratio)
+        scaled = np.stack([sampling_variances * precisions, precisions, design.mixture_distances * precisions])
+        gram, moments = ((scaled * freedoms) @ scaled.T).astype(np.float64), scaled @ ratios
+        # Multiplicative updates solve the least-squares problem with nonnegative variances.
+        for _ in range(50):
+            self.variances *= moments / (gram @ self.variances + 1e-20)
+        # Only cells that share a region and model tell noise from region effects. Without any, noise would absorb both.
+        replicate_share = 1 - np.count_nonzero(design.sample_counts[:-1]) / len(residuals)
+        limits = np.multiply(self._max_variances, (1, replicate_share, 1))
+        self.variances = np.maximum(np.minimum(self.variances, limits), _MIN_VARIANCES)
