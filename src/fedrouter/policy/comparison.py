@@ -34,6 +34,7 @@ class ModelDescription(msgspec.Struct, frozen=True):
     expected_cost: float | None
     sample_count: int
     firm_count: int
+    is_provisional: bool = False  # Whether its quality or its price rests on few firms.
 
 
 class TableDescription(msgspec.Struct, frozen=True):
@@ -114,6 +115,7 @@ def describe_table(data: TableData, cost_weight: float = DEFAULT_COST_WEIGHT) ->
                 expected_cost=float(traffic.weights @ estimates.cost[:, index]) if has_evidence else None,
                 sample_count=int(arrays.sample_counts[-1, index]),
                 firm_count=int(arrays.firm_counts[-1, index]),
+                is_provisional=model.name in data.header.provisional_models,
             )
         )
     chosen = estimates.regions, choices
