@@ -5,6 +5,7 @@ import time
 import msgspec
 import numpy as np
 
+from fedrouter.formats.identifiers import get_short_decision_id
 from tests.faults.history import (
     BATCH_REGION,
     DECISION_DTYPE,
@@ -85,5 +86,5 @@ class DecisionFile:
 
 
 def _parse_decision_id(decision_id):
-    stream_id, _, sequence = decision_id.partition("-")
+    stream_id, _, sequence = get_short_decision_id(decision_id).partition("-")
     return hash_stream_id(stream_id), int(sequence)

@@ -16,6 +16,7 @@ import httpx
 import numpy as np
 import uvloop
 
+from fedrouter.formats.identifiers import get_short_decision_id
 from tests.faults.client_load import run_async_client, run_sync_client
 from tests.faults.completions import CompletionRecorder
 from tests.faults.decision_file import DecisionFile
@@ -136,7 +137,12 @@ def _send_feedback(settings, node, decision_file, stop_event):
                     times = {"start_time": start_time, "end_time": time.monotonic()}
                     if status == 200:
                         writer.record_event(
-                            Feedback(node_name=node["name"], decision_id=decision_id, query_index=query_index, **times)
+                            Feedback(
+                                node_name=node["name"],
+                                decision_id=get_short_decision_id(decision_id),
+                                query_index=query_index,
+                                **times,
+                            )
                         )
                     elif status not in (404, 503):
                         writer.record_event(Anomaly(description=f"{node['name']}: feedback got {status=}", **times))

@@ -13,6 +13,7 @@ import numpy as np
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
+from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
 from tests.faults.firms import ALL_MODELS, EXTRA_MODEL, ClientFirm, RawFirm, create_queries, wait_for_uploads
 from tests.faults.history import Anomaly, BlendChange, HistoryWriter, Setup
 from tests.faults.node_requests import get_node_kind, get_served_version
@@ -75,7 +76,9 @@ class Workload:
                 sample_weights=weights | remote_weights,
                 marker=MARKER,
                 failover_nodes=failover_nodes,
-                exploration_rates={node["name"]: node.get("exploration_rate", 0.0) for node in nodes},
+                exploration_rates={
+                    node["name"]: node.get("exploration_rate", float(DEFAULT_EXPLORATION_RATE)) for node in nodes
+                },
             )
         )
         for node in nodes:

@@ -1,5 +1,10 @@
 """A stand-in for the coordinator's poll endpoint, and a routing node in a real process."""
 
+import dataclasses
+import errno
+from fedrouter.embedders import fetch_embedder_files
+from fedrouter.policy.table.blend import Blend, BlendHeader
+from fedrouter.policy.table.reference import quantize_embeddings
 import http.server
 import json
 import os
@@ -18,7 +23,7 @@ from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.signatures import derive_public_key, generate_private_key
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cluster import wait_until
-from tests.support.samples import create_table_data
+from tests.support.samples import add_input_costs, create_table_data
 
 TOKEN = "test-token"
 
@@ -27,12 +32,30 @@ def create_embeddings(row_count, dimension=256, seed=0):
     return np.random.default_rng(seed).normal(size=(row_count, dimension)).astype(np.float32)
 
 
+def create_blend(table, seed=0):
+    """Return a blend in which the first model always fails and the second always succeeds."""
+    queries = quantize_embeddings(create_embeddings(2000, table.embedding_space.dimension, seed))
+    model_indices, costs = np.resize(np.uint8([0, 1]), 2000), np.full(2000, 0.01, "f4")
+    header = BlendHeader(table.models, table.embedding_space)
+    return Blend(header, queries, model_indices, model_indices.astype("f4"), costs)
+
+
+def fail_writing(*arguments):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+def read_feedback_rows(data_directory):
+    paths = sorted((data_directory / "feedback").glob("*.jsonl"))
+    return [json.loads(line) for path in paths for line in path.read_bytes().splitlines() if line.strip()]
+
+
 class TablePublisher:
     """Serves whatever bytes a test publishes, also ones that a real coordinator would never send."""
 
     def __init__(self, directory):
         self.private_key = generate_private_key()
         self.tables = {}
+        self.file_paths = {}
         self.polls = []
         self.is_available = True
         self._latest = (0, b"")
@@ -42,7 +65,13 @@ class TablePublisher:
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
                 poll = msgspec.json.decode(self.rfile.read(int(self.headers["content-length"])), type=TablePoll)
-                status, content = publisher._answer_poll(poll)
+                self.send_reply(*publisher._answer_poll(poll))
+
+            def do_GET(self):
+                path = publisher.file_paths.get(self.path.removeprefix("/v1/files/"))
+                self.send_reply(*((200, path.read_bytes()) if path else (404, b"")))
+
+            def send_reply(self, status, content):
                 self.send_response(status)
                 self.send_header("content-length", str(len(content)))
                 self.end_headers()
@@ -64,8 +93,13 @@ class TablePublisher:
         self.credentials_path = directory / "credentials.json"
         self.credentials.save(self.credentials_path)
 
-    def publish_table(self, version, **arguments):
-        content = create_table_data(version, seed=version, **arguments).to_bytes(self.private_key)
+    def publish_table(self, version, embedder=None, **arguments):
+        data = create_table_data(version, seed=version, **arguments)
+        if embedder is not None:
+            self.file_paths |= fetch_embedder_files(embedder)
+            header = msgspec.structs.replace(data.header, embedder=embedder, embedding_space=embedder.embedding_space)
+            data = add_input_costs(dataclasses.replace(data, header=header))
+        content = data.to_bytes(self.private_key)
         self.tables[version] = RoutingTable.from_bytes(content)
         self.publish_bytes(version, content)
         return self.tables[version]

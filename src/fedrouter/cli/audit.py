@@ -27,9 +27,7 @@ def explain_record(
 ) -> None:
     """Show a decision's table version, region, estimates, evidence and excluded models."""
     record = find_record(data_directory, decision_id)
-    table = load_served_table(
-        data_directory, load_credentials(credentials), record.header.table_version, record.header.blend_digest
-    )
+    table = load_served_table(data_directory, load_credentials(credentials), *record.header.get_table_key())
     print_result(explain_decision(decision_id, record, table), as_json)
 
 

@@ -4,15 +4,12 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from fedrouter.client.erasure.erase import Identifiers, hash_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.retirement import find_unknown_hashes
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError
-from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.router import erasure
 
 
@@ -49,31 +46,18 @@ def erase_copies(
     unmatched_hashes = find_unknown_hashes(ledger, hash_identifiers(identifiers))
     queries = ErasedQueries(ledger, erased_hashes)
 
-    def find_erased_hashes(row: erasure.FeedbackRow) -> set[int]:
-        values: dict[IdentifierKind, str | None] = {
-            "query_id": row.query_id,
-            "client": row.client,
-            "matter": row.matter,
-        }
-        return {hash_identifier(kind, value) for kind, value in values.items() if value} & erased_hashes
-
-    def decode_embedding(row: erasure.FeedbackRow) -> NDArray[np.float32]:
-        return np.frombuffer(row.embedding, np.float32)[None].copy()
-
-    def is_erased(row: erasure.FeedbackRow) -> bool:
-        return bool(find_erased_hashes(row) or queries.match_embeddings(decode_embedding(row))[0])
-
     for directory in data_directories:
-        for *_, row in erasure.read_feedback_rows(directory):
-            if row_hashes := find_erased_hashes(row):
-                unmatched_hashes -= row_hashes
-                queries.add_embeddings(decode_embedding(row))
+        for embeddings in erasure.read_erased_embeddings(directory, erased_hashes):
+            queries.add_embeddings(embeddings)
+    request = erasure.ErasureRequest(frozenset(erased_hashes), queries.match_embeddings, erase_unattributed=True)
     for path in blend_paths:
-        report.blend_row_count += erasure.erase_blend_rows(path, queries.match_embeddings, dry_run)
+        report.blend_row_count += erasure.erase_blend_rows(path, request, dry_run)
     for directory in data_directories:
-        report.audit_record_count += erasure.erase_audit_queries(directory, queries.match_embeddings, dry_run)
-        report.served_blend_count += erasure.erase_served_blends(directory, queries.match_embeddings, dry_run)
-    # Last, because only these rows link a query that the ledger has not read to its identifiers.
-    for directory in data_directories:
-        report.feedback_row_count += erasure.erase_feedback_rows(directory, is_erased, dry_run)
+        report.served_blend_count += erasure.erase_served_blends(directory, request, dry_run)
+    node_report = erasure.erase_node_records(data_directories, request, dry_run)
+    report.feedback_row_count, report.audit_record_count = (
+        node_report.feedback_row_count,
+        node_report.audit_record_count,
+    )
+    unmatched_hashes -= node_report.matched_hashes
     return report, len(unmatched_hashes)

@@ -13,6 +13,7 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
+    DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
     AuditFailurePolicy,
     NodeSettings,
@@ -51,11 +52,17 @@ def serve_router(
         Path | None, typer.Option(help="Holds the second version floor; never restore it. By default in memory.")
     ] = None,
     allowed_models: Annotated[str | None, typer.Option(help="Comma-separated; no other model is chosen.")] = None,
-    exploration_rate: Annotated[float, typer.Option(help="Largest share of queries that try another model.")] = 0.0,
+    exploration_rate: Annotated[
+        float | None,
+        typer.Option(
+            help="Largest share of queries that try another model. "
+            f"By default {DEFAULT_EXPLORATION_RATE} while the node receives feedback."
+        ),
+    ] = None,
     max_exploration_rate: Annotated[
         float, typer.Option(help="Refuse a larger --exploration-rate.")
     ] = DEFAULT_MAX_EXPLORATION_RATE,
-    blend: Annotated[Path | None, typer.Option(help="Blend each table with this file of the firm's evidence.")] = None,
+    blend: Annotated[Path | None, typer.Option(help="The firm's blend. By default DATA_DIRECTORY/firm.blend.")] = None,
     audit_size_mib: Annotated[int, typer.Option(help="Older audit records are deleted.")] = DEFAULT_AUDIT_SIZE_MIB,
     on_audit_failure: Annotated[
         AuditFailurePolicy, typer.Option(help="On a full disk, serve unrecorded (drop) or reply 503 (block).")
@@ -80,7 +87,7 @@ def serve_router(
         name=name or get_default_name(),
         floor_directory=floor_directory,
         allowed_models=None if allowed_models is None else allowed_models.replace(",", " ").split(),
-        exploration_rate=exploration_rate,
+        exploration_rate=DEFAULT_EXPLORATION_RATE if exploration_rate is None else exploration_rate,
         max_exploration_rate=max_exploration_rate,
         blend_path=blend,
         audit_size_mib=audit_size_mib,

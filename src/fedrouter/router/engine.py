@@ -2,36 +2,55 @@
 
 import functools
 import logging
+import operator
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, RetryLaterError
+from fedrouter.embedders import Embedder
+from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidInputError, RetryLaterError
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
-from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, create_parameters
+from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, create_parameters, set_row_parameters
+from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.audit.writer import AuditWriter
+from fedrouter.router.context import pack_context, set_input_tokens
 from fedrouter.router.exploration import ExplorationSchedule
+from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
+from fedrouter.router.feedback.files import has_recent_feedback
+from fedrouter.router.feedback.keys import derive_key, store_key
 from fedrouter.router.messages import TableInfo
-from fedrouter.router.options import RouteOptions
-from fedrouter.router.settings import NodeSettings
+from fedrouter.router.options import RouteOptions, SharedOptions
+from fedrouter.router.settings import NodeSettings, RateWithFeedback
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, assign_model_counters, load_decision_counting
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
 
-_INITIAL_BUFFER_ROW_COUNT = 128
 _LOAD_RETRY_SECONDS = 0.25
+_FILE_CHECK_INTERVAL_SECONDS = 0.1
+_MAX_CACHED_OPTIONS_COUNT = 1024
+_MAX_CACHED_OPTIONS_SIZE = 16 << 10
+_get_options_key = operator.attrgetter(
+    "cost_weight", "allowed_models", "min_quality", "max_cost", "min_table_version", "embedding_space"
+)
 
 _logger = logging.getLogger(__name__)
 
 
 class DecisionEngine:
-    """Not thread-safe. Pass the other methods the table that `get_table` returned last."""
+    """Not thread-safe. Pass the other methods the table that `get_table` returned last.
 
+    `embedder` and `token_encoder` belong to that table.
+    """
+
+    token_encoder: TokenEncoder
     _buffers: DecisionBuffers
     _count_decisions: Callable[[Array, int], None]
 
@@ -41,12 +60,18 @@ class DecisionEngine:
         self._loader = loader
         self._counters = counters
         self.audit_writer = AuditWriter(settings)
-        self._exploration = ExplorationSchedule(settings.exploration_rate) if settings.exploration_rate else None
+        self.embedder: Embedder | None = None
+        self._key = derive_key(settings.get_feedback_secret())
+        store_key(settings.data_directory, self._key)
+        self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
         self._table: RoutingTable | None = None
-        self._load_retry_time = 0.0
+        self._load_retry_time = self._file_check_time = 0.0
         self._block_list = BlockList(settings)
         self._blocked_models: frozenset[str] | None = None
         self._node_mask = 0
+        self._parameters_by_key: dict[Any, bytes] = {}
+        self._query_parameters = np.zeros(1, PARAMETER_DTYPE)
+        self._query_parameter_bytes = self._query_parameters.view(np.uint8).data
 
     def get_table(self) -> RoutingTable:
         """Return the active table, or raise RetryLaterError.
@@ -54,19 +79,31 @@ class DecisionEngine:
         Call this after receiving a request. Then no process of the node has served a higher version before.
         A change of the blocked models gives a new object, so that callers drop the parameters that they packed.
         """
+        if (now := time.monotonic()) >= self._file_check_time:
+            self._file_check_time = now + _FILE_CHECK_INTERVAL_SECONDS
+            self._check_files()
         table, version = self._table, self._state.get_word(ACTIVE_VERSION)
         blocked_models = self._block_list.get_models()
         if table is not None and table.version >= version and blocked_models is self._blocked_models:
             return table
         if version == 0:
             raise RetryLaterError("the node has no table that it may serve yet", "no_table")
-        if time.monotonic() >= self._load_retry_time:
+        if now >= self._load_retry_time:
             try:
                 return self._switch_table(self._loader.load_table(version), blocked_models)
-            except InvalidInputError as error:
+            except FedRouterError as error:
                 _logger.error("active table cannot be loaded", extra={"table_version": version, "error": str(error)})
                 self._load_retry_time = time.monotonic() + _LOAD_RETRY_SECONDS
-        raise RetryLaterError(f"the file of table version={version} is damaged and not yet repaired", "no_table")
+        raise RetryLaterError(f"a file of table version={version} is damaged and not yet repaired", "no_table")
+
+    def get_embedder(self) -> Embedder:
+        if self.embedder is None:
+            raise InvalidInputError("the federation names no embedder, so a request needs an embedding", "no_embedder")
+        return self.embedder
+
+    def note_feedback(self) -> None:
+        """Start the default exploration at once. Other processes of the node follow at their next file check."""
+        self._is_exploring = self._settings.exploration_rate > 0
 
     def describe_table(self) -> TableInfo:
         table = self.get_table()
@@ -76,45 +113,80 @@ class DecisionEngine:
             table.blend_digest,
         )  # fmt: skip
 
-    def pack_parameters(self, table: RoutingTable, options: RouteOptions) -> bytes:
-        """Check `options` against `table`, and return one PARAMETER_DTYPE record."""
-        return self._convert_options(table, options).tobytes()
+    def pack_options(self, table: RoutingTable, options: SharedOptions) -> tuple[bytes, bytes]:
+        """Check `options` against `table`. Return a PARAMETER_DTYPE record without `input_tokens`, and the context."""
+        if (parameters := self._parameters_by_key.get(key := _get_options_key(options))) is None:
+            parameters = self._convert_options(table, options).tobytes()
+            if len(self._parameters_by_key) >= _MAX_CACHED_OPTIONS_COUNT:
+                self._parameters_by_key.clear()
+            if len(repr(key)) <= _MAX_CACHED_OPTIONS_SIZE:
+                self._parameters_by_key[key] = parameters
+        return parameters, pack_context(options.client, options.matter, options.explore, getattr(options, "reasons", 0))
 
     def decide_rows(
-        self, table: RoutingTable, embeddings: NDArray[np.float32], parameters: Array, row_count: int
-    ) -> tuple[Array, int]:
-        """Decide, record and count the first `row_count` rows, each with its own PARAMETER_DTYPE record.
+        self, table: RoutingTable, embeddings: NDArray[np.float32], parameters: Array, contexts: Array, row_count: int
+    ) -> DecisionRows:
+        """Decide, record and count the first `row_count` rows, at most MAX_TOKEN_ROW_COUNT.
 
-        Both arrays are C-contiguous. Return DECISION_DTYPE records, valid until the next call, of which the first
-        `row_count` are filled, and the sequence number of the first.
+        All arrays are C-contiguous. The result is valid until the next call, and its first `row_count` rows are filled.
         """
         buffers = self._buffers
-        if row_count > len(buffers.decisions):
-            buffers = self._buffers = table.allocate_buffers(row_count)
-        if self._exploration is not None:
-            parameters = self._exploration.mark_rows(parameters, row_count)
+        if self._is_exploring:
+            self._exploration.mark_rows(parameters, contexts, row_count)
         table.decide_into(embeddings, parameters, row_count, buffers)
-        return buffers.decisions, self._record_decisions(
-            table, parameters, buffers.decisions, buffers.queries, row_count
-        )
+        return self._record_decisions(table, parameters, contexts, buffers.decisions, buffers.queries, row_count)
 
-    def route_query(self, table: RoutingTable, embedding: NDArray[np.float32], options: RouteOptions) -> Decision:
-        decisions, sequence = self.decide_rows(table, embedding[None], self._convert_options(table, options), 1)
-        return table.create_decision(decisions, f"{self.audit_writer.stream_id}-{sequence}")
+    def route_query(
+        self, table: RoutingTable, embedding: NDArray[np.float32] | None, options: RouteOptions
+    ) -> Decision:
+        """Without `embedding`, the cooperative-wide estimates decide."""
+        parameters, (content, context) = self._query_parameters, self.pack_options(table, options)
+        self._query_parameter_bytes[:] = set_input_tokens(content, options.input_tokens)
+        if embedding is None:
+            parameters["ignores_embedding"], embedding = 1, np.zeros(table.embedding_space.dimension, np.float32)
+        rows = self.decide_rows(table, embedding[None], parameters, _convert_context(context), 1)
+        return table.create_decision(rows.decisions, self.token_encoder.encode_id(rows))
 
-    def route_batch(self, table: RoutingTable, embeddings: NDArray[np.float32], options: RouteOptions) -> BatchDecision:
-        """Route the rows of one request. One invalid row fails the batch, and then nothing is recorded."""
-        parameters = self._convert_options(table, options)
-        if self._exploration is not None:
-            parameters = self._exploration.mark_rows(parameters, len(embeddings))
-        queries, decisions = table.decide(embeddings, parameters)
+    def route_batch(
+        self, table: RoutingTable, embeddings: NDArray[np.float32], options: SharedOptions,
+        input_tokens: ArrayLike | None, step_row_count: int,
+    ) -> Iterator[BatchDecision | None]:  # fmt: skip
+        """Route the rows of one request in steps, between which the caller may use the engine.
+
+        Yield None after each step, and finally the result. Nothing is recorded if one row is invalid, which fails the
+        batch, or if `get_table` returns another table meanwhile, which ends the steps without a result.
+        """
+        (content, context), row_count = self.pack_options(table, options), len(embeddings)
+        parameters = set_row_parameters(np.frombuffer(content, PARAMETER_DTYPE), row_count, input_tokens, np.False_)
+        contexts, (queries, *_, decisions) = _convert_context(context), table.allocate_buffers(row_count)
+        if self._is_exploring:
+            self._exploration.mark_rows(parameters, contexts, row_count)
+        for start in range(0, row_count, step_row_count):
+            step = slice(start, start + step_row_count)
+            queries[step], step_decisions = table.decide(embeddings[step], parameters[step])
+            decisions[step].view(np.uint8)[:] = step_decisions.view(np.uint8)
+            yield None
+            if table is not self._table:
+                return
         batch = table.create_batch_decision(decisions)
-        if not batch.models:
-            return batch
-        first_sequence = self._record_decisions(table, parameters, decisions, queries, len(decisions))
-        return msgspec.structs.replace(batch, first_decision_id=f"{self.audit_writer.stream_id}-{first_sequence}")
+        if not row_count:
+            yield batch
+            return
+        rows, decision_ids = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
+        for step_ids in self.token_encoder.encode_ids(rows):
+            decision_ids += step_ids
+            yield None
+        first_decision_id = f"{self.audit_writer.stream_id}-{rows.first_sequence}"
+        yield msgspec.structs.replace(batch, first_decision_id=first_decision_id, decision_ids=decision_ids)
 
-    def _convert_options(self, table: RoutingTable, options: RouteOptions) -> Array:
+    def _check_files(self) -> None:
+        rate = self._settings.exploration_rate
+        needs_feedback = isinstance(rate, RateWithFeedback)
+        self._is_exploring = rate > 0 and (not needs_feedback or has_recent_feedback(self._settings.data_directory))
+        if self._table is not None and self._loader.has_new_blend(self._table.version):
+            self._table = None
+
+    def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
         cost_weight = DEFAULT_COST_WEIGHT if options.cost_weight is None else options.cost_weight
         cost_weight, min_quality, max_cost, allowed_mask, _ = table.parse_parameters(
             cost_weight, options.min_quality, options.max_cost, options.allowed_models, explore=False
@@ -129,12 +201,15 @@ class DecisionEngine:
         return create_parameters(cost_weight, min_quality, max_cost, allowed_mask & self._node_mask, False)
 
     def _switch_table(self, table: RoutingTable, blocked_models: frozenset[str]) -> RoutingTable:
+        self.embedder = self._loader.embedders.get_embedder(table.header.embedder)
+        self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
+        self._parameters_by_key = {}
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
         self._node_mask &= ~table.get_allowed_mask(blocked_models)
         self._blocked_models = blocked_models
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)
-        self._buffers = table.allocate_buffers(_INITIAL_BUFFER_ROW_COUNT)
+        self._buffers = table.allocate_buffers(MAX_TOKEN_ROW_COUNT)
         unknown_models = sorted(set(self._settings.allowed_models or ()) - set(table.models))
         if unknown_models:
             _logger.warning("allowed models are not in the table's pool", extra={"models": unknown_models})
@@ -142,13 +217,17 @@ class DecisionEngine:
         return table
 
     def _record_decisions(
-        self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array, row_count: int
-    ) -> int:
-        """Return the sequence number of the first decision."""
-        first_sequence = self.audit_writer.next_sequence
-        if not self.audit_writer.append_records(table, parameters, decisions, queries, row_count):
+        self, table: RoutingTable, parameters: Array, contexts: Array, decisions: Array, queries: Array, row_count: int
+    ) -> DecisionRows:
+        rows = DecisionRows(self.audit_writer.next_sequence, get_time_ms(), parameters, contexts, decisions, queries)
+        if not self.audit_writer.append_records(table, rows, row_count):
             self._counters[AUDIT_FAILURE_COUNT] += row_count
             if self._settings.on_audit_failure == "block":
                 raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
         self._count_decisions(decisions, row_count)
-        return first_sequence
+        return rows
+
+
+@functools.lru_cache(1024)
+def _convert_context(context: bytes) -> Array:
+    return np.frombuffer(context, np.uint8)[None]

@@ -1,4 +1,7 @@
-"""Removes erased queries from a node's data directory and from blend files, also while the node runs.
+"""Removes erased queries from nodes' data directories and from blend files, also while the nodes run.
+
+A record is *attributed* to an erasure if its decision ID, client or matter is erased, or those of its feedback row.
+Similar text is no attribution: ten matters can each ask "Make it shorter."
 
 Logs are overwritten in place, so a running writer keeps its offsets. Unchanged files are synced too, because a
 killed run may have changed them. See journal/erasure-reach.md.
@@ -6,117 +9,250 @@ killed run may have changed them. See journal/erasure-reach.md.
 
 import contextlib
 import fcntl
+import itertools
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
+from dataclasses import dataclass
 from io import FileIO
 from pathlib import Path
+from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.files import sync_directory, write_file_atomically
-from fedrouter.numerics.arrays import QUERY_ZERO_POINT
-from fedrouter.policy.table.blend import Blend, load_blend
-from fedrouter.router.audit.reader import get_queries, read_records
+from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.policy.table.blend import load_blend
+from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
 from fedrouter.router.audit.records import load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segments, read_header
+from fedrouter.router.context import hash_label
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.feedback.files import hash_row_identifiers, list_feedback_files
+from fedrouter.router.settings import DEFAULT_BLEND_FILE_NAME
 
 # Embeddings [n, dimension] -> whether each is an erased query.
 QueryFilter = Callable[[NDArray[np.float32]], NDArray[np.bool_]]
 
 _CHUNK_ROW_COUNT = 4096
+_MAX_LISTED_ID_COUNT = 20
+_KINDS: tuple[IdentifierKind, ...] = get_args(IdentifierKind)
 
 
-class FeedbackRow(msgspec.Struct, frozen=True):
+@dataclass(frozen=True)
+class ErasureRequest:
+    """`hashes` are values of `hash_identifier`, for identifiers of the `kinds`.
+
+    A record that `match_embeddings` recognizes is *unattributed*, unless it is attributed or names another identifier
+    of each of the `kinds`. A decision ID does not count as another query ID, because a firm's log has its own IDs.
+    """
+
+    hashes: frozenset[int]
+    match_embeddings: QueryFilter
+    kinds: frozenset[IdentifierKind] = frozenset(_KINDS)
+    erase_unattributed: bool = False
+
+
+class NodeErasureReport(msgspec.Struct):
+    """The first two counts are of erased records, and so include the unattributed ones with `erase_unattributed`."""
+
+    feedback_row_count: int = 0
+    audit_record_count: int = 0
+    unattributed_feedback_row_count: int = 0
+    unattributed_audit_record_count: int = 0
+    unattributed_decision_ids: list[str] = []
+    matched_hashes: set[int] = set()
+
+
+class _StoredRow(msgspec.Struct, frozen=True, gc=False):
     query_id: str
     embedding: bytes
     client: str | None = None
     matter: str | None = None
 
 
-def _list_feedback_files(data_directory: Path) -> list[Path]:
-    return sorted((data_directory / "feedback").glob("*.jsonl"))
+class _Chunk(NamedTuple):
+    """Records of one file. `hashes` has a column for each of _KINDS, with 0 for a missing label."""
+
+    decision_ids: list[str]
+    hashes: NDArray[np.uint64]
+    embeddings: NDArray[np.float32]
+    erase_record: Callable[[int], None]
 
 
-def read_feedback_rows(data_directory: Path) -> Iterator[tuple[Path, int, int, FeedbackRow]]:
-    """Yield each complete row with its file, offset and size."""
-    for path in _list_feedback_files(data_directory):
-        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-            offset = 0
-            for line in file:
-                with contextlib.suppress(msgspec.DecodeError):
-                    if line.endswith(b"\n"):
-                        yield path, offset, len(line), msgspec.json.decode(line, type=FeedbackRow)
-                offset += len(line)
+def read_erased_embeddings(data_directory: Path, hashes: Collection[int]) -> Iterator[NDArray[np.float32]]:
+    """Yield the embeddings of the records that name one of `hashes`."""
+    erased_hashes = np.array(list(hashes), np.uint64)
+    for chunk in itertools.chain(_read_feedback(data_directory, False), _read_audit_log(data_directory, False)):
+        is_selected = np.isin(chunk.hashes, erased_hashes).any(axis=1) & chunk.embeddings.any(axis=1)
+        if is_selected.any():
+            yield chunk.embeddings[is_selected]
 
 
-def erase_feedback_rows(data_directory: Path, is_erased: Callable[[FeedbackRow], bool], dry_run: bool) -> int:
-    """Turn the matching rows into blank lines, and return their count."""
-    spans: dict[Path, list[tuple[int, int]]] = {path: [] for path in _list_feedback_files(data_directory)}
-    for path, offset, size, row in read_feedback_rows(data_directory):
-        if is_erased(row):
-            spans.setdefault(path, []).append((offset, size))
-    for path in () if dry_run else spans:
-        with contextlib.suppress(FileNotFoundError), FileIO(path, "r+") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
-            for offset, size in spans[path]:
-                os.pwrite(file.fileno(), b" " * (size - 1), offset)
+def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest, dry_run: bool) -> NodeErasureReport:
+    """Blank the feedback rows, and remove the queries and labels from the audit records. Times and decisions stay.
+
+    Pass all nodes of a firm together, because one node can hold the feedback on another's decision.
+    """
+    erasure = _Erasure(request, () if dry_run else data_directories)
+    for directory in data_directories:
+        for chunk in _read_feedback(directory, False):
+            erasure.collect_labels(chunk)
+    audit_counts, feedback_counts = np.zeros((2, 2), np.int64)
+    # Feedback rows go last, because a repeated run needs them to attribute the audit records.
+    for counts, read_chunks in ((audit_counts, _read_audit_log), (feedback_counts, _read_feedback)):
+        for directory in data_directories:
+            for chunk in read_chunks(directory, not dry_run):
+                counts += erasure.erase_chunk(chunk)
+    erased_counts, unattributed_counts = zip(feedback_counts.tolist(), audit_counts.tolist(), strict=True)
+    return NodeErasureReport(
+        *erased_counts, *unattributed_counts, list(erasure.unattributed_ids), erasure.matched_hashes
+    )
+
+
+class _Erasure:
+    def __init__(self, request: ErasureRequest, changed_directories: Sequence[Path]) -> None:
+        self._request, self._hashes = request, np.array(list(request.hashes), np.uint64)
+        self._erased_identifiers = list(map(ErasedIdentifiers, changed_directories))
+        self._hashes_by_decision_id: dict[str, Array] = {}
+        self.unattributed_ids: dict[str, None] = {}
+        self.matched_hashes: set[int] = set()
+        self._refuse_feedback(request.hashes)
+
+    def collect_labels(self, chunk: _Chunk) -> None:
+        """Keep the labels that feedback gave to the decisions in question. An erased label overrides another."""
+        is_erased = np.isin(chunk.hashes, self._hashes)
+        for index in np.flatnonzero(is_erased.any(axis=1) | self._request.match_embeddings(chunk.embeddings)):
+            hashes = self._hashes_by_decision_id.setdefault(chunk.decision_ids[index], chunk.hashes[index].copy())
+            np.copyto(hashes, chunk.hashes[index], where=is_erased[index] | (hashes == 0))
+
+    def erase_chunk(self, chunk: _Chunk) -> tuple[int, int]:
+        """Return the numbers of erased and of unattributed records."""
+        request, hashes = self._request, chunk.hashes.copy()
+        for index, decision_id in enumerate(chunk.decision_ids):
+            if (labels := self._hashes_by_decision_id.get(decision_id)) is not None:
+                np.copyto(hashes[index], labels, where=hashes[index] == 0)
+        is_erased_hash = np.isin(hashes, self._hashes)
+        self.matched_hashes.update(hashes[is_erased_hash].tolist())
+        is_attributed = is_erased_hash.any(axis=1)
+        hashes[:, _KINDS.index("query_id")] = 0
+        is_other = hashes[:, list(map(_KINDS.index, request.kinds))].all(axis=1)
+        is_unattributed = ~is_attributed & ~is_other & request.match_embeddings(chunk.embeddings)
+        for index in np.flatnonzero(is_unattributed)[: _MAX_LISTED_ID_COUNT - len(self.unattributed_ids)]:
+            self.unattributed_ids[chunk.decision_ids[index]] = None
+        is_erased = is_attributed | (is_unattributed & request.erase_unattributed)
+        is_refused = np.isin(chunk.hashes, self._hashes).any(axis=1)
+        self._refuse_feedback(chunk.hashes[is_erased & ~is_refused, _KINDS.index("query_id")].tolist())
+        for index in np.flatnonzero(is_erased).tolist() if self._erased_identifiers else ():
+            chunk.erase_record(index)
+        return int(is_erased.sum()), int(is_unattributed.sum())
+
+    def _refuse_feedback(self, hashes: Collection[int]) -> None:
+        for identifiers in self._erased_identifiers if hashes else ():
+            identifiers.add_hashes(hashes)
+
+
+@contextlib.contextmanager
+def _open_log(path: Path, is_writable: bool) -> Iterator[FileIO]:
+    with FileIO(path, "r+" if is_writable else "r") as file:
+        yield file
+        if is_writable:
             os.fsync(file.fileno())
-    return sum(map(len, spans.values()))
 
 
-def erase_audit_queries(data_directory: Path, is_erased: QueryFilter, dry_run: bool) -> int:
-    """Replace the matching queries by the zero vector, and return their count. Times and decisions stay."""
-    erased_count = 0
+def _read_feedback(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]:
+    for path in list_feedback_files(data_directory):
+        with contextlib.suppress(FileNotFoundError), _open_log(path, is_writable) as file:
+            # Waits for a writer that has not seen the erased identifiers.
+            fcntl.flock(file, fcntl.LOCK_SH)
+            fcntl.flock(file, fcntl.LOCK_UN)
+            for _, entries in itertools.groupby(_read_rows(path), lambda entry: len(entry[0].embedding)):
+                while chunk_entries := list(itertools.islice(entries, _CHUNK_ROW_COUNT)):
+                    yield _create_feedback_chunk(file, chunk_entries)
+
+
+def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:
+    """Yield each complete row with its offset and size."""
+    with path.open("rb") as file:
+        offset = 0
+        for line in file:
+            with contextlib.suppress(msgspec.DecodeError):
+                if line.endswith(b"\n"):
+                    yield msgspec.json.decode(line, type=_StoredRow), offset, len(line)
+            offset += len(line)
+
+
+def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, int]]) -> _Chunk:
+    def erase_record(index: int) -> None:
+        _, offset, size = entries[index]
+        os.pwrite(file.fileno(), b" " * (size - 1), offset)
+
+    rows = [row for row, _, _ in entries]
+    hashes = np.array([hash_row_identifiers(row.query_id, row.client, row.matter) for row in rows], np.uint64)
+    embeddings = np.frombuffer(b"".join(row.embedding for row in rows), np.float32).reshape(len(rows), -1).copy()
+    return _Chunk([row.query_id for row in rows], hashes, embeddings, erase_record)
+
+
+def _read_audit_log(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]:
     for segment in list_segments(data_directory):
-        with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(data_directory), "r+") as file:
-            if has_header(file):
-                erased_count += _erase_segment_queries(file, is_erased, dry_run)
-    return erased_count
+        with contextlib.suppress(FileNotFoundError), _open_log(segment.get_path(data_directory), is_writable) as file:
+            first_index = 0
+            while has_header(file) and (chunk := _read_audit_chunk(file, segment.stream_id, first_index)).decision_ids:
+                yield chunk
+                first_index += len(chunk.decision_ids)
 
 
-def _erase_segment_queries(file: FileIO, is_erased: QueryFilter, dry_run: bool) -> int:
-    header, status = read_header(file), os.fstat(file.fileno())
-    record_count = erased_count = 0
-    while len((chunk := read_records(file, header, record_count, _CHUNK_ROW_COUNT))[0]):
-        records, is_intact = chunk
-        indices = np.flatnonzero(is_erased(get_queries(records, header.dimension)))
-        erased_records = records[indices]
-        erased_records["query"][:, : header.dimension] = QUERY_ZERO_POINT
-        load_checksum_update()(erased_records.view(np.uint32).reshape(len(indices), records.itemsize // 4))
-        # A damaged record must not become valid.
-        erased_records["checksum"] += ~is_intact[indices]
-        for index, record in zip([] if dry_run else indices.tolist(), erased_records, strict=False):
-            os.pwrite(file.fileno(), record.tobytes(), HEADER_SIZE + (record_count + index) * records.itemsize)
-        record_count, erased_count = record_count + len(records), erased_count + len(indices)
-    if erased_count and not dry_run:
+def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
+    def erase_record(index: int) -> None:
+        record, status = records[index : index + 1].copy(), os.fstat(file.fileno())
+        record["query"][:, : header.dimension] = QUERY_ZERO_POINT
+        if header.format_version > 1:
+            record["context"]["client"] = record["context"]["matter"] = 0
+        load_checksum_update()(record.view(np.uint32)[None])
+        record["checksum"] += ~is_intact[index]  # A damaged record must not become valid.
+        os.pwrite(file.fileno(), record.tobytes(), HEADER_SIZE + (first_index + index) * records.itemsize)
         # The log deletes segments in the order of their modification times.
         os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
-    if not dry_run:
-        os.fsync(file.fileno())
-    return erased_count
+
+    header = read_header(file)
+    records, is_intact = read_records(file, header, first_index, _CHUNK_ROW_COUNT)
+    decision_ids = [f"{stream_id}-{header.first_sequence + first_index + index}" for index in range(len(records))]
+    id_hashes = np.array([hash_label("query_id", decision_id) for decision_id in decision_ids], np.uint64)
+    contexts = get_contexts(records)
+    hashes = np.stack([id_hashes, contexts["client"], contexts["matter"]], axis=1)
+    return _Chunk(decision_ids, hashes, get_queries(records, header.dimension), erase_record)
 
 
-def erase_blend_rows(path: Path, is_erased: QueryFilter, dry_run: bool) -> int:
-    """Write the blend again without the matching rows, or delete it if none remains. Return their count."""
+def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
+    """Write the blend again without the matching rows, or delete it if nothing remains. Return their count.
+
+    A blend is only a sample of the log, so rows of format version 1, which has no identifiers, go by their embedding.
+    """
     # Replacing a symbolic link would leave the rows in its target.
     path, blend = path.resolve(), load_blend(path)
-    is_kept = ~is_erased(blend.queries.astype(np.float32))
-    if not dry_run and not is_kept.any():
+    is_kept = ~blend.find_rows(request.hashes)
+    if len(is_kept) and (blend.details is None or request.erase_unattributed):
+        is_kept &= ~request.match_embeddings(blend.queries.astype(np.float32))
+    if not dry_run and not is_kept.any() and not blend.header.prices:
         path.unlink()
     elif not dry_run and not is_kept.all():
-        columns = blend.queries[is_kept], blend.model_indices[is_kept], blend.quality[is_kept], blend.costs[is_kept]
-        write_file_atomically(path, Blend(blend.header, *columns).to_bytes(), template=path)
+        write_file_atomically(path, blend.select_rows(is_kept).to_bytes(), template=path)
     if not dry_run:
         sync_directory(path.parent)
     return int(np.count_nonzero(~is_kept))
 
 
-def erase_served_blends(data_directory: Path, is_erased: QueryFilter, dry_run: bool) -> int:
-    """Empty each stored blend that holds a matching row, and return their count. A replay then reports a gap."""
+def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: bool) -> int:
+    """Empty each stored blend that holds a matching row, and return their count. A replay then reports a gap.
+
+    The rows also leave the data directory's own blend, which the running node then takes up.
+    """
+    if (data_directory / DEFAULT_BLEND_FILE_NAME).exists():
+        erase_blend_rows(data_directory / DEFAULT_BLEND_FILE_NAME, request, dry_run)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
-    paths = [path for path in paths if erase_blend_rows(path, is_erased, dry_run=True)]
+    paths = [path for path in paths if erase_blend_rows(path, request, dry_run=True)]
     for path in () if dry_run else paths:
         write_file_atomically(path, b"", template=path)
     if not dry_run and (data_directory / "blends").is_dir():

@@ -3,9 +3,9 @@
 import math
 import random
 
-import numpy as np
-
 from fedrouter.numerics.arrays import Array
+from fedrouter.router.context import REASONS_OFFSET
+from fedrouter.router.options import DecisionReason
 
 
 class ExplorationSchedule:
@@ -21,12 +21,15 @@ class ExplorationSchedule:
         self._query_count = 0
         self._next_index = self._draw_index(block_index=1)
 
-    def mark_rows(self, parameters: Array, row_count: int) -> Array:
-        """Return PARAMETER_DTYPE records for the next `row_count` queries, without changing `parameters`."""
-        if rows := self.select_rows(row_count):
-            parameters = np.broadcast_to(parameters[:row_count], row_count).copy()
-            parameters["explore"][rows] = 1
-        return parameters
+    def mark_rows(self, parameters: Array, contexts: Array, row_count: int) -> None:
+        """Set `explore` in the selected PARAMETER_DTYPE records of the next `row_count` queries.
+
+        A request that refuses, or whose feedback could not be stored, is not marked, and no other takes its turn.
+        """
+        for row in self.select_rows(row_count):
+            is_refused = int(contexts[row % len(contexts), REASONS_OFFSET]) & DecisionReason.EXPLORATION_REFUSED.value
+            if not is_refused and not parameters["ignores_embedding"][row]:
+                parameters["explore"][row] = 1
 
     def select_rows(self, row_count: int) -> list[int]:
         """Return the rows that explore among the next `row_count` queries."""

@@ -1,17 +1,22 @@
 """`Router`: a routing node inside the application's process."""
 
+import asyncio
+import functools
 import math
 import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from numbers import Real
 from pathlib import Path
-from typing import Self, Unpack
+from typing import Self, TypeVar, Unpack
 
+import msgspec
+import numpy as np
 from numpy.typing import ArrayLike
 
+from fedrouter.embedders import Embedder
 from fedrouter.errors import (
     AuthenticationError,
     AuthorizationError,
@@ -27,12 +32,14 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.feedback.recorder import FeedbackLog
-from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, create_feedback
-from fedrouter.router.options import RouteKeywords, RouteOptions, create_options
+from fedrouter.router.feedback.group_commit import FeedbackQueue
+from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
+from fedrouter.router.messages import Feedback, FeedbackKeywords, FeedbackReceipt, create_feedback
+from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
 from fedrouter.router.serving.warm_up import warm_up_kernels
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
+    DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
     AuditFailurePolicy,
     NodeSettings,
@@ -40,8 +47,13 @@ from fedrouter.router.settings import (
 )
 from fedrouter.router.state.counters import create_counters
 from fedrouter.router.state.shared_state import SharedState
+from fedrouter.router.state.sync_state import SyncState, get_sync_state
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_sync import TableFollower
+
+ResultT = TypeVar("ResultT")
+
+_BATCH_STEP_ROW_COUNT = 2048
 
 
 class _NodeMember:
@@ -49,17 +61,17 @@ class _NodeMember:
 
     def __init__(self, settings: NodeSettings, loader: TableLoader, counters: Array | None) -> None:
         self._pid = os.getpid()
-        self._state = SharedState(settings)
-        self.follower = TableFollower(settings, self._state, loader.prepare_table)
+        self.state = SharedState(settings)
+        self.follower = TableFollower(settings, self.state, loader.prepare_table, loader.refresh_blend)
         counters = create_counters(1)[0] if counters is None else counters
-        self.engine = DecisionEngine(settings, self._state, loader, counters)
+        self.engine = DecisionEngine(settings, self.state, loader, counters)
         threading.Thread(target=self.follower.run, name="fedrouter-sync", daemon=True).start()
 
     def close(self) -> None:
         if os.getpid() == self._pid:
             self.follower.stop()
             self.engine.audit_writer.close()
-            self._state.close()
+            self.state.close()
             return
         # A forked child only gives up its copies of the parent's locks.
         self.engine.audit_writer.abandon_segment()
@@ -71,8 +83,9 @@ class Router:
 
     It is thread-safe and survives `fork`. All processes that use one `data_directory` form one node, with one
     version floor. The constructor waits up to `timeout_seconds` for a table, then raises RetryLaterError; with 0
-    it does not wait. The other keywords match the options of `fedrouter router serve`, except `counters`: a server
-    that reports metrics passes one row of `create_counters`.
+    it does not wait. The other keywords match the options of `fedrouter router serve`, except two. Nodes with the
+    same `feedback_secret` accept feedback on each other's decisions; the default is the credentials' token. A server
+    that reports metrics passes one row of `create_counters` as `counters`.
     """
 
     def __init__(
@@ -84,12 +97,13 @@ class Router:
         name: str | None = None,
         floor_directory: PathLike | None = None,
         allowed_models: Collection[str] | None = None,
-        exploration_rate: float = 0.0,
+        exploration_rate: float = DEFAULT_EXPLORATION_RATE,
         max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE,
         blend_path: PathLike | None = None,
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
         on_audit_failure: AuditFailurePolicy = "drop",
         feedback_retention_days: int | None = None,
+        feedback_secret: bytes | None = None,
         counters: Array | None = None,
     ) -> None:
         check_type("timeout_seconds", timeout_seconds, Real)
@@ -111,9 +125,11 @@ class Router:
             audit_size_mib=audit_size_mib,
             on_audit_failure=on_audit_failure,
             feedback_retention_days=feedback_retention_days,
+            feedback_secret=feedback_secret,
         )
         self._loader, self._counters = TableLoader(self._settings), counters
-        self._feedback_log = FeedbackLog(self._settings)
+        self._feedback_log = FeedbackLog(self._settings, self._loader)
+        self._feedback_queue: FeedbackQueue | None = None
         self._mutex = threading.Lock()
         self._is_closed = False
         self._member: _NodeMember | None = None
@@ -132,36 +148,80 @@ class Router:
     def table(self) -> RoutingTable:
         """The table in force. Routing with it directly bypasses the node's controls and audit log."""
         with self._mutex:
-            return (self._member or self._join_node()).engine.get_table()
+            return self._get_engine().get_table()
+
+    @property
+    def embedder(self) -> Embedder | None:
+        """The embedder that the table in force names, if any."""
+        with self._mutex:
+            engine = self._get_engine()
+            engine.get_table()
+            return engine.embedder
+
+    @property
+    def data_directory(self) -> Path:
+        return self._settings.data_directory
 
     @property
     def allowed_models(self) -> Collection[str] | None:
         """The node's own restriction, or None if it has none."""
         return self._settings.allowed_models
 
+    def get_sync_state(self) -> SyncState:
+        with self._mutex:
+            return get_sync_state((self._member or self._join_node()).state)
+
     def route(
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         options = create_options(cost_weight, keywords)
+        if embedding is None:
+            raise InvalidInputError("embedding is None, expected an array of numbers", "invalid_embedding")
         return self.route_with_table_options(embedding, lambda table: options)
 
     def route_with_table_options(
-        self, embedding: ArrayLike, get_options: Callable[[RoutingTable], RouteOptions]
+        self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions]
     ) -> Decision:
-        """Call `get_options` with the table that makes the decision. It must not call this Router."""
+        """Call `get_options` with the table that makes the decision. It must not call this Router.
+
+        Without `embedding`, the cooperative-wide estimates decide.
+        """
         with self._mutex:
-            engine = (self._member or self._join_node()).engine
+            engine = self._get_engine()
             table = engine.get_table()
-            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), get_options(table))
+            embedding = None if embedding is None else table.convert_embeddings(embedding, axis_count=1)
+            return engine.route_query(table, embedding, get_options(table))
+
+    def route_text(
+        self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        """Route with the federation's embedder. By default, `input_tokens` is estimated from the length of `text`."""
+        options = create_options(cost_weight, keywords)
+
+        def route_row(
+            engine: DecisionEngine, table: RoutingTable, embeddings: Array, token_counts: list[int]
+        ) -> Decision:
+            input_tokens = token_counts[0] if options.input_tokens is None else options.input_tokens
+            return engine.route_query(table, embeddings[0], msgspec.structs.replace(options, input_tokens=input_tokens))
+
+        return self._route_texts([check_text(text)], route_row)
 
     def route_batch(
-        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
-    ) -> BatchDecision:
+        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        **keywords: Unpack[BatchKeywords],
+    ) -> BatchDecision:  # fmt: skip
         options = create_options(cost_weight, keywords)
         with self._mutex:
-            engine = (self._member or self._join_node()).engine
+            engine = self._get_engine()
             table = engine.get_table()
-            return engine.route_batch(table, table.convert_embeddings(embeddings, axis_count=2), options)
+            return _route_rows(options, input_tokens, engine, table, table.convert_embeddings(embeddings, axis_count=2))
+
+    def route_text_batch(
+        self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        **keywords: Unpack[BatchKeywords],
+    ) -> BatchDecision:  # fmt: skip
+        route_rows = functools.partial(_route_rows, create_options(cost_weight, keywords), input_tokens)
+        return self._route_texts(check_texts(texts), route_rows)
 
     def record_feedback(
         self,
@@ -169,10 +229,20 @@ class Router:
         quality: float,
         cost: float,
         model: str | None = None,
-        **labels: Unpack[FeedbackKeywords],
+        **keywords: Unpack[FeedbackKeywords],
     ) -> FeedbackReceipt:
         """Add an evaluation to the log in `data_directory/feedback`. This waits for the disk."""
-        return self._feedback_log.record_feedback(create_feedback(decision_id, quality, cost, model, labels))
+        feedback = create_feedback(decision_id, quality, cost, model, keywords)
+        return self._finish_feedback(self._feedback_log.record_group([feedback])[0])
+
+    async def record_feedback_async(self, feedback: Feedback) -> FeedbackReceipt:
+        """`record_feedback` for an event loop. Concurrent calls share one flush of the disk."""
+        queue = self._feedback_queue
+        if queue is None or queue.loop is not asyncio.get_running_loop():
+            queue = self._feedback_queue = FeedbackQueue(self._feedback_log)
+        future: asyncio.Future[FeedbackOutcome] = queue.loop.create_future()
+        queue.add_feedback(feedback, future.set_result)
+        return self._finish_feedback(await asyncio.shield(future))
 
     def close(self) -> None:
         with self._mutex:
@@ -185,6 +255,31 @@ class Router:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _route_texts(
+        self, texts: list[str], route_rows: Callable[[DecisionEngine, RoutingTable, Array, list[int]], ResultT]
+    ) -> ResultT:
+        """Embed outside the mutex, and again if a table with another embedder has come into force meanwhile."""
+        embedder, embeddings, token_counts = None, np.empty((0, 0), np.float32), list[int]()
+        while True:
+            with self._mutex:
+                engine = self._get_engine()
+                table = engine.get_table()
+                if embedder is engine.get_embedder():
+                    return route_rows(engine, table, embeddings, token_counts)
+                embedder = engine.get_embedder()
+            embeddings = np.empty((len(texts), table.embedding_space.dimension), np.float32)
+            token_counts = embedder.embed_into(texts, embeddings)
+
+    def _finish_feedback(self, outcome: FeedbackOutcome) -> FeedbackReceipt:
+        if isinstance(outcome, FedRouterError):
+            raise outcome
+        if (member := self._member) is not None:
+            member.engine.note_feedback()
+        return outcome
+
+    def _get_engine(self) -> DecisionEngine:
+        return (self._member or self._join_node()).engine
+
     def _join_node(self) -> _NodeMember:
         if self._is_closed:
             raise FedRouterError("the Router is closed", "closed")
@@ -196,6 +291,16 @@ class Router:
     def _leave_node(self) -> None:
         self._member = None
         self._finalizer()
+
+
+def _route_rows(
+    options: RouteOptions, input_tokens: ArrayLike | None, engine: DecisionEngine, table: RoutingTable,
+    embeddings: Array, estimated_token_counts: list[int] | None = None,
+) -> BatchDecision:  # fmt: skip
+    input_tokens = estimated_token_counts if input_tokens is None else input_tokens
+    *_, batch = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT)
+    assert batch is not None  # The mutex keeps the table from changing.
+    return batch
 
 
 def _wait_for_table(member: _NodeMember, timeout_seconds: float) -> None:
@@ -218,7 +323,7 @@ def _wait_for_table(member: _NodeMember, timeout_seconds: float) -> None:
 def _detach_routers() -> None:
     """A forked child has none of the parent's threads, so it joins the node anew on first use."""
     for router in _routers:
-        router._mutex, router._feedback_log = threading.Lock(), FeedbackLog(router._settings)
+        router._mutex, router._feedback_queue = threading.Lock(), None
         router._leave_node()
 
 

@@ -3,9 +3,13 @@
 from typing import Annotated, TypedDict
 
 import msgspec
+import numpy as np
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, Name
+from fedrouter.policy.decision import MAX_INPUT_TOKENS
+
+TokenCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_TOKENS)]
 
 
 class TableInfo(msgspec.Struct, frozen=True):
@@ -28,13 +32,19 @@ class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     model: ModelName | None = None
     client: Name | None = None
     matter: Name | None = None
+    input_tokens: TokenCount | None = None
+    output_tokens: TokenCount | None = None
+    grader: Name | None = None
 
 
 class FeedbackKeywords(TypedDict, total=False):
-    """Labels by which a log configuration can later exclude the evaluation from uploads."""
+    """The keyword arguments of a feedback call. The first three default to those of the routing request."""
 
     client: str | None
     matter: str | None
+    input_tokens: int | None
+    output_tokens: int | None
+    grader: str | None
 
 
 class FeedbackReceipt(msgspec.Struct, frozen=True):
@@ -44,13 +54,20 @@ class FeedbackReceipt(msgspec.Struct, frozen=True):
     model: str
 
 
+class BlendReceipt(msgspec.Struct, frozen=True):
+    """Reply to `PUT /v1/blend`: the blend is durable."""
+
+    blend_digest: str
+
+
 def create_feedback(
-    decision_id: str | None, quality: float, cost: float, model: str | None, labels: FeedbackKeywords
+    decision_id: str | None, quality: float, cost: float, model: str | None, keywords: FeedbackKeywords
 ) -> Feedback:
     """Check the arguments of a Python call."""
     try:
         fields = {"decision_id": decision_id, "quality": float(quality), "cost": float(cost), "model": model}
-        return msgspec.convert({**labels, **fields}, Feedback)
+        values = {name: value.item() if isinstance(value, np.generic) else value for name, value in keywords.items()}
+        return msgspec.convert(values | fields, Feedback)
     except (TypeError, ValueError) as error:
         reason = error if isinstance(error, msgspec.ValidationError) else "quality and cost must be numbers"
         raise InvalidInputError(f"invalid feedback: {reason}") from None

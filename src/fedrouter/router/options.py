@@ -1,17 +1,22 @@
 """The parameters of a routing request, shared by the server, the client and the in-process router."""
 
+import enum
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, TypedDict
 
 import msgspec
 import numpy as np
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import Name
 
 
-class RouteOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """An unknown field is an error: ignoring a misspelled `allowed_models` would lift the restriction."""
+class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What the rows of a batch share.
+
+    An unknown field is an error: ignoring a misspelled `allowed_models` would lift the restriction.
+    """
 
     cost_weight: float | None = None
     allowed_models: tuple[str, ...] | None = None
@@ -19,19 +24,58 @@ class RouteOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     max_cost: float | None = None
     min_table_version: int | None = None
     embedding_space: str | None = None
+    explore: bool = True
+    client: Name | None = None
+    matter: Name | None = None
 
 
-class RouteKeywords(TypedDict, total=False):
-    """The keyword arguments of `route` and `route_batch`."""
+class RouteOptions(SharedOptions, frozen=True, kw_only=True):
+    input_tokens: int | None = None
+
+
+class DecisionReason(enum.IntFlag):
+    """Why a decision's parameters differ from the usual ones. The audit log stores these values."""
+
+    EXPLORATION_REFUSED = 1
+    HELD_FOR_CACHE = 2
+    HELD_FOR_TOOL_EXCHANGE = 4
+    SKIPPED_FAILING = 8
+    SKIPPED_INCAPABLE = 16
+    FALLBACK = 32
+    BUDGET = 64
+
+
+class AnnotatedOptions(RouteOptions, frozen=True, kw_only=True):
+    """Options whose `allowed_models` or `cost_weight` an integration has changed. No HTTP request can set `reasons`."""
+
+    reasons: DecisionReason
+
+
+def annotate_options(options: RouteOptions, reasons: DecisionReason) -> AnnotatedOptions:
+    fields: dict[str, Any] = msgspec.structs.asdict(options) | {"reasons": reasons}
+    return AnnotatedOptions(**fields)
+
+
+class BatchKeywords(TypedDict, total=False):
+    """The keyword arguments that apply to all rows of a batch."""
 
     allowed_models: Collection[str] | None
     min_quality: float | None
     max_cost: float | None
     min_table_version: int | None
     embedding_space: str | None
+    explore: bool
+    client: str | None
+    matter: str | None
 
 
-def create_options(cost_weight: float, keywords: RouteKeywords) -> RouteOptions:
+class RouteKeywords(BatchKeywords, total=False):
+    """The keyword arguments of `route` and `route_text`."""
+
+    input_tokens: int | None
+
+
+def create_options(cost_weight: float, keywords: Mapping[str, object]) -> RouteOptions:
     """Convert and check the arguments of a Python call. NumPy values and any collection of names are accepted."""
     if not keywords and type(cost_weight) is float and math.isfinite(cost_weight):
         return RouteOptions(cost_weight=cost_weight)
@@ -52,3 +96,15 @@ def convert_options(fields: dict[str, Any]) -> RouteOptions:
         return msgspec.convert(fields, RouteOptions)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid routing parameter: {error}") from error
+
+
+def check_text(text: object, subject: str = "query") -> str:
+    if not isinstance(text, str) or not text:
+        raise InvalidInputError(f"{subject} must be a non-empty string")
+    return str(text)  # NumPy's strings are a subclass, which JSON encoders refuse.
+
+
+def check_texts(texts: Iterable[str]) -> list[str]:
+    if isinstance(texts, str) or not isinstance(texts, Iterable):
+        raise InvalidInputError(f"queries has type={type(texts).__name__}, expected a sequence of strings")
+    return [check_text(text, f"queries[{index}]") for index, text in enumerate(texts)]

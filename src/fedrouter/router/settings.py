@@ -13,8 +13,17 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import Name
 
+
+class RateWithFeedback(float):
+    """An exploration rate that applies only while the node receives feedback. See journal/routing-exploration.md."""
+
+
 DEFAULT_MAX_EXPLORATION_RATE = 0.02
+DEFAULT_EXPLORATION_RATE = RateWithFeedback(0.02)
 DEFAULT_AUDIT_SIZE_MIB = 1024
+# For this long, a node keeps what makes late feedback cheap and complete: indexes, and blends that were in force.
+FEEDBACK_WINDOW_SECONDS = 31 * 86400
+DEFAULT_BLEND_FILE_NAME = "firm.blend"
 
 # What happens to a decision that cannot be recorded: `drop` serves it and leaves a gap, and `block` refuses it.
 AuditFailurePolicy = Literal["drop", "block"]
@@ -34,9 +43,7 @@ class NodeSettings:
     name: str = field(default_factory=get_default_name)
     floor_directory: Path | None = None
     allowed_models: Collection[str] | None = None
-    # Off by default. It earns evidence for a new model, but sends that share of queries to a model that is
-    # probably worse. Turn it on where feedback is recorded. See journal/routing-exploration.md.
-    exploration_rate: float = 0.0
+    exploration_rate: float = DEFAULT_EXPLORATION_RATE
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
@@ -44,6 +51,8 @@ class NodeSettings:
     # Off by default. It bounds the disk use and the age of stored queries, but deletes acknowledged evaluations,
     # which cannot be recomputed. Turn it on where old ones need not be uploaded. See journal/erasure-reach.md.
     feedback_retention_days: int | None = None
+    # Nodes with the same secret accept feedback on each other's decisions. By default, the credentials' token.
+    feedback_secret: bytes | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
         try:
@@ -57,6 +66,9 @@ class NodeSettings:
             check_type("an entry of allowed_models", model, str)
         if isinstance(self.allowed_models, str) or (self.allowed_models is not None and not self.allowed_models):
             raise InvalidInputError(f"allowed_models={self.allowed_models!r}, expected a non-empty list of names")
+        check_type("feedback_secret", self.feedback_secret, bytes | None)
+        if isinstance(self.exploration_rate, RateWithFeedback) and self.exploration_rate > self.max_exploration_rate:
+            object.__setattr__(self, "exploration_rate", RateWithFeedback(self.max_exploration_rate))
         if not 0 <= self.exploration_rate <= min(self.max_exploration_rate, 1):
             raise InvalidInputError(
                 f"exploration_rate={self.exploration_rate}, expected 0 to "
@@ -69,3 +81,9 @@ class NodeSettings:
             raise InvalidInputError(f"feedback_retention_days={self.feedback_retention_days}, expected 1 to 36500")
         if self.on_audit_failure not in ("drop", "block"):
             raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")
+
+    def get_blend_path(self) -> Path:
+        return self.blend_path or self.data_directory / DEFAULT_BLEND_FILE_NAME
+
+    def get_feedback_secret(self) -> bytes:
+        return self.feedback_secret or self.credentials.token.encode()

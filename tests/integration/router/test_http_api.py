@@ -30,7 +30,7 @@ MARKER = "privileged-marker"
 def node(tmp_path_factory):
     directory = tmp_path_factory.mktemp("node")
     with contextlib.closing(TablePublisher(directory)) as publisher:
-        node = RouterProcess(publisher, directory, "--workers=2", "--allowed-models=a, b,c")
+        node = RouterProcess(publisher, directory, "--workers=2", "--allowed-models=a, b,c", "--exploration-rate=0")
         node.table, node.publisher = publisher.publish_table(5, models=("a", "b", "c", "blocked")), publisher
         try:
             yield node.start().wait_for_version(5)
@@ -87,6 +87,10 @@ def test_batch_forms_agree(node, form):
         ({"embedding": [float("nan")] * 256}, 400, None),
         ({"cost_weight": -1}, 400, "invalid_input"),
         ({"cost_weight": MARKER}, 400, "invalid_input"),
+        ({"input_tokens": -1}, 400, "invalid_input"),
+        ({"matter": ""}, 400, "invalid_input"),
+        ({"reasons": 2}, 400, "invalid_input"),
+        ({"query": MARKER, "queries": [MARKER]}, 400, "invalid_input"),
         ({MARKER: 1}, 400, "invalid_input"),
         ({"embedding_space": MARKER}, 400, "embedding_space_mismatch"),
         ({"allowed_models": ["blocked", MARKER]}, 422, "no_allowed_model"),
@@ -110,6 +114,12 @@ def test_token_guards_the_api_but_not_the_probes(node):
         assert httpx.post(f"{node.url}/v1/route", headers=headers, content=b"x" * 5_000_000).status_code == 401
     assert [httpx.get(node.url + path).status_code for path in ("/healthz", "/readyz", "/metrics")] == [200] * 3
     assert [node.send_request("GET", path).status_code for path in ("/v1/route", "/other")] == [405, 404]
+
+
+def test_text_is_refused_if_the_federation_names_no_embedder(node):
+    for path, fields in (("/v1/route", {"query": MARKER}), ("/v1/route/batch", {"queries": [MARKER]})):
+        response = node.send_request("POST", path, json=fields)
+        assert (response.status_code, response.json()["error"]["code"]) == (400, "no_embedder")
 
 
 def test_pipelined_mix_of_requests_is_answered_in_order(node):

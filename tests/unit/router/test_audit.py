@@ -1,6 +1,3 @@
-import base64
-import errno
-import json
 import os
 import shutil
 import stat
@@ -8,8 +5,8 @@ import stat
 import numpy as np
 import pytest
 
-from fedrouter.client.logs import open_log
-from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -19,13 +16,10 @@ from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
-from fedrouter.router.feedback.recorder import FeedbackLog
-from fedrouter.router.messages import Feedback
-from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.table_loader import load_served_table
-from fedrouter.router.state.table_store import TableStore
+from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 from tests.support.cluster import wait_until
-from tests.support.routing import create_embeddings
+from tests.support.routing import create_blend, create_embeddings, fail_writing
 
 RECORD_SIZE = get_record_dtype(256).itemsize
 
@@ -45,10 +39,6 @@ def get_gaps(report):
     return [(gap.first_sequence, gap.count, gap.cause) for gap in report.gaps]
 
 
-def fail_writing(*arguments):
-    raise OSError(errno.ENOSPC, "No space left on device")
-
-
 def test_single_batch_and_explored_decisions_replay_across_tables(publisher, open_router, replay, directory):
     router, embeddings = open_router(exploration_rate=0.02), create_embeddings(5000)
     assert router.route_batch(embeddings, 3.0).exploration_indices
@@ -64,9 +54,7 @@ def test_single_batch_and_explored_decisions_replay_across_tables(publisher, ope
 
 def test_blended_decisions_name_the_blend_and_replay_without_its_file(publisher, open_router, replay, tmp_path):
     table, embeddings = publisher.tables[5], create_embeddings(2000)
-    model_indices = np.resize(np.uint8([0, 1]), 2000)
-    header, costs = BlendHeader(table.models, table.embedding_space), np.full(2000, 0.01, "f4")
-    blend = Blend(header, reference.quantize_embeddings(embeddings), model_indices, model_indices.astype("f4"), costs)
+    blend = create_blend(table)
     blend.save(tmp_path / "firm.blend")
     expected_models = RoutingTable(apply_blend(table.data, blend)).route_batch(embeddings).models
     assert expected_models != table.route_batch(embeddings).models
@@ -77,6 +65,43 @@ def test_blended_decisions_name_the_blend_and_replay_without_its_file(publisher,
         next((tmp_path / "data/prepared").iterdir()).write_bytes(b"damaged")
     (tmp_path / "firm.blend").unlink()
     assert (replay().is_verified, replay().replayed_count) == (True, 4000)
+
+
+def test_running_node_follows_its_blend_file_and_replays_every_blend(publisher, open_router, replay, directory):
+    router, embeddings = open_router(), create_embeddings(100)
+    first, second = (create_blend(publisher.tables[5], seed) for seed in range(2))
+    for content, digest in ((first.to_bytes(), first.digest), (second.to_bytes(), second.digest), (b"damaged", None)):
+        (directory / "firm.blend").write_bytes(content)
+        wait_until(lambda expected=digest: router.table.blend_digest == expected)
+        assert router.route_batch(embeddings).blend_digest == digest
+    report = replay()
+    assert (report.is_verified, report.replayed_count, report.gaps) == (True, 300, [])
+
+
+def test_old_blend_is_deleted_unless_the_audit_log_or_late_feedback_needs_it(publisher, open_router, directory):
+    router, blends = open_router(), [create_blend(publisher.tables[5], seed) for seed in range(4)]
+    for index, blend in enumerate(blends):
+        blend.save(directory / "firm.blend")
+        wait_until(lambda expected=blend.digest: router.table.blend_digest == expected)
+        router.route_batch(create_embeddings(int(index == 0)))
+        if index < 3:
+            os.utime(directory / f"blends/{blend.digest}.blend", (index, index))
+    expected_digests = {blends[index].digest for index in (0, 2, 3)}
+    wait_until(lambda: {path.stem for path in (directory / "blends").iterdir()} == expected_digests)
+
+
+def test_decision_without_embedding_replays_and_is_explained_with_its_reasons(open_router, replay, directory):
+    router, reasons = open_router(), DecisionReason.HELD_FOR_CACHE | DecisionReason.BUDGET
+    options = annotate_options(RouteOptions(input_tokens=900, explore=False), reasons)
+    decision = router.route_with_table_options(None, lambda table: options)
+    explanation = explain_decision(decision.decision_id, find_record(directory, decision.decision_id), router.table)
+    assert explanation.reasons == ["exploration_refused", "held_for_cache", "budget"]
+    assert (explanation.has_embedding, explanation.input_tokens) == (False, 900)
+    assert explanation.models[0].model == decision.model == router.table.route_without_embedding(input_tokens=900).model
+    report = replay()
+    assert (report.is_verified, report.replayed_count, report.gaps) == (True, 1, [])
+    with pytest.raises(NotFoundError, match="without an embedding"):
+        router.record_feedback(decision.decision_id, 1, 0)
 
 
 def test_id_finds_the_quantized_query(open_router, directory):
@@ -115,14 +140,14 @@ def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_
     queries, decisions = publisher.tables[5].decide(embeddings, parameters)
     decisions["ranking"][3] ^= 1
     records = np.zeros((10, RECORD_SIZE // 4), np.uint32)
-    load_record_packing()(records, 0, 1, parameters, decisions, queries, 0, 10)
+    load_record_packing()(records, 0, 1, parameters, np.zeros((1, 32), np.uint8), decisions, queries, 0, 10)
     content = bytearray(records.tobytes())
     content[7 * RECORD_SIZE + 200] ^= 1
     path = list_segments(directory)[0].get_path(directory)
     path.write_bytes(path.read_bytes()[:HEADER_SIZE] + content)
     report = replay()
     assert (report.is_verified, report.mismatch_count, report.damaged_count) == (False, 1, 1)
-    assert report.failed_decision_ids == [batch.get_decision_id(3), batch.get_decision_id(7)]
+    assert report.failed_decision_ids == [get_short_decision_id(batch.get_decision_id(row)) for row in (3, 7)]
 
 
 def test_replay_refuses_a_table_that_is_not_signed(publisher, open_router, replay, directory):
@@ -219,7 +244,7 @@ def test_ids_are_not_reused_after_the_log_and_the_clock_are_set_back(open_router
     decision_ids = set()
     for _ in range(3):
         with open_router() as router:
-            decision_ids.add(router.route(create_embeddings(1)[0]).decision_id)
+            decision_ids.add(get_short_decision_id(router.route(create_embeddings(1)[0]).decision_id))
         shutil.rmtree(directory / "audit")
     assert len(decision_ids) == 3
 
@@ -275,64 +300,3 @@ def test_log_is_bounded_and_keeps_the_tables_that_it_needs(publisher, open_route
     assert sum(path.stat().st_size for path in (directory / "audit").iterdir()) <= 1 << 20
     assert report.is_verified and (directory / "tables/5.table").exists()
     assert get_gaps(report) == [(0, 10000 - report.replayed_count, "rotated")]
-
-
-def test_feedback_becomes_one_row_per_decision_and_model(open_router, directory):
-    embedding = create_embeddings(1)[0]
-    router, other_router = open_router(), open_router()
-    decision = router.route(embedding)
-    assert router.record_feedback(decision.decision_id, 0.8, 0.01).model == decision.model
-    (path,) = (directory / "feedback").iterdir()
-    with path.open("ab") as file:
-        file.write(b'{"query_id": "cut short by a cra')
-    other_router.record_feedback(decision.decision_id, 0.8, 0.01)
-    other_router.record_feedback(decision.decision_id, 0.5, 0.02, decision.fallback_models[0])
-    with pytest.raises(ConflictError):
-        router.record_feedback(decision.decision_id, 0.1, 0.02, decision.fallback_models[0])
-    for arguments in ((1.5, 0.01), (0.5, -1), (float("nan"), 0.01), (0.5, 0.01, "auto")):
-        with pytest.raises(InvalidInputError):
-            router.record_feedback(decision.decision_id, *arguments)
-    rows = [json.loads(line) for line in path.read_text().splitlines()]
-    assert [(row["model"], row["quality"]) for row in rows] == [
-        (decision.model, 0.8),
-        (decision.fallback_models[0], 0.5),
-    ]
-    stored_embedding = np.frombuffer(base64.b64decode(rows[0]["embedding"]), "<f4")
-    assert stored_embedding @ embedding / np.linalg.norm(embedding) == pytest.approx(1, abs=1e-4)
-
-
-def test_damaged_node_files_are_not_the_feedback_senders_error(publisher, open_router, directory):
-    router = open_router()
-    decision_id = router.route(create_embeddings(1)[0]).decision_id
-    router.close()
-    feedback_log = FeedbackLog(NodeSettings(credentials=publisher.credentials, data_directory=directory))
-    feedback = Feedback(decision_id=decision_id, quality=0.5, cost=0.01)
-    table_path = TableStore(directory, publisher.credentials.public_key).get_path(5)
-    content = table_path.read_bytes()
-    table_path.write_bytes(content[:-1])
-    with pytest.raises(RetryLaterError, match="table file"):
-        feedback_log.record_feedback(feedback)
-    table_path.write_bytes(content)
-    feedback_log.record_feedback(feedback)
-    segment_path = list_segments(directory)[0].get_path(directory)
-    segment_path.write_bytes(b"?" + segment_path.read_bytes()[1:])
-    with pytest.raises(NotFoundError, match="damaged"):
-        feedback_log.record_feedback(feedback)
-
-
-def test_feedback_can_be_retried_after_a_failed_read_of_the_audit_log(open_router, directory, monkeypatch):
-    router = open_router()
-    decision = router.route(create_embeddings(1)[0])
-    with monkeypatch.context() as patch, pytest.raises(RetryLaterError, match="No space left"):
-        patch.setattr("fedrouter.router.audit.reader.read_records", fail_writing)
-        router.record_feedback(decision.decision_id, 0.5, 0.01)
-    assert router.record_feedback(decision.decision_id, 0.5, 0.01).model == decision.model
-
-
-def test_feedback_of_an_excluded_client_is_left_out_of_the_log(publisher, open_router, directory, tmp_path):
-    router, table = open_router(), publisher.tables[5]
-    for embedding, quality, client in zip(create_embeddings(2), (0.25, 0.5), ("acme", "other"), strict=True):
-        router.record_feedback(router.route(embedding).decision_id, quality, 0.01, client=client)
-    (tmp_path / "log.toml").write_text('[exclude]\nclients = ["acme"]\n')
-    log = open_log(directory / "feedback", tmp_path / "log.toml")
-    assert [batch.quality.tolist() for batch in log.read_batches(table.models, table.embedding_space)] == [[0.5]]

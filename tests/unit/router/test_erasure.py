@@ -4,18 +4,21 @@ import json
 import os
 from datetime import UTC, datetime, timedelta
 
+import msgspec
 import numpy as np
 import pytest
 
 import fedrouter
 from fedrouter.client.logs import open_log
-from fedrouter.errors import NotFoundError
+from fedrouter.errors import NoEligibleModelError, NotFoundError
+from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from tests.support.routing import read_feedback_rows
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.erasure import erase_audit_queries, erase_feedback_rows
+from fedrouter.router.erasure import ErasureRequest, NodeErasureReport, erase_node_records
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command, wait_until
@@ -84,6 +87,44 @@ def test_erasure_removes_feedback_rows_and_audited_queries(erase_client, open_ro
     assert replay_directory(publisher, directory) == (True, 9, [(0, 3, "erased"), (10, 1, "erased")])
 
 
+def erase_matter(directories, matter, **keywords):
+    """Every query counts as similar to the erased ones."""
+    hashes, kinds = frozenset([hash_identifier("matter", matter)]), frozenset(["matter"])
+    request = ErasureRequest(hashes, lambda embeddings: embeddings.any(axis=1), kinds, **keywords)
+    return msgspec.structs.astuple(erase_node_records(directories, request, dry_run=False))[:5]
+
+
+@pytest.mark.parametrize("is_request_labelled", [True, False])
+def test_same_query_of_another_matter_is_kept(open_router, publisher, tmp_path, is_request_labelled):
+    publisher.publish_table(5)
+    router, directories = open_router(), [tmp_path / "data", tmp_path / "other"]
+    with fedrouter.Router(publisher.credentials, directories[1], floor_directory=tmp_path / "floor") as other_router:
+        for matter in map(str, range(10)):
+            decision = router.route(NEW_EMBEDDINGS[0], matter=matter if is_request_labelled else None)
+            other_router.record_feedback(decision.decision_id, 1, 0, matter=matter)
+    assert erase_matter(directories, "003", erase_unattributed=True) == (1, 1, 0, 0, [])
+    assert [row["matter"] for row in read_feedback_rows(directories[1])] == list("012456789")
+    assert replay_directory(publisher, directories[0]) == (True, 9, [(3, 1, "erased")])
+
+
+def test_ungraded_and_refused_requests_are_erased_and_cannot_be_graded(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, directory = open_router(), tmp_path / "data"
+    batch = router.route_batch(NEW_EMBEDDINGS, client="Acme", matter="7")
+    with pytest.raises(NoEligibleModelError):
+        router.route(NEW_EMBEDDINGS[0], matter="7", max_cost=0)
+    unlabelled_id = router.route(NEW_EMBEDDINGS[0], client="Acme").decision_id
+    assert erase_matter([directory], "7") == (0, 3, 0, 1, [get_short_decision_id(unlabelled_id)])
+    assert replay_directory(publisher, directory) == (True, 1, [(0, 3, "erased")])
+    (path,) = (directory / "audit").iterdir()
+    assert hash_identifier("matter", "7").to_bytes(8, "little") not in path.read_bytes()
+    assert erase_matter([directory], "7", erase_unattributed=True)[:4] == (0, 1, 0, 1)
+    for decision_id in (*batch.decision_ids, unlabelled_id):
+        with pytest.raises(NotFoundError, match="erased"):
+            router.record_feedback(decision_id, 1, 0)
+    assert read_feedback_rows(directory) == []
+
+
 def test_erasure_rewrites_a_blend_and_empties_its_stored_copy(erase_client, open_router, publisher, tmp_path):
     path = tmp_path / "firm.blend"
     queries = save_blend(publisher, path)
@@ -104,8 +145,8 @@ def test_repeated_erasure_syncs_what_a_killed_run_has_written(open_router, publi
     with open_router() as router:
         router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
-    assert erase_audit_queries(directory, lambda queries: np.zeros(len(queries), bool), dry_run=False) == 0
-    assert erase_feedback_rows(directory, lambda row: False, dry_run=False) == 0
+    request = ErasureRequest(frozenset(), lambda queries: np.zeros(len(queries), bool))
+    assert erase_node_records([directory], request, dry_run=False) == NodeErasureReport()
     (feedback_path,), (segment,) = (directory / "feedback").glob("*.jsonl"), list_segments(directory)
     assert synced_inodes >= {feedback_path.stat().st_ino, segment.get_path(directory).stat().st_ino}
 

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from fedrouter.errors import AuthenticationError, InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.policy.decision import Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
@@ -198,6 +198,15 @@ def test_call_fails_within_its_time_limit(behavior, error_class, expected_second
     with pytest.raises(error_class):
         simulation.send_request()
     assert simulation.now - 100 == pytest.approx(expected_seconds, abs=0.06)
+
+
+def test_feedback_passes_a_node_of_an_older_release_but_not_an_erasure():
+    request = wire.create_feedback_request("id", 0.5, 0.1, None, {})
+    for behavior, expected_count in (((400, "invalid_input"), 3), ((404, "erased"), 1), ((409, "conflict"), 1)):
+        simulation = Simulation(*[behavior] * 3)
+        with pytest.raises(FedRouterError, match=behavior[1]):
+            simulation.send_request(request)
+        assert sum(simulation.attempt_counts) == expected_count
 
 
 def test_feedback_is_unknown_only_if_every_node_says_so():

@@ -14,16 +14,16 @@ def run_iteration(monkeypatch):
     clock, shedder = SimpleNamespace(now=0.0), LoadShedder()
     monkeypatch.setattr(load_shedding, "time", SimpleNamespace(perf_counter=lambda: clock.now))
 
-    def offer_load(load, shedding_ratio=1.0, is_partly_exempt=False):
+    def offer_load(load, is_partly_exempt=False):
         served_load = 0
         for _ in range(load // 64):
             is_shed = shedder.shed_load(64)
             clock.now += SHEDDING_SECONDS if is_shed else SERVING_SECONDS
             if not is_shed:
-                shedder.count_served_load(64, clock.now - SERVING_SECONDS, shedding_ratio)
+                shedder.count_served_load(64, clock.now - SERVING_SECONDS)
                 served_load += 64
             elif is_partly_exempt:
-                shedder.count_served_load(1, clock.now, shedding_ratio)
+                shedder.count_served_load(1, clock.now)
         shedder.end_iteration()
         return served_load
 
@@ -36,12 +36,12 @@ def test_bursts_are_served_in_full_and_lasting_overload_is_shed_until_it_drains(
     assert served_factors == [1, 1, 10, 1, 3, 3, 64 / MAX_ITERATION_LOAD, 0, 0, 0, 1, 3]
 
 
-@pytest.mark.parametrize(("shedding_ratio", "is_partly_exempt"), [(0.25, False), (3, False), (3, True)])
-def test_shedding_takes_a_bounded_share_of_the_time(run_iteration, shedding_ratio, is_partly_exempt):
+@pytest.mark.parametrize("is_partly_exempt", [False, True])
+def test_shedding_takes_a_bounded_share_of_the_time(run_iteration, is_partly_exempt):
     """A request that spans two reads is served in any case, and must not prolong the shedding."""
     load = 2000 * MAX_ITERATION_LOAD
     for _ in range(2):
         run_iteration(MAX_ITERATION_LOAD + 64)
-    served_load = run_iteration(load, shedding_ratio, is_partly_exempt)
+    served_load = run_iteration(load, is_partly_exempt)
     actual_ratio = (load - served_load) * SHEDDING_SECONDS / (served_load * SERVING_SECONDS)
-    assert actual_ratio == pytest.approx(shedding_ratio, rel=0.1)
+    assert actual_ratio == pytest.approx(2, rel=0.1)

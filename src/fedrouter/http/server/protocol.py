@@ -156,6 +156,7 @@ class HttpProtocol(asyncio.Protocol):
             self._transport.close()
 
     def abort(self) -> None:
+        self._is_closing, self.write = True, _discard_output
         self._transport.abort()
 
     def _consume_input(self, data: bytes) -> None:

@@ -9,19 +9,26 @@ import msgspec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.router.options import DecisionReason
 from fedrouter.router.audit.reader import AuditRecord
 
 Outcome = Literal[
-    "chosen", "fallback", "lower_bound_too_low", "not_allowed", "no_evidence", "below_min_quality", "above_max_cost"
-]
+    "chosen", "fallback", "lower_bound_too_low", "not_allowed", "no_evidence", "below_min_quality", "above_max_cost",
+    "context_too_short",
+]  # fmt: skip
 
 
 class ModelExplanation(msgspec.Struct, frozen=True):
-    """`lower_bound` is `expected_quality - quality_margin - cost_weight * expected_cost`; the highest wins."""
+    """`lower_bound` is `expected_quality - quality_margin - cost_weight * expected_cost`; the highest wins.
+
+    `quality_error` is half the width of the 95% interval around `expected_quality`, if the table states it.
+    """
 
     model: str
     outcome: Outcome
     expected_quality: float
+    quality_error: float | None
     quality_margin: float | None
     expected_cost: float
     lower_bound: float | None
@@ -30,7 +37,10 @@ class ModelExplanation(msgspec.Struct, frozen=True):
 
 
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
-    """`region_age` counts the rounds for which the region was carried over without new evidence."""
+    """`region_age` counts the rounds for which the region was carried over without new evidence.
+
+    `reasons` says why the caller or the gateway departed from the usual parameters.
+    """
 
     decision_id: str
     time: datetime
@@ -42,6 +52,9 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     region_age: int
     is_unfamiliar: bool
     is_exploration: bool
+    has_embedding: bool
+    reasons: list[str]
+    input_tokens: int | None
     cost_weight: float
     min_quality: float | None
     max_cost: float | None
@@ -50,27 +63,30 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 
 def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable) -> Explanation:
     parameters, region = record.parameters, int(record.decision["region"])
-    estimates = reference.compute_estimates(table.data, record.query[None])
-    row = table.region_count if estimates.is_unfamiliar[0] else region
+    input_tokens, has_embedding = int(parameters["input_tokens"]), not parameters["ignores_embedding"]
+    estimates = table.estimate_models(record.query if has_embedding else None, input_tokens or None)
+    is_unfamiliar = bool(record.decision["flags"] & kernels.FLAG_UNFAMILIAR)
+    row = table.region_count if is_unfamiliar else region
     ranked_models = table.get_ranked_models(int(record.decision["ranking"]))
     cost_weight, arrays = float(parameters["cost_weight"]), table.data.arrays
     models = []
     for index, name in enumerate(table.models):
-        quality, cost, margin = (float(values[0, index]) for values in estimates[2:])
+        quality, cost, margin = msgspec.structs.astuple(estimates[name])
         has_evidence = margin < NO_EVIDENCE_MARGIN
         if name in ranked_models:
             outcome: Outcome = "chosen" if name == ranked_models[0] else "fallback"
         else:
-            outcome = _find_exclusion(parameters, index, quality, cost, has_evidence)
+            context_tokens = table.header.models[index].context_tokens or math.inf
+            outcome = _find_exclusion(parameters, index, quality, cost, has_evidence, context_tokens)
         models.append(
             ModelExplanation(
-                name, outcome, quality, margin if has_evidence else None, cost,
-                quality - cost_weight * cost - margin if has_evidence else None,
+                name, outcome, quality, 2 * float(arrays.quality_deviations[row, index]) or None,
+                margin if has_evidence else None, cost, quality - cost_weight * cost - margin if has_evidence else None,
                 int(arrays.sample_counts[row, index]), int(arrays.firm_counts[row, index]),
             )
         )  # fmt: skip
     return Explanation(
-        decision_id=decision_id,
+        decision_id=get_short_decision_id(decision_id),
         time=datetime.fromtimestamp(record.time_ms / 1000, UTC),
         model=ranked_models[0],
         fallback_models=ranked_models[1:],
@@ -78,8 +94,11 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
         blend_digest=table.blend_digest,
         region=region,
         region_age=int(arrays.region_ages[region]),
-        is_unfamiliar=bool(record.decision["flags"] & kernels.FLAG_UNFAMILIAR),
+        is_unfamiliar=is_unfamiliar,
         is_exploration=bool(record.decision["flags"] & kernels.FLAG_EXPLORED),
+        has_embedding=has_embedding,
+        reasons=[str(reason.name).lower() for reason in DecisionReason(int(record.context["reasons"]))],
+        input_tokens=input_tokens or None,
         cost_weight=cost_weight,
         min_quality=float(parameters["min_quality"]) or None,
         max_cost=float(parameters["max_cost"]) if math.isfinite(parameters["max_cost"]) else None,
@@ -87,9 +106,11 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
     )
 
 
-def _find_exclusion(parameters: Any, index: int, quality: float, cost: float, has_evidence: bool) -> Outcome:
+def _find_exclusion(parameters: Any, index: int, quality: float, cost: float, has_evidence: bool, context_tokens: float) -> Outcome:
     if not int(parameters["allowed_mask"]) >> index & 1:
         return "not_allowed"
+    if parameters["input_tokens"] > context_tokens:
+        return "context_too_short"
     if not has_evidence:
         return "no_evidence"
     if quality < parameters["min_quality"]:

@@ -1,7 +1,6 @@
 """Reads records of the audit log, while its writers may be running."""
 
 import os
-import re
 from io import FileIO
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -10,26 +9,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidAuditLogError, InvalidInputError, NotFoundError
+from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.policy.table.kernels import STATUS_NOT_FINITE, STATUS_ZERO_VECTOR
 from fedrouter.router.audit.records import get_record_dtype, load_record_check
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, list_segments, read_header
-
-_DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})")
+from fedrouter.router.context import CONTEXT_DTYPE
 
 
 class AuditRecord(NamedTuple):
-    """One decision. `parameters` and `decision` are records of the kernel's PARAMETER_DTYPE and DECISION_DTYPE."""
+    """One decision. Its fields include one record each of PARAMETER_DTYPE, DECISION_DTYPE and CONTEXT_DTYPE."""
 
     header: SegmentHeader
     time_ms: int
     parameters: Any
     decision: Any
+    context: Any
     query: NDArray[np.float32]
 
 
 def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_count: int) -> tuple[Array, Array]:
     """Return up to `max_count` whole records, and whether each is intact."""
-    dtype = get_record_dtype(header.dimension)
+    dtype = get_record_dtype(header.dimension, header.format_version)
     content = os.pread(file.fileno(), max_count * dtype.itemsize, HEADER_SIZE + first_index * dtype.itemsize)
     records = np.frombuffer(content, dtype, len(content) // dtype.itemsize)
     words = records.view(np.uint32).reshape(len(records), dtype.itemsize // 4)
@@ -44,9 +45,17 @@ def find_unwritten_records(records: Array, is_intact: Array, dimension: int) -> 
 
 
 def find_erased_records(records: Array, dimension: int) -> Array:
-    """Return whether each record has a decision for the zero vector, which only an erasure writes."""
+    """Return whether each record holds the zero vector in place of its query, which only an erasure writes."""
     is_zero = (records["query"][:, :dimension] == QUERY_ZERO_POINT).all(axis=1)
-    return np.asarray(is_zero & (records["decision"]["status"] == 0))
+    was_invalid = np.isin(records["decision"]["status"], (STATUS_NOT_FINITE, STATUS_ZERO_VECTOR))
+    return np.asarray(is_zero & ~was_invalid & (records["parameters"]["ignores_embedding"] == 0))
+
+
+def get_contexts(records: Array) -> Array:
+    """Return a copy of the CONTEXT_DTYPE records, which are empty in format version 1."""
+    return (
+        records["context"].copy() if "context" in (records.dtype.names or ()) else np.zeros(len(records), CONTEXT_DTYPE)
+    )
 
 
 def get_queries(records: Array, dimension: int) -> NDArray[np.float32]:
@@ -54,13 +63,19 @@ def get_queries(records: Array, dimension: int) -> NDArray[np.float32]:
     return np.asarray(records["query"][:, :dimension].astype(np.float32, order="C") - np.float32(QUERY_ZERO_POINT))
 
 
+def parse_decision_id(decision_id: str) -> tuple[str, int, str | None]:
+    """Return the stream ID, the sequence number and, unless the ID is short, the token."""
+    match = DECISION_ID_PATTERN.fullmatch(decision_id)
+    if match is None:
+        raise InvalidInputError("decision_id is malformed; it must start with 20 hexadecimal digits, '-' and a number")
+    return match[1], int(match[2]), match[3]
+
+
 def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
     """Raise NotFoundError if another node made the decision, or its record was dropped or rotated out."""
-    match = _DECISION_ID_PATTERN.fullmatch(decision_id)
-    if match is None:
-        raise InvalidInputError("decision_id is malformed, expected 20 hexadecimal digits, '-' and a number")
-    sequence = int(match[2])
-    segments = [segment for segment in list_segments(data_directory, match[1]) if segment.first_sequence <= sequence]
+    stream_id, sequence, _ = parse_decision_id(decision_id)
+    decision_id = f"{stream_id}-{sequence}"
+    segments = [segment for segment in list_segments(data_directory, stream_id) if segment.first_sequence <= sequence]
     missing_error = NotFoundError(
         f"decision_id={decision_id} is not in this node's audit log: another node made it, or it is no longer kept"
     )
@@ -82,6 +97,6 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
     if record["decision"]["status"]:
         raise missing_error  # The request was refused, so this ID was never handed out.
     if find_erased_records(records, header.dimension)[0]:
-        raise NotFoundError(f"the query of decision_id={decision_id} was erased")
-    query = get_queries(records, header.dimension)[0]
-    return AuditRecord(header, int(record["time_ms"]), record["parameters"], record["decision"], query)
+        raise NotFoundError(f"the query of decision_id={decision_id} was erased", "erased")
+    context, query = get_contexts(records)[0], get_queries(records, header.dimension)[0]
+    return AuditRecord(header, int(record["time_ms"]), record["parameters"], record["decision"], context, query)

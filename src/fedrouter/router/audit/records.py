@@ -1,23 +1,42 @@
 """The layout of an audit record, and the kernels that write and check it."""
 
 from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import DECISION_DTYPE, PARAMETER_DTYPE
+from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION
+from fedrouter.router.context import CONTEXT_DTYPE
 
 # Offsets in 32-bit words.
 _TIME_OFFSET = 2
 _PARAMETER_OFFSET = 4
 _DECISION_OFFSET = _PARAMETER_OFFSET + PARAMETER_DTYPE.itemsize // 4
-_QUERY_OFFSET = _DECISION_OFFSET + DECISION_DTYPE.itemsize // 4
+_CONTEXT_OFFSET = _DECISION_OFFSET + DECISION_DTYPE.itemsize // 4
+_CONTEXT_SIZE = CONTEXT_DTYPE.itemsize
+_QUERY_OFFSET = _CONTEXT_OFFSET + _CONTEXT_SIZE // 4
+
+
+class DecisionRows(NamedTuple):
+    """Consecutive decisions of one stream. `parameters` and `contexts` each have one row, or one per decision."""
+
+    first_sequence: int
+    time_ms: int
+    parameters: Array
+    contexts: Array
+    decisions: Array
+    queries: Array
+
+
+# The fields of DecisionRows, as parameters of a kernel.
+DECISION_ROWS_TYPES = int, int, (PARAMETER_DTYPE, 1), (np.uint8, 2), (DECISION_DTYPE, 1), (np.uint8, 2)
 
 
 @cache
-def get_record_dtype(dimension: int) -> np.dtype[np.void]:
+def get_record_dtype(dimension: int, format_version: int = AUDIT_FORMAT_VERSION) -> np.dtype[np.void]:
     """`sequence` holds the low 32 bits of the sequence number. `query` is padded to a multiple of 4 bytes."""
     return np.dtype(
         [
@@ -26,6 +45,7 @@ def get_record_dtype(dimension: int) -> np.dtype[np.void]:
             ("time_ms", "<u8"),
             ("parameters", PARAMETER_DTYPE),
             ("decision", DECISION_DTYPE),
+            *([("context", CONTEXT_DTYPE)] if format_version > 1 else []),
             ("query", "u1", (dimension + 3) // 4 * 4),
         ]
     )
@@ -46,14 +66,14 @@ def _copy_values(source: Array, target: Array) -> None:
         target[index] = source[index]
 
 
-@define_kernel((np.uint32, 2), int, int, (PARAMETER_DTYPE, 1), (DECISION_DTYPE, 1), (np.uint8, 2), int, int)
+@define_kernel((np.uint32, 2), *DECISION_ROWS_TYPES, int, int)
 def load_record_packing(
-    records: Array, first_sequence: int, time_ms: int, parameters: Array, decisions: Array, queries: Array, start: int,
-    end: int,
+    records: Array, first_sequence: int, time_ms: int, parameters: Array, contexts: Array, decisions: Array,
+    queries: Array, start: int, end: int,
 ) -> None:  # fmt: skip
     """Fill `records`, as words with zeroed padding, from the rows `start` to `end`. Row 0 has `first_sequence`."""
     parameter_words, decision_words = parameters.view(np.uint32), decisions.view(np.uint32)
-    parameter_size, decision_size = _DECISION_OFFSET - _PARAMETER_OFFSET, _QUERY_OFFSET - _DECISION_OFFSET
+    parameter_size, decision_size = _DECISION_OFFSET - _PARAMETER_OFFSET, _CONTEXT_OFFSET - _DECISION_OFFSET
     for row in range(start, end):
         words, parameter_row = records[np.uint64(row - start)], min(row, len(parameters) - 1)
         words[1], words[_TIME_OFFSET], words[_TIME_OFFSET + 1] = first_sequence + row, time_ms, time_ms >> 32
@@ -61,6 +81,7 @@ def load_record_packing(
             words[_PARAMETER_OFFSET + index] = parameter_words[np.uint64(parameter_size * parameter_row + index)]
         for index in range(decision_size):
             words[_DECISION_OFFSET + index] = decision_words[np.uint64(decision_size * row + index)]
+        _copy_values(contexts[min(row, len(contexts) - 1), :_CONTEXT_SIZE], words[_CONTEXT_OFFSET:].view(np.uint8))
         _copy_values(queries[np.uint64(row)], words[_QUERY_OFFSET:].view(np.uint8))
     # A separate pass reads no word while its store is in flight.
     for index in range(end - start):

@@ -31,8 +31,8 @@ from fedrouter.router.state.table_loader import ErasedBlendError
 _CHUNK_RECORD_COUNT = 4096
 _MAX_LISTED_ID_COUNT = 20
 
-# Table version and blend digest ("" for none) -> the table as it was served.
-TableSource = Callable[[int, str], RoutingTable]
+# `SegmentHeader.get_table_key()` -> the table as it was served.
+TableSource = Callable[[int, str, int], RoutingTable]
 GapCause = Literal["rotated", "dropped", "erased", "crash"]
 
 
@@ -111,9 +111,10 @@ def _replay_segment(
 ) -> int:
     """Return the record count."""
     try:
-        table = load_table(header.table_version, header.blend_digest)
+        table = load_table(*header.get_table_key())
     except ErasedBlendError:
-        record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // get_record_dtype(header.dimension).itemsize
+        record_size = get_record_dtype(header.dimension, header.format_version).itemsize
+        record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // record_size
         report.gaps.append(Gap(segment.stream_id, segment.first_sequence, record_count, "erased"))
         return record_count
     if (header.dimension, header.first_sequence) != (table.embedding_space.dimension, segment.first_sequence):

@@ -19,8 +19,9 @@ from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.federation import MAX_DIMENSION
 from fedrouter.router.state.locks import try_lock_file
 
+# Version 2 adds each request's context to its record.
+AUDIT_FORMAT_VERSION = 2
 _MAGIC = b"FRAUDIT\0"
-_FORMAT_VERSION = 1
 _HEADER = struct.Struct("<8sHHIQQQ64s24x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
 
@@ -42,9 +43,14 @@ class SegmentHeader(NamedTuple):
     first_sequence: int
     end_sequence: int
     blend_digest: str
+    format_version: int = AUDIT_FORMAT_VERSION
+
+    def get_table_key(self) -> tuple[int, str, int]:
+        """Return the arguments of `load_served_table` that identify this segment's table."""
+        return self.table_version, self.blend_digest, self.format_version
 
     def to_bytes(self) -> bytes:
-        return _HEADER.pack(_MAGIC, _FORMAT_VERSION, *self[:5], self.blend_digest.encode())
+        return _HEADER.pack(_MAGIC, self.format_version, *self[:5], self.blend_digest.encode())
 
 
 class Segment(NamedTuple):
@@ -72,13 +78,14 @@ def read_header(file: FileIO) -> SegmentHeader:
     if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
         raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
     _, format_version, state, dimension, version, first_sequence, end_sequence, digest = _HEADER.unpack(content)
-    if format_version != _FORMAT_VERSION:
+    if not 1 <= format_version <= AUDIT_FORMAT_VERSION:
         raise InvalidAuditLogError(
-            f"audit segment {file.name} has format_version={format_version}; this release reads {_FORMAT_VERSION}"
+            f"audit segment {file.name} has format_version={format_version}, expected 1 to {AUDIT_FORMAT_VERSION}"
         )
     if not 2 <= dimension <= MAX_DIMENSION or not re.fullmatch(b"[0-9a-f]{64}|\0{64}", digest):
         raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
-    return SegmentHeader(state, dimension, version, first_sequence, end_sequence, digest.rstrip(b"\0").decode())
+    blend_digest = digest.rstrip(b"\0").decode()
+    return SegmentHeader(state, dimension, version, first_sequence, end_sequence, blend_digest, format_version)
 
 
 def has_writer(file: FileIO) -> bool:

@@ -13,9 +13,8 @@ import numpy as np
 
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import sync_directory
-from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit.records import get_record_dtype, load_record_packing
+from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
 from fedrouter.router.settings import NodeSettings
 
@@ -46,24 +45,21 @@ class AuditWriter:
         self._records = np.zeros((0, 0), np.uint32)
         self._record_bytes, self._record_size = memoryview(b""), 0
 
-    def append_records(
-        self, table: RoutingTable, parameters: Array, decisions: Array, queries: Array, row_count: int
-    ) -> bool:
-        """Record the first `row_count` decisions from `next_sequence` on, and return whether that succeeded.
+    def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
+        """Record the first `row_count` of `rows`, which start at `next_sequence`. Return whether that succeeded.
 
         Sequence numbers are used up in either case, so a failure leaves a visible gap.
         """
-        first_sequence = self.next_sequence
         try:
             if self._retry_time is not None and time.monotonic() < self._retry_time:
                 return False
             if table is not self._table or self._size >= self._max_segment_size:
                 self._open_segment(table)
             assert self._file is not None
-            time_ms, pack_records = get_time_ms(), load_record_packing()
+            pack_records = load_record_packing()
             for start in range(0, row_count, _WRITE_RECORD_COUNT):
                 end = min(start + _WRITE_RECORD_COUNT, row_count)
-                pack_records(self._records, first_sequence, time_ms, parameters, decisions, queries, start, end)
+                pack_records(self._records, *rows, start, end)
                 self._size += _write_content(self._file, self._record_bytes[: (end - start) * self._record_size])
             self._retry_time = None
             return True
@@ -75,7 +71,7 @@ class AuditWriter:
             self._update_header(SegmentState.OPEN)
             return False
         finally:
-            self.next_sequence = first_sequence + row_count
+            self.next_sequence += row_count
 
     def close(self) -> None:
         self._update_header(SegmentState.CLOSED)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from fedrouter.router.client.nodes import Node
-from fedrouter.router.client.wire import Reply, ReplyParser
+from fedrouter.router.client.wire import Reply, ReplyParser, RequestClass
 
 Outcome = Reply | OSError
 
@@ -26,8 +26,12 @@ class ConnectionLimits(NamedTuple):
     max_connecting_count: int
 
 
-PIPELINED_LIMITS = ConnectionLimits(max_depth=64, max_connection_count=32, max_connecting_count=1)
-EXCLUSIVE_LIMITS = ConnectionLimits(max_depth=1, max_connection_count=256, max_connecting_count=2)
+_PIPELINED_LIMITS = ConnectionLimits(max_depth=64, max_connection_count=32, max_connecting_count=1)
+LIMITS_BY_CLASS: dict[RequestClass, ConnectionLimits] = {
+    "query": _PIPELINED_LIMITS,
+    "feedback": _PIPELINED_LIMITS,
+    "large": ConnectionLimits(max_depth=1, max_connection_count=256, max_connecting_count=2),
+}
 # If every connection is this deep, one more is opened. It may reach another worker of the node, and a proxy handles
 # the requests of one connection one at a time.
 _BUSY_DEPTH = 8

@@ -1,6 +1,7 @@
 """`AsyncRouterClient`: the client for asyncio."""
 
 import asyncio
+from collections.abc import Iterable
 from typing import Self, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
@@ -10,7 +11,7 @@ from fedrouter.router.client import wire
 from fedrouter.router.client.dispatcher import Dispatcher
 from fedrouter.router.client.nodes import NodePool
 from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo
-from fedrouter.router.options import RouteKeywords
+from fedrouter.router.options import BatchKeywords, RouteKeywords
 
 ReplyT = TypeVar("ReplyT")
 
@@ -25,10 +26,22 @@ class AsyncRouterClient(NodePool):
     ) -> Decision:
         return await self._send_request(wire.create_route_request(embedding, cost_weight, keywords))
 
+    async def route_text(
+        self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        return await self._send_request(wire.create_text_request(text, cost_weight, keywords))
+
     async def route_batch(
-        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
-    ) -> BatchDecision:
-        return await self._send_request(wire.create_batch_request(embeddings, cost_weight, keywords))
+        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        **keywords: Unpack[BatchKeywords],
+    ) -> BatchDecision:  # fmt: skip
+        return await self._send_request(wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords))
+
+    async def route_text_batch(
+        self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        **keywords: Unpack[BatchKeywords],
+    ) -> BatchDecision:  # fmt: skip
+        return await self._send_request(wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords))
 
     async def get_table_info(self) -> TableInfo:
         return await self._send_request(wire.create_table_request())
@@ -39,9 +52,9 @@ class AsyncRouterClient(NodePool):
         quality: float,
         cost: float,
         model: str | None = None,
-        **labels: Unpack[FeedbackKeywords],
+        **keywords: Unpack[FeedbackKeywords],
     ) -> FeedbackReceipt:
-        return await self._send_request(wire.create_feedback_request(decision_id, quality, cost, model, labels))
+        return await self._send_request(wire.create_feedback_request(decision_id, quality, cost, model, keywords))
 
     async def aclose(self) -> None:
         """Calls in progress raise RetryLaterError. A later call connects again."""

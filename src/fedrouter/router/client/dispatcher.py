@@ -12,8 +12,7 @@ from typing import Any, TypeVar
 
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.router.client.async_connections import (
-    EXCLUSIVE_LIMITS,
-    PIPELINED_LIMITS,
+    LIMITS_BY_CLASS,
     Attempt,
     ConnectionPool,
     Outcome,
@@ -66,16 +65,16 @@ class Dispatcher:
         self.loop = asyncio.get_running_loop()
         self._pool = pool
         self._connection_pools = {
-            (node, is_pipelined): ConnectionPool(
+            (node, request_class): ConnectionPool(
                 node, limits, pool.tls_context, pool.hedge_seconds, pool.timeout_seconds
             )
             for node in pool.nodes
-            for is_pipelined, limits in ((True, PIPELINED_LIMITS), (False, EXCLUSIVE_LIMITS))
+            for request_class, limits in LIMITS_BY_CLASS.items()
         }
         self._queue: collections.deque[tuple[Request[Any], asyncio.Future[Any], float]] = collections.deque()
         self._active_calls: dict[_ActiveCall, None] = {}
         self._due_calls: list[_ActiveCall] = []
-        self._pipelined_call_count = 0
+        self._query_call_count = 0
         self._is_dispatch_scheduled = False
         self._is_coalescing = False
         self._timer: asyncio.TimerHandle | None = None
@@ -94,7 +93,7 @@ class Dispatcher:
 
     def finish_call(self, call: _ActiveCall, error: FedRouterError | None = None) -> None:
         del self._active_calls[call]
-        self._pipelined_call_count -= call.request.is_pipelined
+        self._query_call_count -= call.request.request_class == "query"
         for attempt in call.attempts:
             if attempt.report is not None:
                 attempt.pool.abandon_attempt(attempt)
@@ -114,7 +113,7 @@ class Dispatcher:
             self._timer.cancel()
 
     def _schedule_queued_calls(self) -> None:
-        if _COALESCING_FACTOR * len(self._queue) >= self._pipelined_call_count:
+        if _COALESCING_FACTOR * len(self._queue) >= self._query_call_count:
             self._schedule_dispatch()
         elif not self._is_coalescing:
             self._is_coalescing = True
@@ -139,7 +138,7 @@ class Dispatcher:
             call = _ActiveCall(self._pool, request, now, queued_time)
             call.future, call.attempts, call.dispatcher = future, [], self
             active_calls[call] = None
-            self._pipelined_call_count += request.is_pipelined
+            self._query_call_count += request.request_class == "query"
             calls.append(call)
         used_pools: dict[ConnectionPool, None] = {}
         node, run_length, wake_time = None, 0, math.inf
@@ -151,7 +150,7 @@ class Dispatcher:
             node = self._advance_call(call, now, node)
             if node is not None:
                 run_length += 1 + len(call.request.body) // _RUN_UNIT_SIZE
-                connections = self._connection_pools[node, call.request.is_pipelined]
+                connections = self._connection_pools[node, call.request.request_class]
                 attempt = Attempt(connections, node.encode_request(call.request), call.record_outcome)
                 call.attempts.append(attempt)
                 connections.waiting_attempts[attempt] = used_pools[connections] = None

@@ -4,7 +4,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from fedrouter.errors import AuthenticationError, FedRouterError, NotFoundError, RetryLaterError
+from fedrouter.errors import AuthenticationError, FedRouterError, RetryLaterError
 from fedrouter.http.transport import decode_error_reply
 from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.client.wire import Request
@@ -17,6 +17,7 @@ _RETRY_INTERVAL_SECONDS = 0.05
 # After this many hedge intervals of silence, a lagging node's reply is used, or a suspended node is asked too.
 _LATE_HEDGE_COUNT = 12
 _HEDGE_BACKOFF_FACTOR = 4
+_FEEDBACK_HEDGE_FACTOR = 25
 # A call waits this many mean latencies before its first hedge, but at least one and at most 8 hedge intervals.
 # Otherwise most calls are sent twice as soon as the nodes or the network are slower than `hedge_seconds`.
 _HEDGE_LATENCY_FACTOR = 2.5
@@ -40,7 +41,12 @@ class Call(Generic[ReplyT]):
         self.wake_time = self._start_time = now
         self._deadline = (now if queued_time is None else queued_time) + pool.timeout_seconds
         self._hedge_seconds = pool.hedge_seconds * (1 + len(request.body) // _HEDGE_BODY_SIZE)
-        self._untried_nodes = pool.nodes.copy()
+        if request.node_hash is not None:
+            # A hedge would store the feedback on a second node, so it waits until the first has probably failed.
+            self._untried_nodes = pool.order_nodes(request.node_hash, now)
+            self._hedge_seconds *= _FEEDBACK_HEDGE_FACTOR
+        else:
+            self._untried_nodes = pool.nodes.copy() if request.node_index is None else [pool.nodes[request.node_index]]
         self._running_nodes: list[Node] = []
         self._retriable_nodes: tuple[Node, ...] = ()
         self._slow_nodes: tuple[Node, ...] = ()
@@ -119,7 +125,11 @@ class Call(Generic[ReplyT]):
         version = getattr(reply, "table_version", pool.highest_version)
         if version >= pool.highest_version:
             pool.highest_version, self.reply, node.reply_time = version, reply, now
-            if node is self._first_node and node.sampled_start_time != self._start_time:
+            if (
+                node is self._first_node
+                and self.request.node_hash is None
+                and node.sampled_start_time != self._start_time
+            ):
                 node.sampled_start_time = self._start_time
                 ratio = min((now - self._start_time) / self._hedge_seconds, _MAX_HEDGE_FACTOR / _HEDGE_LATENCY_FACTOR)
                 pool.record_latency(node, ratio)
@@ -138,13 +148,16 @@ class Call(Generic[ReplyT]):
         node.is_silent = False
         if is_reused:
             self._running_nodes.remove(node)
-            self._untried_nodes.append(node)
+            self._untried_nodes.insert(0, node)
             self.wake_time = now
         else:
             self._record_error(node, RetryLaterError(f"{node.url}: {type(error).__name__}: {error}"), now)
 
     def _start_attempt(self, now: float, deadline: float, preferred_node: Node | None) -> Node:
-        node = self._pool.select_node(self._untried_nodes, now, preferred_node)
+        is_ordered = self.request.node_hash is not None
+        node = (
+            self._untried_nodes[0] if is_ordered else self._pool.select_node(self._untried_nodes, now, preferred_node)
+        )
         # Each further hedge waits longer, so a call never loads all nodes at once.
         backoff_factor = _HEDGE_BACKOFF_FACTOR ** len(self._running_nodes)
         latency_factor = _HEDGE_LATENCY_FACTOR * self._pool.mean_latency_ratio
@@ -162,7 +175,8 @@ class Call(Generic[ReplyT]):
         )
 
     def _record_error(self, node: Node, error: FedRouterError, now: float) -> None:
-        if isinstance(error, NotFoundError) and self.request.is_node_specific:
+        # Only the deciding node knows a short decision ID, and a node of release 0.2 refuses a whole one.
+        if self.request.node_hash is not None and error.code in ("not_found", "invalid_input"):
             self._running_nodes.remove(node)
             self.wake_time, self._error = now, self._error or error
             return

@@ -103,6 +103,7 @@ class NodePool:
                 "must all be positive"
             )
         self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
+        self._sorted_nodes = sorted(self.nodes, key=lambda node: (node.host, node.port))
         self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
         self.highest_version = 0
         # Like `Node.mean_latency_ratio`, over all nodes.
@@ -118,6 +119,17 @@ class NodePool:
     def record_latency(self, node: Node, latency_ratio: float) -> None:
         node.mean_latency_ratio += _NODE_LATENCY_WEIGHT * (latency_ratio - node.mean_latency_ratio)
         self.mean_latency_ratio += _POOL_LATENCY_WEIGHT * (latency_ratio - self.mean_latency_ratio)
+
+    def order_nodes(self, node_hash: int, now: float) -> list[Node]:
+        """Return the order that `node_hash` gives on every client. A failed node goes last, except in a probe."""
+        index = node_hash % len(self.nodes)
+        nodes = self._sorted_nodes[index:] + self._sorted_nodes[:index]
+        if nodes[0].probe_time:
+            min_reply_time = now - _MAX_SUSPENSION_SECONDS
+            nodes.sort(key=lambda node: node.probe_time > now and node.reply_time < min_reply_time)
+            if 0 < nodes[0].probe_time <= now:
+                nodes[0].suspend(now)
+        return nodes
 
     def select_node(self, candidates: list[Node], now: float, preferred_node: Node | None = None) -> Node:
         """Take turns among healthy candidates. Without one, prefer a slow candidate to one that may have failed."""

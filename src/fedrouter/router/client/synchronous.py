@@ -6,17 +6,18 @@ import select
 import socket
 import ssl
 import time
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 from typing import Self, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
 
+from fedrouter.errors import RetryLaterError
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo
-from fedrouter.router.options import RouteKeywords
+from fedrouter.router.options import BatchKeywords, RouteKeywords
 
 ReplyT = TypeVar("ReplyT")
 # Yields a descriptor and the poll event that it waits for, and returns the reply's status and body.
@@ -126,10 +127,22 @@ class RouterClient(NodePool):
     ) -> Decision:
         return self._send_request(wire.create_route_request(embedding, cost_weight, keywords))
 
+    def route_text(
+        self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        return self._send_request(wire.create_text_request(text, cost_weight, keywords))
+
     def route_batch(
-        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
-    ) -> BatchDecision:
-        return self._send_request(wire.create_batch_request(embeddings, cost_weight, keywords))
+        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        **keywords: Unpack[BatchKeywords],
+    ) -> BatchDecision:  # fmt: skip
+        return self._send_request(wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords))
+
+    def route_text_batch(
+        self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        **keywords: Unpack[BatchKeywords],
+    ) -> BatchDecision:  # fmt: skip
+        return self._send_request(wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords))
 
     def get_table_info(self) -> TableInfo:
         return self._send_request(wire.create_table_request())
@@ -140,10 +153,21 @@ class RouterClient(NodePool):
         quality: float,
         cost: float,
         model: str | None = None,
-        **labels: Unpack[FeedbackKeywords],
+        **keywords: Unpack[FeedbackKeywords],
     ) -> FeedbackReceipt:
-        """Add an evaluation to the firm's log, on the node that made the decision."""
-        return self._send_request(wire.create_feedback_request(decision_id, quality, cost, model, labels))
+        """Add an evaluation to the firm's log. Any node can store it, and one does."""
+        return self._send_request(wire.create_feedback_request(decision_id, quality, cost, model, keywords))
+
+    def send_blend(self, content: bytes) -> None:
+        """Give every node the bytes of a blend. A node that is down raises RetryLaterError after the others have it."""
+        errors = []
+        for node_index in range(len(self.nodes)):
+            try:
+                self._send_request(wire.create_blend_request(content, node_index))
+            except RetryLaterError as error:
+                errors.append(str(error))
+        if errors:
+            raise RetryLaterError(f"{len(errors)} of {len(self.nodes)} nodes lack the blend: {'; '.join(errors)}")
 
     def close(self) -> None:
         for idle_connections in self._connections_by_node.values():

@@ -1,6 +1,8 @@
 """Encodes requests and parses replies. A general HTTP client would cost several times the decision itself."""
 
-from typing import Generic, TypeVar
+import zlib
+from collections.abc import Iterable
+from typing import Generic, Literal, TypeVar
 from urllib.parse import urlencode
 
 import httptools
@@ -9,33 +11,38 @@ import numpy as np
 import pybase64
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.errors import InvalidInputError
-from fedrouter.policy.decision import BatchDecision, Decision
-from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo, create_feedback
-from fedrouter.router.options import RouteKeywords, create_options
+from fedrouter.errors import InvalidInputError, check_type
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.policy.decision import BatchDecision, Decision, parse_input_tokens
+from fedrouter.router.messages import BlendReceipt, FeedbackKeywords, FeedbackReceipt, TableInfo, create_feedback
+from fedrouter.router.options import BatchKeywords, RouteKeywords, check_text, check_texts, create_options
 
 ReplyT = TypeVar("ReplyT")
 # The status and the body.
 Reply = tuple[int, bytes]
+# Requests of one class share connections. Quick queries are pipelined, and so is feedback, which waits for the disk.
+# A large request has a connection to itself.
+RequestClass = Literal["query", "feedback", "large"]
 
 _MAX_PIPELINED_BODY_SIZE = 64 << 10
 _FLOAT32 = np.dtype("<f4")
-_encode_json = msgspec.json.Encoder().encode
+_ENCODER = msgspec.json.Encoder()
 _DECISION_DECODER = msgspec.json.Decoder(Decision)
 _BATCH_DECODER = msgspec.json.Decoder(BatchDecision)
+_RECEIPT_DECODER = msgspec.json.Decoder(FeedbackReceipt)
 
 
 class Request(msgspec.Struct, Generic[ReplyT], gc=False):
-    """`is_pipelined` marks a request that is answered quickly, so that others may follow it on its connection.
-    `is_node_specific` marks one that only the node with a certain audit record can answer."""
+    """With `node_hash`, every client tries the nodes in the same order. With `node_index`, only that node is tried."""
 
     method: bytes
     target: bytes
     content_type: bytes
     body: bytes
     decoder: "msgspec.json.Decoder[ReplyT]"
-    is_pipelined: bool = True
-    is_node_specific: bool = False
+    request_class: RequestClass = "query"
+    node_hash: int | None = None
+    node_index: int | None = None
 
 
 def create_route_request(embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
@@ -44,7 +51,24 @@ def create_route_request(embedding: ArrayLike, cost_weight: float, keywords: Rou
     return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER)
 
 
-def create_batch_request(embeddings: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[BatchDecision]:
+def create_text_request(text: str, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
+    body = b'{"query":%b,%b' % (_encode_json(check_text(text)), _encode_json(create_options(cost_weight, keywords))[1:])
+    return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER, _classify_body(body))
+
+
+def create_text_batch_request(
+    texts: Iterable[str], cost_weight: float, input_tokens: ArrayLike | None, keywords: BatchKeywords
+) -> Request[BatchDecision]:
+    fields = {"queries": check_texts(texts), **msgspec.to_builtins(create_options(cost_weight, keywords))}
+    if input_tokens is not None:
+        fields["input_tokens"] = _convert_token_counts(input_tokens, len(fields["queries"]))
+    body = _encode_json(fields)
+    return Request(b"POST", b"/v1/route/batch", b"application/json", body, _BATCH_DECODER, _classify_body(body))
+
+
+def create_batch_request(
+    embeddings: ArrayLike, cost_weight: float, input_tokens: ArrayLike | None, keywords: BatchKeywords
+) -> Request[BatchDecision]:
     array = _convert_embeddings(embeddings, 2)
     fields = msgspec.to_builtins(create_options(cost_weight, keywords))
     if "allowed_models" in fields:
@@ -52,9 +76,18 @@ def create_batch_request(embeddings: ArrayLike, cost_weight: float, keywords: Ro
         fields["allowed_models"] = ",".join(name for name in fields["allowed_models"] if "," not in name)
     if len(array):
         fields["dimension"] = array.shape[1]
-    target = b"/v1/route/batch?" + urlencode(fields).encode()
-    is_pipelined = array.nbytes <= _MAX_PIPELINED_BODY_SIZE
-    return Request(b"POST", target, b"application/octet-stream", array.tobytes(), _BATCH_DECODER, is_pipelined)
+    body = array.tobytes()
+    if input_tokens is not None:
+        fields["has_input_tokens"] = "true"
+        body += np.array(_convert_token_counts(input_tokens, len(array)), "<u4").tobytes()
+    target = b"/v1/route/batch?" + urlencode(fields, errors="surrogatepass").encode()
+    return Request(b"POST", target, b"application/octet-stream", body, _BATCH_DECODER, _classify_body(body))
+
+
+def create_blend_request(content: bytes, node_index: int) -> Request[BlendReceipt]:
+    check_type("content", content, bytes)
+    decoder = msgspec.json.Decoder(BlendReceipt)
+    return Request(b"PUT", b"/v1/blend", b"application/octet-stream", content, decoder, "large", node_index=node_index)
 
 
 def create_table_request() -> Request[TableInfo]:
@@ -62,11 +95,12 @@ def create_table_request() -> Request[TableInfo]:
 
 
 def create_feedback_request(
-    decision_id: str | None, quality: float, cost: float, model: str | None, labels: FeedbackKeywords
+    decision_id: str | None, quality: float, cost: float, model: str | None, keywords: FeedbackKeywords
 ) -> Request[FeedbackReceipt]:
-    body = msgspec.json.encode(create_feedback(decision_id, quality, cost, model, labels))
-    decoder = msgspec.json.Decoder(FeedbackReceipt)
-    return Request(b"POST", b"/v1/feedback", b"application/json", body, decoder, False, is_node_specific=True)
+    """A repeat goes to the same node as the original, which recognizes it."""
+    feedback = create_feedback(decision_id, quality, cost, model, keywords)
+    body, node_hash = _encode_json(feedback), zlib.crc32(get_short_decision_id(feedback.decision_id).encode())
+    return Request(b"POST", b"/v1/feedback", b"application/json", body, _RECEIPT_DECODER, "feedback", node_hash)
 
 
 class ReplyParser:
@@ -96,6 +130,25 @@ class ReplyParser:
         self._replies.append((status, b"".join(self._parts)))
         self._parts = []
         self.is_keep_alive = self._parser.should_keep_alive()
+
+
+def _classify_body(body: bytes) -> RequestClass:
+    return "query" if len(body) <= _MAX_PIPELINED_BODY_SIZE else "large"
+
+
+def _encode_json(value: object) -> bytes:
+    try:
+        return _ENCODER.encode(value)
+    except UnicodeEncodeError:
+        raise InvalidInputError("a text or label contains a lone surrogate, expected valid Unicode") from None
+
+
+def _convert_token_counts(input_tokens: ArrayLike, row_count: int) -> list[int]:
+    try:
+        values = np.broadcast_to(input_tokens, row_count)
+    except ValueError:
+        raise InvalidInputError(f"input_tokens must have one integer for each of {row_count} rows") from None
+    return list(map(parse_input_tokens, values.tolist()))
 
 
 def _convert_embeddings(values: ArrayLike, axis_count: int) -> NDArray[np.float32]:

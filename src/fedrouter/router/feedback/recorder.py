@@ -1,105 +1,138 @@
-"""Turns feedback on decisions into an evaluation log, in the data directory's `feedback/`."""
+"""Turns feedback on decisions into rows of the feedback log."""
 
-import base64
-import fcntl
 import functools
-import os
-import threading
-from datetime import UTC, datetime, timedelta
-from io import BufferedRandom
-from pathlib import Path
+import sqlite3
+from collections.abc import Sequence
+from datetime import UTC, date, datetime
 
-import msgspec
 import numpy as np
+import pybase64
 
-from fedrouter.errors import ConflictError, InvalidAuditLogError, InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.formats.files import create_private_directory, sync_directory
+from fedrouter.errors import (
+    ConflictError,
+    FedRouterError,
+    InvalidAuditLogError,
+    InvalidInputError,
+    NotFoundError,
+    RetryLaterError,
+)
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.table import TableHeader
-from fedrouter.policy.table.kernels import NO_MODEL
-from fedrouter.router.audit.reader import AuditRecord, find_record
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
+from fedrouter.router.audit.reader import find_record, parse_decision_id
+from fedrouter.router.context import hash_label
+from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
+from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
+from fedrouter.router.feedback.keys import derive_key, load_keys
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.locks import open_private_file
+from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_store import TableStore
 
+FeedbackOutcome = FeedbackReceipt | FedRouterError
 
-class _Evaluation(msgspec.Struct, frozen=True, gc=False):
-    query_id: str
-    model: str
-    quality: float
-    cost: float
-
-
-class _Row(_Evaluation, frozen=True):
-    timestamp: datetime
-    embedding_space: str
-    client: str | None
-    matter: str | None
-    embedding: str
-
-
-class _FileIndex:
-    """The evaluations in the first `size` bytes of one file. Other processes append too."""
-
-    def __init__(self) -> None:
-        self.size = 0
-        self.values_by_key: dict[tuple[str, str], tuple[float, float]] = {}
-
-    def read_new_rows(self, file: BufferedRandom) -> None:
-        if file.seek(0, os.SEEK_END) < self.size:
-            self.size, self.values_by_key = 0, {}
-        file.seek(self.size)
-        for line in file:
-            if not line.endswith(b"\n"):
-                file.truncate(self.size)  # A crash or a full disk cut this row short, so it was not acknowledged.
-                break
-            self.size += len(line)
-            try:
-                row = msgspec.json.decode(line, type=_Evaluation)
-            except ValueError:
-                continue  # `client check` reports damaged rows.
-            self.values_by_key[row.query_id, row.model] = row.quality, row.cost
-        file.seek(self.size)
+_ZERO_VALUE = bytes([QUERY_ZERO_POINT])
 
 
 class FeedbackLog:
-    """One JSON Lines file per day of decisions. It is thread-safe, and several processes may write at once."""
+    """It is thread-safe, and several processes may write at once."""
 
-    def __init__(self, settings: NodeSettings) -> None:
-        self._data_directory = settings.data_directory
-        self._retention_days = settings.feedback_retention_days
+    def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
+        self._data_directory, self._loader = settings.data_directory, loader
+        self._files = FeedbackFiles(settings.data_directory, settings.feedback_retention_days)
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
-        self._mutex = threading.Lock()
+        self._keys = [derive_key(settings.get_feedback_secret())]
         self._get_header = functools.lru_cache(64)(self._load_header)
-        self._get_index = functools.lru_cache(4)(lambda path, inode: _FileIndex())
 
-    def record_feedback(self, feedback: Feedback) -> FeedbackReceipt:
-        """Return once the row is durable. Repeating a call changes nothing, and other values are a conflict."""
-        record = self._find_record(feedback.decision_id)
-        header = self._get_header(record.header.table_version)
-        model = feedback.model or header.models[int(record.decision["ranking"]) & NO_MODEL].name
-        if all(entry.name != model for entry in header.models):
-            raise InvalidInputError(f"model is not in the pool of table_version={header.version}")
-        time = datetime.fromtimestamp(record.time_ms / 1000, UTC)
-        embedding = base64.b64encode((record.query / np.linalg.norm(record.query)).astype("<f4").data).decode()
-        row = _Row(
-            feedback.decision_id, model, feedback.quality, feedback.cost, time, header.embedding_space.name,
-            feedback.client, feedback.matter, embedding,
-        )  # fmt: skip
-        try:
-            self._append_row(self._data_directory / "feedback" / f"{time.date()}.jsonl", row)
-        except OSError as error:
-            raise RetryLaterError(f"feedback cannot be written: {error}", "feedback_failed") from error
-        return FeedbackReceipt(feedback.decision_id, model)
+    def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
+        """Return once the rows are durable. A repeat changes nothing, and other values are a conflict."""
+        outcomes: list[FeedbackOutcome] = []
+        entries_by_file: dict[tuple[date, int], list[tuple[int, FeedbackRow, bytes]]] = {}
+        for index, feedback in enumerate(group):
+            try:
+                row, query = self._create_row(feedback)
+            except FedRouterError as error:
+                outcomes.append(error)
+            except OSError as error:
+                outcomes.append(RetryLaterError(f"the node's files cannot be read: {error}", "feedback_failed"))
+            else:
+                entries_by_file.setdefault((row.timestamp.date(), len(query)), []).append((index, row, query))
+                outcomes.append(FeedbackReceipt(feedback.decision_id, row.model))
+        for (day, dimension), entries in entries_by_file.items():
+            indices, rows, queries = zip(*entries, strict=True)
+            embeddings = _decode_queries(b"".join(queries), dimension)
+            embeddings /= np.sqrt(np.einsum("ij,ij->i", embeddings, embeddings))[:, None]
+            for row, embedding in zip(rows, embeddings, strict=True):
+                row.embedding = pybase64.b64encode_as_string(embedding)
+            try:
+                errors = self._files.append_rows(str(day), list(rows))
+            except (OSError, sqlite3.DatabaseError) as error:
+                failure = RetryLaterError(f"feedback cannot be written: {error}", "feedback_failed")
+                errors = dict.fromkeys(range(len(rows)), failure)
+            for row_index, row_error in errors.items():
+                outcomes[indices[row_index]] = row_error
+        return outcomes
 
-    def _find_record(self, decision_id: str) -> AuditRecord:
+    def _create_row(self, feedback: Feedback) -> tuple[FeedbackRow, bytes]:
+        """Return the row without its embedding, and the quantized query."""
+        stream_id, sequence, token = parse_decision_id(feedback.decision_id)
+        query_id = f"{stream_id}-{sequence}"
+        record = (token and self._decrypt_token(stream_id, sequence, token)) or self._read_audit_record(feedback)
+        if not record.query.lstrip(_ZERO_VALUE):
+            raise NotFoundError(f"decision_id={query_id} was made without an embedding", "no_embedding")
+        model = feedback.model or record.model
+        is_chosen = model == record.model
+        quality, cost = (
+            (record.expected_quality, record.expected_cost) if is_chosen else self._estimate_fallback(record, model)
+        )
+        return FeedbackRow(
+            query_id, model, feedback.quality, feedback.cost, datetime.fromtimestamp(record.time_ms / 1000, UTC),
+            record.embedding_space, _merge_labels("client", record.client, feedback.client),
+            _merge_labels("matter", record.matter, feedback.matter),
+            (record.input_tokens or None) if feedback.input_tokens is None else feedback.input_tokens,
+            feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
+            cost, feedback.grader, "",
+        ), record.query  # fmt: skip
+
+    def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
+        if record := decrypt_token(self._keys, stream_id, sequence, token):
+            return record
+        self._keys = list(dict.fromkeys(self._keys + load_keys(self._data_directory)))
+        return decrypt_token(self._keys, stream_id, sequence, token)
+
+    def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:
         """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""
         try:
-            return find_record(self._data_directory, decision_id)
-        except InvalidAuditLogError as error:
-            raise NotFoundError(str(error)) from error
-        except OSError as error:
-            raise RetryLaterError(f"the audit log cannot be read: {error}", "feedback_failed") from error
+            record = find_record(self._data_directory, feedback.decision_id)
+        except (InvalidAuditLogError, NotFoundError) as error:
+            if error.code == "erased":
+                raise
+            raise NotFoundError(f"{error}. Pass the whole ID, to a node with the deciding node's token") from error
+        # The record holds only hashes, and a row without its labels would escape the firm's exclusions.
+        labels: dict[IdentifierKind, str | None] = {"client": feedback.client, "matter": feedback.matter}
+        for kind, label in labels.items():
+            if int(record.context[kind]) not in (0, hash_label(kind, label)):
+                raise ConflictError(f"the request named its {kind}; pass the same {kind}, or the whole decision_id")
+        header, decision = self._get_header(record.header.table_version), record.decision
+        return DecisionRecord(
+            record.time_ms, header.version, get_blend_prefix(record.header.blend_digest),
+            int(record.parameters["input_tokens"]), float(decision["quality"]), float(decision["cost"]),
+            int(decision["flags"]), (record.query + QUERY_ZERO_POINT).astype(np.uint8).tobytes(),
+            header.embedding_space.name, header.models[int(decision["ranking"]) & NO_MODEL].name, "", "",
+        )  # fmt: skip
+
+    def _estimate_fallback(self, record: DecisionRecord, model: str) -> tuple[float | None, float | None]:
+        """Return the expected quality and cost of a fallback, or None if this node lacks the decision's table."""
+        table = self._loader.find_table(record.table_version, record.blend_prefix)
+        headers = [table.header] if table else map(self._get_header, self._store.list_versions())
+        if not any(entry.name == model for header in headers for entry in header.models):
+            raise InvalidInputError(f"model is not in the pool of table_version={record.table_version}")
+        if table is None:
+            return None, None
+        embedding = _decode_queries(record.query, len(record.query))[0]
+        estimate = table.estimate_models(embedding, record.input_tokens or None)[model]
+        return estimate.quality, estimate.cost
 
     def _load_header(self, version: int) -> TableHeader:
         try:
@@ -107,35 +140,12 @@ class FeedbackLog:
         except InvalidInputError as error:
             raise RetryLaterError(f"the node's table file is unusable: {error}", "feedback_failed") from error
 
-    def _delete_expired_files(self, new_path: Path) -> None:
-        if self._retention_days is not None:
-            first_kept_name = str((datetime.now(UTC) - timedelta(days=self._retention_days)).date())
-            for path in new_path.parent.glob("????-??-??.jsonl"):
-                if path.stem < first_kept_name and path != new_path:
-                    path.unlink(missing_ok=True)
 
-    def _append_row(self, path: Path, row: _Row) -> None:
-        create_private_directory(path.parent)
-        with BufferedRandom(open_private_file(path)) as file:
-            with self._mutex:
-                fcntl.flock(file, fcntl.LOCK_EX)
-                index = self._get_index(path, os.fstat(file.fileno()).st_ino)
-                index.read_new_rows(file)
-                if index.size == 0:
-                    self._delete_expired_files(path)
-                    sync_directory(path.parent)
-                stored_values = index.values_by_key.get((row.query_id, row.model))
-                if stored_values is None:
-                    try:
-                        file.raw.seek(index.size)
-                        content = msgspec.json.encode(row) + b"\n"
-                        while content:
-                            content = content[file.raw.write(content) :]
-                    except OSError:
-                        file.raw.truncate(index.size)
-                        raise
-                elif stored_values != (row.quality, row.cost):
-                    raise ConflictError(f"decision_id={row.query_id} already has other feedback for model={row.model}")
-                fcntl.flock(file, fcntl.LOCK_UN)
-            # Outside the locks, so that concurrent calls share one flush of the disk.
-            os.fsync(file.fileno())
+def _decode_queries(content: bytes, dimension: int) -> Array:
+    return np.frombuffer(content, np.uint8).reshape(-1, dimension) - np.float32(QUERY_ZERO_POINT)
+
+
+def _merge_labels(kind: IdentifierKind, request_label: str, feedback_label: str | None) -> str | None:
+    if request_label and feedback_label and hash_label(kind, request_label) != hash_label(kind, feedback_label):
+        raise ConflictError(f"{kind} differs from the one that the request named")
+    return request_label or feedback_label

@@ -1,7 +1,8 @@
 """The kernel that parses the usual bodies of single-query requests. See journal/routing-http.md.
 
-A caller's bodies mostly differ in the embedding alone. So the kernel decodes the embedding, and looks up the rest of
-the body, the *envelope*, in a hash table of checked and packed parameters. It declines whatever is unusual or invalid.
+A caller's bodies mostly differ in the embedding and in `input_tokens` alone. So the kernel decodes those, and looks up
+the rest of the body, the *envelope*, in a hash table of checked and packed options. It declines whatever is unusual
+or invalid, and every text.
 """
 
 from typing import Any
@@ -12,25 +13,30 @@ from numpy.typing import NDArray
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.router.context import INPUT_TOKENS_OFFSET, LABELS_OFFSET, LABELS_SIZE_OFFSET
 
 # The kernel reads at most this many bytes from the start of a number.
 _MAX_READ_SIZE = 40
 PADDING = bytes(_MAX_READ_SIZE)
 NOT_PARSED = -1
 KEY = b'"embedding"'
+TOKENS_KEY = b'"input_tokens"'
 MAX_ENVELOPE_SIZE = 2048
-# A slot is 0, or the offset of an entry: packed parameters, the envelope's size as uint16, and the envelope.
-SLOT_COUNT = 4096
-_SIZE_OFFSET = PARAMETER_DTYPE.itemsize
-_ENVELOPE_OFFSET = _SIZE_OFFSET + 2
+# A slot is 0, or the offset of an entry: the envelope's size as uint16, the envelope, the parameters and the context.
+SLOT_COUNT = 65536
+_PARAMETERS_SIZE = PARAMETER_DTYPE.itemsize
 
-_KEY_CHARACTERS = tuple(KEY)
+_KEY_CHARACTERS, _TOKENS_KEY_CHARACTERS = (
+    np.frombuffer(KEY + b":", np.uint8),
+    np.frombuffer(TOKENS_KEY + b":", np.uint8),
+)
+_FIRST_QUERY_CHARACTER = ord("q")
 _ONES = np.uint64(0x0101010101010101)
 _SCALES = np.array([float(f"1e-{16 + exponent}") for exponent in range(100)])
 # Exceeds the relative error of the five float64 roundings in a bound and in the general parser's result.
 _TOLERANCE = 1e-15
 _ZERO, _MINUS, _POINT, _EXPONENT, _COMMA, _SPACE, _CLOSING_BRACKET = b"0-.e, ]"
-_QUOTE, _OPENING_BRACKET, _COLON, _EQUALS_SIGN = b'"[:='
+_QUOTE, _OPENING_BRACKET, _EQUALS_SIGN = b'"[='
 
 
 @compile_inline
@@ -114,17 +120,14 @@ def parse_floats(text: bytes, position: int, values: NDArray[np.float32]) -> int
 
 
 @compile_inline
-def _find_embedding(text: bytes, start: int, end: int) -> int:
-    """Return the index after the quote or bracket that opens the value of the first KEY, or NOT_PARSED."""
-    for position in range(start, min(end - len(_KEY_CHARACTERS), start + MAX_ENVELOPE_SIZE)):
+def _find_value(text: Array, start: int, end: int, key: Array) -> int:
+    """Return the index after the first `key`, which includes its colon, and an optional space; or NOT_PARSED."""
+    for position in range(start, end - len(key) - 1):
         size = 0
-        while size < len(_KEY_CHARACTERS) and text[np.uint64(position + size)] == _KEY_CHARACTERS[size]:
+        while size < len(key) and text[np.uint64(position + size)] == key[size]:
             size += 1
-        if size == len(_KEY_CHARACTERS):
-            if text[position + size] != _COLON:
-                break
-            value_start = position + size + 1 + (text[position + size + 1] == _SPACE)
-            return value_start + 1 if text[value_start] in (_QUOTE, _OPENING_BRACKET) else NOT_PARSED
+        if size == len(key):
+            return int(position + size + (text[position + size] == _SPACE))
     return NOT_PARSED
 
 
@@ -162,21 +165,52 @@ def _decode_base64(text: bytes, start: int, end: int, digits: Array, output: Arr
 
 
 @compile_inline
-def _find_slot(text: bytes, start: int, cut_start: int, cut_end: int, end: int, slots: Array, entries: Array) -> int:
-    """Return the slot of `text[start:cut_start] + text[cut_end:end]`, or the free slot where it belongs."""
-    size, digest = cut_start - start + end - cut_end, np.uint64(0)
-    for first, last in ((start, cut_start), (cut_end, end)):
-        for position in range(first, last):
-            digest = digest * np.uint64(33) + np.uint64(text[np.uint64(position)])
+def _parse_embedding(text: Any, start: int, end: int, digits: Array, embedding: Array) -> tuple[int, int]:
+    """Return the range between the quotes or brackets of a body's embedding. Its end is NOT_PARSED if declined."""
+    if text[start + 2] != _FIRST_QUERY_CHARACTER:
+        position = _find_value(text, start, min(end, start + MAX_ENVELOPE_SIZE), _KEY_CHARACTERS)
+        if position != NOT_PARSED and text[position] == _QUOTE:
+            return position + 1, _decode_base64(text, position + 1, end, digits, embedding.view(np.uint8))
+        if position != NOT_PARSED and text[position] == _OPENING_BRACKET:
+            return position + 1, parse_floats(text, position + 1, embedding)
+    return start, NOT_PARSED
+
+
+@compile_inline
+def _copy_bytes(source: Any, start: int, size: int, target: Array, offset: int) -> None:
+    for index in range(size):
+        target[np.uint64(offset + index)] = source[np.uint64(start + index)]
+
+
+@compile_inline
+def _cut_token_count(envelope: Array, size: int) -> tuple[int, int]:
+    """Replace a positive `input_tokens` of up to 9 digits by 1. Return its value, or 0, and the envelope's size."""
+    start = end = _find_value(envelope, 0, size, _TOKENS_KEY_CHARACTERS)
+    if start == NOT_PARSED or envelope[start] == _ZERO:
+        return 0, size
+    token_count: Any = 0
+    while end < size and envelope[end] ^ _ZERO <= 9:
+        token_count, end = 10 * token_count + np.int64(envelope[end] ^ _ZERO), end + 1
+    if not 1 <= end - start <= 9:
+        return 0, size
+    envelope[start] = _ZERO + 1
+    _copy_bytes(envelope, end, size - end, envelope, start + 1)
+    return token_count, size - (end - start - 1)
+
+
+@compile_inline
+def _find_slot(envelope: Array, size: int, slots: Array, entries: Array) -> int:
+    """Return the slot of `envelope[:size]`, or the free slot where it belongs."""
+    digest = np.uint64(0)
+    for index in range(size):
+        digest = digest * np.uint64(33) + np.uint64(envelope[index])
     slot = np.int64(digest * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(40)) % SLOT_COUNT
     while slots[slot] != 0:
         entry = slots[slot]
-        if entries[entry + _SIZE_OFFSET] + 256 * entries[entry + _SIZE_OFFSET + 1] == size:
-            offset, difference = entry + _ENVELOPE_OFFSET, 0
-            for first, last in ((start, cut_start), (cut_end, end)):
-                for position in range(first, last):
-                    difference |= entries[np.uint64(offset)] ^ text[np.uint64(position)]
-                    offset += 1
+        if entries[entry] + 256 * entries[entry + 1] == size:
+            difference = 0
+            for index in range(size):
+                difference |= entries[np.uint64(entry + 2 + index)] ^ envelope[index]
             if difference == 0:
                 break
         slot = (slot + 1) % SLOT_COUNT
@@ -184,34 +218,39 @@ def _find_slot(text: bytes, start: int, cut_start: int, cut_end: int, end: int, 
 
 
 @define_kernel(
-    (np.float32, 2), (np.uint8, 2), (np.uint8, 1), (np.int32, 1), (np.uint8, 1), (np.int64, 1), bytes, int, int, int
+    *((np.float32, 2), (np.uint8, 2), (np.uint8, 2), (np.uint8, 1), (np.uint8, 1), (np.int32, 1), (np.uint8, 1)),
+    *((np.int64, 1), (np.int64, 1), bytes, int, int, int),
 )
 def load_body_parsing(
-    embeddings: Array, parameters: Array, digits: Array, slots: Array, entries: Array, body_sizes: Array, text: bytes,
-    body_count: int, first_index: int, row: int,
+    embeddings: Array, parameters: Array, contexts: Array, digits: Array, envelope: Array, slots: Array, entries: Array,
+    declined_rows: Array, body_sizes: Array, text: bytes, body_count: int, first_row: int, declined_count: int,
 ) -> tuple[int, int, int, int]:  # fmt: skip
-    """Parse the bodies from `first_index` on into the rows from `row` on, until one is declined.
+    """Parse each body from `first_row` on into its row, or add it to `declined_rows`, until an envelope is unknown.
 
-    `text` is all bodies and PADDING, and `digits` scratch space for one base64 string.
-    Return the index of the declined body, or `body_count`. If only its envelope is unknown, also return the
-    envelope's slot and the range of the embedding in the body; otherwise the slot is NOT_PARSED.
+    `text` is all bodies and PADDING, and `digits` scratch space for one base64 string. Return the row at which the
+    kernel stopped or `body_count`, the new `declined_count`, and the slot and the size of the unknown `envelope`.
     """
-    embedding_bytes, end = embeddings.view(np.uint8), 0
-    for index in range(body_count):
-        start, end = end, end + body_sizes[index]
-        if index < first_index:
+    end = 0
+    for row in range(body_count):
+        start, end = end, end + body_sizes[row]
+        if row < first_row:
             continue
-        cut_start, cut_end = _find_embedding(text, start, end), NOT_PARSED
-        if cut_start != NOT_PARSED and text[cut_start - 1] == _QUOTE:
-            cut_end = _decode_base64(text, cut_start, end, digits, embedding_bytes[row])
-        elif cut_start != NOT_PARSED:
-            cut_end = parse_floats(text, cut_start, embeddings[row])
-        if cut_end == NOT_PARSED or cut_end >= end or body_sizes[index] - (cut_end - cut_start) > MAX_ENVELOPE_SIZE:
-            return index, NOT_PARSED, 0, 0
-        slot = _find_slot(text, start, cut_start, cut_end, end, slots, entries)
+        cut_start, cut_end = _parse_embedding(text, start, end, digits, embeddings[row])
+        size = body_sizes[row] - (cut_end - cut_start)
+        if cut_end == NOT_PARSED or cut_end >= end or size > MAX_ENVELOPE_SIZE:
+            declined_rows[declined_count], declined_count = row, declined_count + 1
+            continue
+        _copy_bytes(text, start, cut_start - start, envelope, 0)
+        _copy_bytes(text, cut_end, end - cut_end, envelope, cut_start - start)
+        token_count, size = _cut_token_count(envelope, size)
+        slot = _find_slot(envelope, size, slots, entries)
         if slots[slot] == 0:
-            return index, slot, cut_start - start, cut_end - start
-        for offset in range(_SIZE_OFFSET):
-            parameters[row, offset] = entries[np.uint64(slots[slot] + offset)]
-        row += 1
-    return body_count, NOT_PARSED, 0, 0
+            return row, declined_count, slot, size
+        offset = slots[slot] + 2 + size
+        _copy_bytes(entries, offset, _PARAMETERS_SIZE, parameters[row], 0)
+        for index in range(4 if token_count else 0):
+            parameters[row, INPUT_TOKENS_OFFSET + index] = token_count >> 8 * index
+        offset += _PARAMETERS_SIZE
+        labels_size = entries[offset + LABELS_SIZE_OFFSET] + 256 * entries[offset + LABELS_SIZE_OFFSET + 1]
+        _copy_bytes(entries, offset, LABELS_OFFSET + labels_size, contexts[row], 0)
+    return body_count, declined_count, 0, 0

@@ -23,6 +23,8 @@ from fedrouter.policy.table.kernels import (
     STATUS_OK,
 )
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.records import DecisionRows
+from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 
 # Indices of fragments. Four endings follow _FIRST_ENDING, one per combination of the flags. Each model has
 # three: as the choice, as the first fallback and as a later one.
@@ -105,7 +107,8 @@ def _write_fragment(output: Array, position: int, fragments: bytes, offsets: Arr
 
 
 @compile_inline
-def _write_body(body: Array, decision: Any, sequence: int, fragments: bytes, offsets: Array) -> int:
+def _write_body_start(body: Array, decision: Any, sequence: int, fragments: bytes, offsets: Array) -> int:
+    """Write everything before the token of the decision ID."""
     position = 0
     for rank in range(RANKING_LENGTH):
         model = decision.ranking >> 8 * rank & 255
@@ -118,24 +121,31 @@ def _write_body(body: Array, decision: Any, sequence: int, fragments: bytes, off
         position = _write_float(body, position, decision.quality if key == _QUALITY_KEY else decision.cost)
     position = _write_fragment(body, position, fragments, offsets, _ID_KEY)
     position = _write_digits(body, position, sequence, _count_digits(sequence))
-    return _write_fragment(body, position, fragments, offsets, _FIRST_ENDING + (decision.flags & _FLAG_MASK))
+    body[position] = _POINT
+    return position + 1
 
 
-@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.int64, 1), bytes, (DECISION_DTYPE, 1), int, int)
+@define_kernel(
+    bytes, (np.int64, 1), (np.uint8, 1), (np.int64, 1), (np.int64, 1), bytes, bytes, (DECISION_DTYPE, 1), int, int
+)
 def load_reply_writing(
-    fragments: bytes, offsets: Array, output: Array, ends: Array, head: bytes, decisions: Array, row_count: int,
-    sequence: int,
+    fragments: bytes, offsets: Array, output: Array, ends: Array, token_ends: Array, tokens: bytes, head: bytes,
+    decisions: Array, row_count: int, sequence: int,
 ) -> int:  # fmt: skip
     """Write the replies one after another, and the end of each to `ends`. Return the number of failed decisions."""
     body = output[len(output) - len(fragments) - _MAX_NUMBERS_SIZE :]
     position = failure_count = 0
     for row in range(row_count):
         if decisions[row].status == STATUS_OK:
-            size = _write_body(body, decisions[row], sequence + row, fragments, offsets)
+            start_size = _write_body_start(body, decisions[row], sequence + row, fragments, offsets)
+            token_start, ending = token_ends[row - 1] if row else 0, _FIRST_ENDING + (decisions[row].flags & _FLAG_MASK)
+            size = start_size + token_ends[row] - token_start + offsets[ending + 1] - offsets[ending]
             position = _write_bytes(output, position, head, 0, len(head))
             position = _write_digits(output, position, size, _count_digits(size))
             position = _write_fragment(output, position, fragments, offsets, _HEAD_END)
-            position = _write_bytes(output, position, body, 0, size)
+            position = _write_bytes(output, position, body, 0, start_size)
+            position = _write_bytes(output, position, tokens, token_start, token_ends[row])
+            position = _write_fragment(output, position, fragments, offsets, ending)
         else:
             failure_count += 1
         ends[row] = position
@@ -143,9 +153,9 @@ def load_reply_writing(
 
 
 class DecisionEncoder:
-    """Encodes up to `max_row_count` DECISION_DTYPE records at a time, for one table and one audit stream."""
+    """Encodes up to MAX_TOKEN_ROW_COUNT decisions at a time, for one table and one audit stream."""
 
-    def __init__(self, table: RoutingTable, stream_id: str, max_row_count: int) -> None:
+    def __init__(self, table: RoutingTable, token_encoder: TokenEncoder) -> None:
         encode = msgspec.json.encode
         endings = [
             b'","is_unfamiliar":%b,"is_exploration":%b,"blend_digest":%b}'
@@ -157,19 +167,24 @@ class DecisionEncoder:
             b'],"table_version":%d,"region":' % table.version,
             b',"expected_quality":',
             b',"expected_cost":',
-            b',"decision_id":"%b-' % stream_id.encode(),
+            b',"decision_id":"%b-' % token_encoder.stream_id.encode(),
             *endings,
         ]
         for name in map(encode, table.models):
             fragments += [b'{"model":%b,"fallback_models":[' % name, name, b"," + name]
-        offsets, ends = np.cumsum([0, *map(len, fragments)]), np.empty(max_row_count, np.int64)
+        offsets, ends = np.cumsum([0, *map(len, fragments)]), np.empty(MAX_TOKEN_ROW_COUNT, np.int64)
         # The space of one more reply holds each body until its size is known.
-        output = np.empty((max_row_count + 1) * (len(get_json_head()) + offsets[-1] + _MAX_NUMBERS_SIZE), np.uint8)
-        self._write_replies = functools.partial(load_reply_writing(), b"".join(fragments), offsets, output, ends)
+        max_reply_size = len(get_json_head()) + offsets[-1] + _MAX_NUMBERS_SIZE + token_encoder.max_token_size
+        output = np.empty((MAX_TOKEN_ROW_COUNT + 1) * max_reply_size, np.uint8)
+        self._write_replies = functools.partial(
+            load_reply_writing(), b"".join(fragments), offsets, output, ends, token_encoder.token_ends
+        )
+        self._encode_tokens = token_encoder.encode_tokens
         self._output, self._ends = output.data, ends.data
 
-    def encode_replies(self, decisions: Array, row_count: int, first_sequence: int) -> tuple[bytes, list[int], int]:
+    def encode_replies(self, rows: DecisionRows, row_count: int) -> tuple[bytes, list[int], int]:
         """Return the replies, the end of each, and the number of failed decisions, whose replies are empty."""
-        failure_count = self._write_replies(get_json_head(), decisions, row_count, first_sequence)
+        tokens = self._encode_tokens(rows, 0, row_count)
+        failure_count = self._write_replies(tokens, get_json_head(), rows.decisions, row_count, rows.first_sequence)
         ends = self._ends[:row_count].tolist()
         return self._output[: ends[-1]].tobytes(), ends, failure_count

@@ -8,10 +8,8 @@ MAX_ITERATION_LOAD = 2048
 _DRAINED_ITERATION_LOAD = MAX_ITERATION_LOAD // 4
 # The backlog after a burst or a pause is served in full, so shedding starts only after this many such iterations.
 _GRACE_ITERATION_COUNT = 2
-# A refusal costs a third of a decision, so these limits on shedding time per serving time protect the goodput.
-# Pipelined queries cost a third of separate ones, which leaves them more time for refusals than batches have.
-QUERY_SHEDDING_RATIO = 2.0
-BATCH_SHEDDING_RATIO = 0.25
+# A refusal costs a third of a decision, so this limit on shedding time per serving time protects the goodput.
+_SHEDDING_RATIO = 2.0
 
 
 class LoadShedder:
@@ -34,7 +32,7 @@ class LoadShedder:
         self._shedding_end_time, self._served_load = None, 0
         return False
 
-    def count_served_load(self, load: int, start_time: float, shedding_ratio: float) -> None:
+    def count_served_load(self, load: int, start_time: float) -> None:
         """Call this after work that began at `start_time`, a value of `time.perf_counter`."""
         if not self._served_load:
             self._serving_start_time = start_time
@@ -42,7 +40,7 @@ class LoadShedder:
         self._served_load += load
         if self._served_load >= MAX_ITERATION_LOAD and self._shedding_end_time is None and self._is_overloaded():
             now = time.perf_counter()
-            self._shedding_end_time = now + shedding_ratio * (now - self._serving_start_time)
+            self._shedding_end_time = now + _SHEDDING_RATIO * (now - self._serving_start_time)
 
     def end_iteration(self) -> None:
         if self._iteration_load > MAX_ITERATION_LOAD:

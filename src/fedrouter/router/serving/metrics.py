@@ -1,6 +1,7 @@
 """Renders the node's counters in the Prometheus text format."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
@@ -10,6 +11,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.state import counters
 from fedrouter.router.state.shared_state import LAST_CONTACT_MS, SYNC_FAILURE_COUNT, SharedState
+from fedrouter.router.state.sync_state import SyncState, get_sync_state
 
 CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
 _PREFIX = "fedrouter_router_"
@@ -18,6 +20,7 @@ _COUNTERS = {
     counters.UNFAMILIAR_COUNT: ("unfamiliar_decisions", "Decisions for queries far from every region."),
     counters.EXPLORATION_COUNT: ("exploration_decisions", "Decisions that explored another model than the best."),
     counters.AUDIT_FAILURE_COUNT: ("audit_failures", "Decisions that could not be recorded: dropped or refused."),
+    counters.FEEDBACK_COUNT: ("feedback", "Feedback requests acknowledged, repeats included."),
     counters.SHED_COUNT: ("shed_requests", "Requests refused because of overload."),
     counters.START_COUNT: ("worker_starts", "Worker processes started, replacements included."),
 }
@@ -26,6 +29,7 @@ _COUNTERS = {
 class _NodeCollector(Collector):
     def __init__(self, rows: Array, state: SharedState, table: RoutingTable | None) -> None:
         self._rows, self._get_word, self._table = rows, state.get_word, table
+        self._sync_state = get_sync_state(state)
 
     def collect(self) -> Iterator[Metric]:
         totals, table = self._rows.sum(axis=0), self._table
@@ -44,9 +48,16 @@ class _NodeCollector(Collector):
                 "Latest answer of a coordinator.",
                 self._get_word(LAST_CONTACT_MS) / 1000,
             ),
+            ("blended", "1 if the firm's blend corrects the table.", bool(table and table.blend_digest)),
             ("workers", "Configured worker processes.", len(self._rows)),
         ):
             yield GaugeMetricFamily(_PREFIX + name, description, float(value))
+        states = GaugeMetricFamily(
+            _PREFIX + "sync_state", "1 for how the node follows the coordinator.", labels=["state"]
+        )
+        for state in get_args(SyncState):
+            states.add_metric([state], state == self._sync_state)
+        yield states
         errors = CounterMetricFamily(_PREFIX + "errors", "Error replies by HTTP status.", labels=["status"])
         for index, status in enumerate(counters.ERROR_STATUSES):
             errors.add_metric([str(status)], int(totals[counters.FIRST_ERROR_COUNT + index]))

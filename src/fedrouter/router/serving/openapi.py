@@ -7,14 +7,17 @@ import msgspec
 
 from fedrouter.formats.messages import ErrorReply
 from fedrouter.policy.decision import BatchDecision, Decision
-from fedrouter.router.messages import Feedback, FeedbackReceipt, TableInfo
-from fedrouter.router.options import RouteOptions
-from fedrouter.router.serving.request_decoding import BatchRequest, RouteRequest
+from fedrouter.router.messages import BlendReceipt, Feedback, FeedbackReceipt, TableInfo
+from fedrouter.router.options import SharedOptions
+from fedrouter.router.serving.batch_decoding import BatchRequest
+from fedrouter.router.serving.request_decoding import RouteRequest
 
 Schema = dict[str, Any]
 
-_MESSAGE_TYPES = (RouteRequest, BatchRequest, Feedback, Decision, BatchDecision, FeedbackReceipt, TableInfo, ErrorReply)
+_REQUEST_TYPES = RouteRequest, BatchRequest, Feedback
+_MESSAGE_TYPES = *_REQUEST_TYPES, Decision, BatchDecision, FeedbackReceipt, BlendReceipt, TableInfo, ErrorReply
 _BASE64 = {"type": "string", "contentEncoding": "base64", "description": "Little-endian float32 values."}
+_RAW_FORM_SCHEMAS = {"dimension": {"type": "integer"}, "has_input_tokens": {"type": "boolean"}}
 _EMBEDDING = {"anyOf": [{"type": "array", "items": {"type": "number"}}, _BASE64]}
 
 
@@ -23,13 +26,16 @@ def create_openapi_document() -> Schema:
     _, schemas = msgspec.json.schema_components(_MESSAGE_TYPES, ref_template="#/components/schemas/{name}")
     schemas["RouteRequest"]["properties"]["embedding"] = _EMBEDDING
     schemas["BatchRequest"]["properties"]["embeddings"] = {"anyOf": [{"type": "array", "items": _EMBEDDING}, _BASE64]}
+    schemas["BatchRequest"]["properties"]["queries"] = {"type": "array", "items": {"type": "string"}}
+    blend = _describe_operation("send_blend", "Replace the firm's blend.", BlendReceipt)
+    blend["requestBody"] = {"required": True, "content": {"application/octet-stream": {}}}
     batch = _describe_operation("route_batch", "Choose a model for each query.", BatchDecision, BatchRequest)
     batch["requestBody"]["content"]["application/octet-stream"] = {}
     batch["description"] = "The raw form is rows of little-endian float32, and takes its options as URL parameters."
-    option_schemas = {name: schemas["BatchRequest"]["properties"][name] for name in RouteOptions.__struct_fields__}
+    option_schemas = {name: schemas["BatchRequest"]["properties"][name] for name in SharedOptions.__struct_fields__}
     batch["parameters"] = [
         {"name": name, "in": "query", "explode": False, "schema": schema}
-        for name, schema in (option_schemas | {"dimension": {"type": "integer"}}).items()
+        for name, schema in (option_schemas | _RAW_FORM_SCHEMAS).items()
     ]
     feedback_summary = "Add the quality and cost of a decision to the firm's evaluation log."
     return {
@@ -40,6 +46,7 @@ def create_openapi_document() -> Schema:
             "/v1/route": {"post": _describe_operation("route", "Choose a model.", Decision, RouteRequest)},
             "/v1/route/batch": {"post": batch},
             "/v1/feedback": {"post": _describe_operation("send_feedback", feedback_summary, FeedbackReceipt, Feedback)},
+            "/v1/blend": {"put": blend},
             "/v1/table": {"get": _describe_operation("get_table_info", "Describe the table in force.", TableInfo)},
             "/healthz": {"get": _describe_operation("get_health", "200 while the worker runs.")},
             "/readyz": {"get": _describe_operation("get_readiness", "200 with a table, and 503 without.")},

@@ -6,18 +6,24 @@ import functools
 import itertools
 import time
 
+import msgspec
+import numpy as np
+
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.http.server.connection import HttpConnection
-from fedrouter.http.server.messages import RequestHead, convert_exception, encode_error_reply
+from fedrouter.http.server.messages import RequestHead, convert_exception, encode_error_reply, encode_json_reply
 from fedrouter.policy.table.routing_table import RoutingTable, create_status_error
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT
 from fedrouter.router.serving.decision_encoding import DecisionEncoder
-from fedrouter.router.serving.load_shedding import QUERY_SHEDDING_RATIO, LoadShedder
-from fedrouter.router.serving.request_decoding import QueryDecoder
+from fedrouter.router.serving.load_shedding import LoadShedder
+from fedrouter.router.serving.request_decoding import QueryDecoder, decode_embedding, decode_route_request
 from fedrouter.router.state.counters import RequestCounters
 
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
-_MAX_QUEUE_LENGTH = 128
+_MAX_QUEUE_LENGTH = MAX_TOKEN_ROW_COUNT
+# A larger request is decided by itself, after the smaller ones that arrived with it.
+_MAX_QUEUED_BODY_SIZE = 48 << 10
 _OVERLOAD_ERROR = RetryLaterError("the node is overloaded", "overloaded")
 
 
@@ -37,31 +43,37 @@ class QueryQueue:
         )
         self._is_end_scheduled = False
         self._shedder = LoadShedder()
+        self._has_slow_embedder = False
+        self._tasks: set[asyncio.Task[bytes]] = set()
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         bodies = self._bodies
         if not bodies:
             self._start_time = time.perf_counter()
             self._schedule_iteration_end()
+            if self._engine.get_table() is not self._table:
+                self._switch_table()
+        if len(body) > _MAX_QUEUED_BODY_SIZE or (self._has_slow_embedder and b'"query"' in body):
+            self._tasks.add(task := asyncio.create_task(self._route_slow_request(body)))
+            task.add_done_callback(self._tasks.discard)
+            connection.reply_from_future(task)
+            return
         self._connections.append(connection)
         bodies.append(body)
         if len(bodies) >= _MAX_QUEUE_LENGTH:
             self.flush_replies()
 
-    def shed_requests(self, request_count: int, load: int | None = None) -> bytes:
-        """Return the replies that refuse `request_count` requests, or nothing if they are to be served.
+    def shed_requests(self, request_count: int) -> bytes:
+        """Return the replies that refuse `request_count` pipelined requests, or nothing if they are to be served.
 
-        The server asks only for batches and pipelined queries. Refusing any other would save a quarter of its cost.
+        Refusing a request that is not pipelined would save only a quarter of its cost.
         """
         self._schedule_iteration_end()
-        if not self._shedder.shed_load(load or request_count):
-            return b""
+        return self.refuse_requests(request_count) if self._shedder.shed_load(request_count) else b""
+
+    def refuse_requests(self, request_count: int) -> bytes:
         self._counters.count_shed_requests(request_count)
         return encode_error_reply(_OVERLOAD_ERROR) * request_count
-
-    def count_served_requests(self, request_count: int, load: int, start_time: float, shedding_ratio: float) -> None:
-        self._shedder.count_served_load(load, start_time, shedding_ratio)
-        self._counters.count_duration(time.perf_counter() - start_time, request_count)
 
     def flush_replies(self) -> None:
         connections, bodies = self._connections, self._bodies
@@ -78,7 +90,8 @@ class QueryQueue:
             if connection is not next_connection:
                 connection.write(content[start:end])
                 start = end
-        self.count_served_requests(len(bodies), len(bodies), self._start_time, QUERY_SHEDDING_RATIO)
+        self._shedder.count_served_load(len(bodies), self._start_time)
+        self._counters.count_duration(time.perf_counter() - self._start_time, len(bodies))
 
     def _schedule_iteration_end(self) -> None:
         if not self._is_end_scheduled:
@@ -94,24 +107,52 @@ class QueryQueue:
         """Return the replies, and the end of each."""
         table = self._engine.get_table()
         if table is not self._table:
-            pack_parameters = functools.partial(self._engine.pack_parameters, table)
-            self._decoder = QueryDecoder(table.embedding_space.dimension, _MAX_QUEUE_LENGTH, pack_parameters)
-            self._encoder = DecisionEncoder(table, self._engine.audit_writer.stream_id, _MAX_QUEUE_LENGTH)
-            self._table = table
+            table = self._switch_table()
         decoder, replies = self._decoder, []
         errors = decoder.decode_bodies(bodies)
         if row_count := len(bodies) - len(errors):
-            decisions, sequence = self._engine.decide_rows(table, decoder.embeddings, decoder.parameters, row_count)
-            content, ends, failure_count = self._encoder.encode_replies(decisions, row_count, sequence)
+            rows = self._engine.decide_rows(table, decoder.embeddings, decoder.parameters, decoder.contexts, row_count)
+            content, ends, failure_count = self._encoder.encode_replies(rows, row_count)
             if not errors and not failure_count:
                 return content, ends
             replies = [
                 self._encode_error(create_status_error(status)) if status else content[start:end]
-                for status, start, end in zip(decisions["status"].tolist(), [0, *ends], ends, strict=False)
+                for status, start, end in zip(rows.decisions["status"].tolist(), [0, *ends], ends, strict=False)
             ]
         for index, error in errors.items():
             replies.insert(index, self._encode_error(error))
         return _join_replies(replies)
+
+    def _switch_table(self) -> RoutingTable:
+        engine = self._engine
+        self._table = table = engine.get_table()
+        pack_options = functools.partial(engine.pack_options, table)
+        self._decoder = QueryDecoder(
+            table.embedding_space.dimension, _MAX_QUEUE_LENGTH, pack_options, engine.get_embedder
+        )
+        self._encoder = DecisionEncoder(table, engine.token_encoder)
+        self._has_slow_embedder = engine.embedder is not None and not engine.embedder.is_inline
+        return table
+
+    async def _route_slow_request(self, body: bytes) -> bytes:
+        self.flush_replies()
+        engine, start_time, request = self._engine, time.perf_counter(), decode_route_request(body)
+        table, embedder = engine.get_table(), None
+        if request.query is None:
+            embeddings = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")[
+                None
+            ]
+        # While a thread embeds, a table with another embedder may come into force.
+        while request.query is not None and embedder is not engine.get_embedder():
+            embedder, embeddings = engine.get_embedder(), np.empty((1, table.embedding_space.dimension), np.float32)
+            embed_text = functools.partial(embedder.embed_into, [request.query], embeddings)
+            (token_count,) = embed_text() if embedder.is_inline else await asyncio.to_thread(embed_text)
+            if request.input_tokens is None:
+                request = msgspec.structs.replace(request, input_tokens=token_count)
+            table = engine.get_table()
+        reply = encode_json_reply(engine.route_query(table, embeddings[0], request))
+        self._counters.count_duration(time.perf_counter() - start_time, 1)
+        return reply
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
         self._counters.count_error(error.http_status, request_count)

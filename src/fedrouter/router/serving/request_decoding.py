@@ -1,44 +1,48 @@
-"""Decodes the bodies of routing requests. No error message quotes a body."""
+"""Decodes the bodies of single-query requests. No error message quotes a body."""
 
 import functools
+import re
 from array import array
 from collections.abc import Callable
 from typing import Any, TypeVar
-from urllib.parse import parse_qsl
 
 import msgspec
 import numpy as np
 import pybase64
 import simdjson
-from numpy.typing import NDArray
 
-from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError
+from fedrouter.embedders import Embedder
+from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError, RetryLaterError
+from fedrouter.policy.decision import parse_input_tokens
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.router.context import MAX_CONTEXT_SIZE, set_input_tokens
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving.body_parsing import (
     KEY,
     MAX_ENVELOPE_SIZE,
-    NOT_PARSED,
     PADDING,
     SLOT_COUNT,
+    TOKENS_KEY,
     load_body_parsing,
 )
 
-MAX_BATCH_ROW_COUNT = 65536
+MAX_ROUTE_BODY_SIZE = 2 << 20
 
-# An entry has over 50 bytes, so at most two thirds of the slots are ever used.
-_MAX_ENTRIES_SIZE = 32 * SLOT_COUNT
+_MAX_EMBEDDING_SIZE = 256 << 10
+# An entry has over 80 bytes, so at most two thirds of the slots are ever used.
+_MAX_ENTRIES_SIZE = 53 * SLOT_COUNT
 _PARSER_ERRORS = (ValueError, TypeError, RuntimeError)
+# An escaped quote, or an escape that could spell a key.
+_search_ambiguous_escape = re.compile(rb'\\(?:"|u00[5-7])').search
 
 RequestT = TypeVar("RequestT")
 
 
-class RouteRequest(RouteOptions, frozen=True):
-    embedding: msgspec.Raw
+class RouteRequest(RouteOptions, frozen=True, kw_only=True, gc=False):
+    """Has either `embedding` or `query`."""
 
-
-class BatchRequest(RouteOptions, frozen=True):
-    embeddings: msgspec.Raw
+    embedding: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
+    query: str | None = None
 
 
 _number_parser: Any = simdjson.Parser()
@@ -55,62 +59,119 @@ def decode_json(content: bytes | memoryview | msgspec.Raw, request_type: type[Re
         raise InvalidInputError(f"invalid request body: {reason}") from None
 
 
+def decode_route_request(body: bytes) -> RouteRequest:
+    request = decode_json(body, RouteRequest)
+    if (request.query is None) != bool(request.embedding) or request.query == "":
+        raise InvalidInputError("invalid request body: expected either embedding or a non-empty query")
+    return request
+
+
 class QueryDecoder:
-    """Decodes up to `max_row_count` single-query bodies at a time into `embeddings` and `parameters`, for one table.
+    """Decodes up to `max_row_count` bodies at a time into `embeddings`, `parameters` and `contexts`, for one table.
 
     A body that the kernel in `body_parsing` declines goes through the general decoder, which also names every error.
     """
 
-    def __init__(self, dimension: int, max_row_count: int, pack_parameters: Callable[[RouteOptions], bytes]) -> None:
-        self._pack_parameters = pack_parameters
-        self.embeddings = np.empty((max_row_count, dimension), np.float32)
-        self._parameter_bytes = np.empty((max_row_count, PARAMETER_DTYPE.itemsize), np.uint8)
-        self.parameters = np.frombuffer(self._parameter_bytes.data, PARAMETER_DTYPE)
-        self._slots = np.zeros(SLOT_COUNT, np.int32)
+    def __init__(
+        self, dimension: int, max_row_count: int, pack_options: Callable[[RouteOptions], tuple[bytes, bytes]],
+        get_embedder: Callable[[], Embedder],
+    ) -> None:  # fmt: skip
+        self._pack_options, self._get_embedder = pack_options, get_embedder
+        self.embeddings, self._text_embeddings = np.empty((2, max_row_count, dimension), np.float32)
+        parameter_bytes = np.empty((max_row_count, PARAMETER_DTYPE.itemsize), np.uint8)
+        self.parameters = np.frombuffer(parameter_bytes.data, PARAMETER_DTYPE)
+        self.contexts = np.empty((max_row_count, MAX_CONTEXT_SIZE), np.uint8)
+        # A memoryview is several times faster than NumPy for one row.
+        self._row_views = [
+            (first.data, second.data) for first, second in zip(parameter_bytes, self.contexts, strict=True)
+        ]
+        self._token_counts = self.parameters["input_tokens"].data
+        self._envelope, self._slots = np.empty(MAX_ENVELOPE_SIZE, np.uint8), np.zeros(SLOT_COUNT, np.int32)
         self._entries, self._entries_size = np.empty(_MAX_ENTRIES_SIZE + 2 * MAX_ENVELOPE_SIZE, np.uint8), 1
-        digits, sizes = np.empty((4 * dimension + 2) // 3 * 4, np.uint8), np.empty(max_row_count, np.int64)
-        self._sizes = sizes.data.cast("B").cast("q")
+        digits = np.empty((4 * dimension + 2) // 3 * 4, np.uint8)
+        declined_rows, sizes = np.empty((2, max_row_count), np.int64)
+        self._declined_rows, self._sizes = declined_rows.data, sizes.data.cast("B").cast("q")
         self._parse_bodies = functools.partial(
-            load_body_parsing(), self.embeddings, self._parameter_bytes, digits, self._slots, self._entries, sizes
-        )
+            load_body_parsing(), self.embeddings, parameter_bytes, self.contexts, digits, self._envelope, self._slots,
+            self._entries, declined_rows, sizes,
+        )  # fmt: skip
 
     def decode_bodies(self, bodies: list[bytes]) -> dict[int, FedRouterError]:
-        """Fill one row per valid body, in order, and return the errors of the other bodies by index."""
-        text, body_count, index = b"".join([*bodies, PADDING]), len(bodies), 0
+        """Fill one row per valid body, in order, and return the errors of the other bodies by ascending index."""
+        text, body_count, row, declined_count = b"".join([*bodies, PADDING]), len(bodies), 0, 0
         self._sizes[:body_count] = array("q", map(len, bodies))
-        errors: dict[int, FedRouterError] = {}
         while True:
-            index, slot, cut_start, cut_end = self._parse_bodies(text, body_count, index, index - len(errors))
-            if index == body_count:
-                return errors
+            row, declined_count, slot, envelope_size = self._parse_bodies(text, body_count, row, declined_count)
+            if row == body_count:
+                break
+            if not self._add_entry(slot, self._envelope[:envelope_size].tobytes()):
+                self._declined_rows[declined_count] = row
+                row, declined_count = row + 1, declined_count + 1
+        errors = self._decode_rows(bodies, self._declined_rows[:declined_count].tolist()) if declined_count else {}
+        if errors:
+            valid_rows = [row for row in range(body_count) if row not in errors]
+            for values in (self.embeddings, self.parameters, self.contexts):
+                values[: len(valid_rows)] = values[valid_rows]
+        return errors
+
+    def _decode_rows(self, bodies: list[bytes], rows: list[int]) -> dict[int, FedRouterError]:
+        errors: dict[int, FedRouterError] = {}
+        text_rows, texts, token_counts, embedder = [], [], self._token_counts, None
+        for row in rows:
             try:
-                self._decode_body(bodies[index], index - len(errors), slot, cut_start, cut_end)
+                request, (parameter_view, context_view) = decode_route_request(bodies[row]), self._row_views[row]
+                parameter_view[:], context = self._pack_options(request)
+                context_view[: len(context)] = context
+                if request.input_tokens is not None:
+                    token_counts[row] = parse_input_tokens(request.input_tokens)
+                if request.query is None:
+                    content = decode_embedding(request.embedding, self.embeddings.shape[1])
+                    self.embeddings[row] = np.frombuffer(content, "<f4")
+                else:
+                    embedder = embedder or self._get_inline_embedder()
+                    text_rows.append(row)
+                    texts.append(request.query)
             except FedRouterError as error:
-                errors[index] = error
-            index += 1
+                errors[row] = error
+        if embedder is not None:
+            is_mixed = len(texts) < len(bodies)
+            estimates = embedder.embed_into(texts, self._text_embeddings if is_mixed else self.embeddings)
+            if is_mixed:
+                self.embeddings[text_rows] = self._text_embeddings[: len(texts)]
+            for row, token_count in zip(text_rows, estimates, strict=True):
+                token_counts[row] = token_counts[row] or token_count
+        return errors
 
-    def _decode_body(self, body: bytes, row: int, slot: int, cut_start: int, cut_end: int) -> None:
-        envelope = body[:cut_start] + body[cut_end:]
-        # Without escapes and with the key only once, the value that was cut out is certainly the request's own.
-        if slot != NOT_PARSED and envelope.count(KEY) == 1 and b"\\" not in envelope:
-            packed_parameters = self._pack_parameters(decode_json(envelope, RouteRequest))
-            self._add_entry(slot, packed_parameters + len(envelope).to_bytes(2, "little") + envelope)
-        else:
-            request = decode_json(body, RouteRequest)
-            self.embeddings[row] = np.frombuffer(decode_embedding(request.embedding, self.embeddings.shape[1]), "<f4")
-            packed_parameters = self._pack_parameters(request)
-        self._parameter_bytes[row].data[:] = packed_parameters
+    def _get_inline_embedder(self) -> Embedder:
+        if not (embedder := self._get_embedder()).is_inline:
+            raise RetryLaterError("the embedder changed while the request was waiting", "embedder_changed")
+        return embedder
 
-    def _add_entry(self, slot: int, entry: bytes) -> None:
+    def _add_entry(self, slot: int, envelope: bytes) -> bool:
+        """Return whether the kernel should try this body again."""
+        # With each key at most once and in its plain spelling, the values that were cut out are the request's own.
+        if envelope.count(KEY) > 1 or envelope.count(TOKENS_KEY) > 1 or _search_ambiguous_escape(envelope):
+            return False
+        if self._entries_size > _MAX_ENTRIES_SIZE:
+            self._slots[:], self._entries_size = 0, 1
+            return True
+        try:
+            request = decode_route_request(envelope)
+            parameters, context = self._pack_options(request)
+            parameters = set_input_tokens(parameters, request.input_tokens)
+        except FedRouterError:
+            return False
+        entry = len(envelope).to_bytes(2, "little") + envelope + parameters + context
         self._entries.data[self._entries_size : self._entries_size + len(entry)] = entry
         self._slots[slot] = self._entries_size
         self._entries_size += len(entry)
-        if self._entries_size > _MAX_ENTRIES_SIZE:
-            self._slots[:], self._entries_size = 0, 1
+        return True
 
 
-def decode_embedding(value: msgspec.Raw, dimension: int, subject: str = "embedding") -> bytes:
+def decode_embedding(value: bytes | msgspec.Raw, dimension: int, subject: str = "embedding") -> bytes:
     """Convert a JSON array of numbers, or a JSON string of base64, to `dimension` float32 values."""
+    if len(value) > _MAX_EMBEDDING_SIZE:
+        raise InputTooLargeError(f"{subject} has size={len(value)} bytes, expected <= {_MAX_EMBEDDING_SIZE}")
     text, content = bytes(value), None
     try:
         if text.startswith(b'"'):
@@ -133,54 +194,3 @@ def decode_embedding(value: msgspec.Raw, dimension: int, subject: str = "embeddi
 def _parse_numbers(text: bytes) -> bytes:
     """A value beyond the range of float32 becomes infinite, which the kernel refuses."""
     return np.frombuffer(_number_parser.parse(text).as_buffer(of_type="d")).astype("<f4").tobytes()
-
-
-def decode_json_batch(body: bytes | memoryview, dimension: int) -> tuple[NDArray[np.float32], RouteOptions]:
-    """`embeddings` is an array of embeddings, or one base64 string of all rows."""
-    request = decode_json(body, BatchRequest)
-    if bytes(memoryview(request.embeddings)[:1]) == b'"':
-        try:
-            content = pybase64.b64decode(decode_json(request.embeddings, str), validate=True)
-        except ValueError:
-            raise InvalidInputError("embeddings is not base64 of float32 values", "invalid_embedding") from None
-        return decode_raw_batch(content, dimension), request
-    rows = decode_json(request.embeddings, list[msgspec.Raw])
-    _check_row_count(len(rows))
-    content = b"".join([decode_embedding(row, dimension, f"embeddings[{index}]") for index, row in enumerate(rows)])
-    return decode_raw_batch(content, dimension), request
-
-
-def decode_raw_batch(content: bytes | memoryview, dimension: int) -> NDArray[np.float32]:
-    if len(content) % (4 * dimension):
-        raise InvalidInputError(
-            f"embeddings has size={len(content)} bytes, expected a multiple of 4 * dimension={dimension}",
-            "invalid_embedding",
-        )
-    _check_row_count(len(content) // (4 * dimension))
-    return np.frombuffer(content, "<f4").reshape(-1, dimension)
-
-
-@functools.lru_cache(256)
-def decode_query_options(query: bytes, dimension: int) -> RouteOptions:
-    """Decode the URL parameters of the raw batch form. `allowed_models` is a comma-separated list."""
-    pairs = parse_qsl(query.decode("latin-1"), keep_blank_values=True)
-    fields: dict[str, Any] = dict(pairs)
-    if len(fields) != len(pairs):
-        raise InvalidInputError("a URL parameter is repeated; separate allowed_models with commas")
-    if fields.pop("dimension", str(dimension)) != str(dimension):
-        raise InvalidInputError(f"the dimension parameter differs from the table's {dimension}", "invalid_embedding")
-    if not fields.keys() <= set(RouteOptions.__struct_fields__):
-        raise InvalidInputError(
-            f"unknown URL parameter, expected dimension, {', '.join(RouteOptions.__struct_fields__)}"
-        )
-    if "allowed_models" in fields:
-        fields["allowed_models"] = fields["allowed_models"].split(",")
-    try:
-        return msgspec.convert(fields, RouteOptions, strict=False)
-    except msgspec.ValidationError as error:
-        raise InvalidInputError(f"invalid URL parameter: {error}") from None
-
-
-def _check_row_count(row_count: int) -> None:
-    if row_count > MAX_BATCH_ROW_COUNT:
-        raise InputTooLargeError(f"embeddings has row_count={row_count}, expected <= {MAX_BATCH_ROW_COUNT}")

@@ -1,6 +1,7 @@
 """A routing node as a server: a supervisor, one process that follows the coordinator, and the HTTP workers."""
 
 import asyncio
+import dataclasses
 import functools
 import ssl
 from pathlib import Path
@@ -15,14 +16,18 @@ from fedrouter.http.server.listeners import bind_listeners, load_token
 from fedrouter.http.server.supervisor import Heartbeat, Worker, supervise_workers
 from fedrouter.http.server.worker import serve_http
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.feedback.keys import derive_key
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.serving.metrics import render_metrics
+from fedrouter.router.serving.openapi import create_openapi_document
+from fedrouter.router.serving.probes import ProbeEndpoints
 from fedrouter.router.serving.warm_up import warm_up_kernels
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.counters import START_COUNT, RequestCounters, create_counters
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.shared_state import SharedState
+from fedrouter.router.state.sync_state import get_sync_state
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_sync import TableFollower
 
@@ -43,16 +48,18 @@ class RouterServer:
         token_path: Path | None,
         tls_context: ssl.SSLContext | None,
     ) -> None:
-        self._settings, self._tls_context = settings, tls_context
+        self._tls_context = tls_context
         directory = create_private_directory(settings.data_directory)
         self._lock_file = open_private_file(directory / "server.lock")
         if not try_lock_file(self._lock_file):
             raise ConflictError(f"another routing node is serving from data_directory={str(directory)!r}")
         self.token_path = token_path or directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
+        self._settings = settings = dataclasses.replace(settings, feedback_secret=self._token)
+        derive_key(self._token)  # Cached before the fork, so that a replacement worker does not wait for it.
         self._state = SharedState(settings)
         self._loader = TableLoader(settings)
-        self._follower = TableFollower(settings, self._state, self._loader.prepare_table)
+        self._follower = TableFollower(settings, self._state, self._loader.prepare_table, self._loader.refresh_blend)
         self._counters = create_counters(worker_count)
         warm_up_kernels(is_http_server=True)
         # The supervisor keeps the socket open, so connections wait while a killed worker is replaced.
@@ -83,9 +90,13 @@ class RouterServer:
 
         async def serve() -> None:
             heartbeat.start_in_event_loop()
+            probes = ProbeEndpoints(
+                engine.get_table, lambda: {"sync_state": get_sync_state(self._state)},
+                functools.partial(render_metrics, self._counters, self._state), create_openapi_document(),
+            )  # fmt: skip
             api = RouterApi(
-                engine, FeedbackLog(self._settings), self._token, RequestCounters(self._counters[index]),
-                functools.partial(render_metrics, self._counters, self._state),
+                engine, FeedbackLog(self._settings, self._loader), self._settings.get_blend_path(), self._token,
+                RequestCounters(self._counters[index]), probes,
             )  # fmt: skip
             await serve_http(ServerState(api, HttpLimits()), listener, self._tls_context)
 

@@ -14,6 +14,7 @@ from fedrouter.policy.table.quantization import load_quantization
 from fedrouter.policy.table.region_products import has_fast_product, load_region_selection
 from fedrouter.policy.table.region_search import load_region_search
 from fedrouter.router.audit.records import load_record_check, load_record_packing
+from fedrouter.router.feedback.decision_ids import load_token_packing
 from fedrouter.router.serving.body_parsing import load_body_parsing
 from fedrouter.router.serving.decision_encoding import load_reply_writing
 from fedrouter.router.state.counters import load_decision_counting
@@ -52,6 +53,7 @@ def warm_up_kernels(is_http_server: bool = False) -> None:
         load_model_choice,
         load_record_packing,
         load_record_check,
+        load_token_packing,
         load_decision_counting,
     ):
         load_kernel()

@@ -17,7 +17,7 @@ DURATION_BUCKET_COUNT = 18
 _MODEL_SLOT_COUNT = 512
 
 DECISION_COUNT, UNFAMILIAR_COUNT, EXPLORATION_COUNT, AUDIT_FAILURE_COUNT = range(4)
-SHED_COUNT, START_COUNT, DURATION_SUM_US, FIRST_ERROR_COUNT = range(4, 8)
+SHED_COUNT, START_COUNT, FEEDBACK_COUNT, DURATION_SUM_US, FIRST_ERROR_COUNT = range(4, 9)
 FIRST_DURATION_BUCKET = FIRST_ERROR_COUNT + len(ERROR_STATUSES)
 # A slot is a hash of a model's name, then its decision count, so counts survive changes of the model pool.
 _FIRST_MODEL_SLOT = FIRST_DURATION_BUCKET + DURATION_BUCKET_COUNT
@@ -42,6 +42,9 @@ class RequestCounters:
     def count_shed_requests(self, request_count: int) -> None:
         self._values[SHED_COUNT] += request_count
         self.count_error(503, request_count)
+
+    def count_feedback(self) -> None:
+        self._values[FEEDBACK_COUNT] += 1
 
     def count_duration(self, duration_seconds: float, request_count: int) -> None:
         duration_us = int(duration_seconds * 1e6)

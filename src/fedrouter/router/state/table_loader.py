@@ -1,21 +1,31 @@
-"""Turns a stored, signed table into the table that the node serves."""
+"""Turns a stored, signed table and the firm's blend into the table that the node serves."""
 
 import contextlib
+import functools
+import logging
 import os
+import time
+from io import FileIO
 from pathlib import Path
 
 import numpy as np
 
-from fedrouter.errors import InvalidInputError, InvalidTableError, NotFoundError
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
-from fedrouter.formats.table import decode_table
+from fedrouter.formats.table import convert_to_version_2, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
-from fedrouter.policy.table.blend import apply_blend, load_blend
+from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.settings import NodeSettings
+from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, list_segments, read_header
+from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
+from fedrouter.router.state.embedder_store import EmbedderStore
+from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.table_store import TableStore
+
+_logger = logging.getLogger(__name__)
 
 
 class ErasedBlendError(NotFoundError):
@@ -23,63 +33,132 @@ class ErasedBlendError(NotFoundError):
 
 
 class TableLoader:
-    """Verifying, blending and packing would block a worker, so the follower does them once and stores the result."""
+    """Verifying, blending and packing would block a worker, so the follower does them once and stores the result.
+
+    The name of such a *prepared* file identifies the table and the state of the blend file.
+    """
 
     def __init__(self, settings: NodeSettings) -> None:
+        if settings.blend_path is not None:
+            load_blend(settings.blend_path)
+        self._settings, self._blend_path = settings, settings.get_blend_path()
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
-        self._blend = None if settings.blend_path is None else load_blend(settings.blend_path)
         self._prepared_directory = settings.data_directory / "prepared"
-        self._prepared_prefix = f"{self._prepared_directory}/{self._blend.digest if self._blend else 'shared'}-"
-        self._data_directory = settings.data_directory
-        if self._blend and not _get_blend_path(self._data_directory, self._blend.digest).exists():
-            self._store_blend()
+        self.embedders = EmbedderStore(settings)
+        self._loaded_path = self._prepared_path = ""
+        self._loaded_table: RoutingTable | None = None
+        self._load_served_table = functools.lru_cache(8)(
+            functools.partial(load_served_table, settings.data_directory, settings.credentials)
+        )
 
     def prepare_table(self, table: RoutingTable) -> None:
-        """Make `load_table` fast for a verified table. Raises InvalidInputError if the blend does not fit it."""
+        """Make `load_table` fast for a verified table, and fetch its embedder."""
+        self.embedders.fetch_files(table.header.embedder)
+        self._prepared_path = path = self._get_prepared_path(table.version)
+        blend = self._read_blend()
+        # Blending takes about half a second, which a restart must not wait for.
+        if blend and _read_prepared_table(path, table.version):
+            return
+        content = _blend_table(table, blend).to_prepared_bytes()
         # A full disk must not stop routing. The next table repeats the attempt.
         with contextlib.suppress(OSError):
-            self._store_blend()
-        # Blending takes about half a second, which a restart must not wait for.
-        if self._blend and self._read_prepared_table(table.version):
-            return
-        content = self._blend_table(table).to_prepared_bytes()
-        with contextlib.suppress(OSError):
             create_private_directory(self._prepared_directory)
-            # A worker may be about to read the previous version.
+            # A worker may be about to read the previous file.
             for old_path in sorted(self._prepared_directory.iterdir(), key=os.path.getmtime)[:-1]:
                 old_path.unlink()
-            write_file_atomically(f"{self._prepared_prefix}{table.version}", content)
+            write_file_atomically(path, content)
+            self._delete_old_blends()
+
+    def refresh_blend(self, version: int) -> None:
+        """Prepare the active table again if the blend file has changed."""
+        if self._prepared_path not in ("", self._get_prepared_path(version)):
+            self.prepare_table(self._store.load_table(version)[0])
+
+    def has_new_blend(self, version: int) -> bool:
+        """Return whether the follower has prepared another file for `version` than `load_table` used last."""
+        path = self._get_prepared_path(version)
+        return path != self._loaded_path and os.path.exists(path)
 
     def load_table(self, version: int) -> RoutingTable:
-        return self._read_prepared_table(version) or self._blend_table(self._store.load_table(version)[0])
+        path = self._get_prepared_path(version)
+        table = _read_prepared_table(path, version)
+        table = table or _blend_table(self._store.load_table(version)[0], self._read_blend())
+        self._loaded_path, self._loaded_table = path, table
+        return table
 
-    def _store_blend(self) -> None:
-        """Create or repair the copy that a replay needs after the firm has replaced its file. Keep an erased one."""
-        if self._blend:
-            path = _get_blend_path(self._data_directory, self._blend.digest)
-            if not path.exists() or path.read_bytes() not in (b"", self._blend.to_bytes()):
-                create_private_directory(path.parent)
-                self._blend.save(path)
+    def find_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
+        """Return the table of an earlier decision, or None if the data directory lacks it or its blend."""
+        table, blend_digest = self._loaded_table, ""
+        if table is not None and (table.version, get_blend_prefix(table.blend_digest)) == (version, blend_prefix):
+            return table
+        if any(blend_prefix):
+            paths = (self._settings.data_directory / "blends").glob(f"{blend_prefix.hex()}*.blend")
+            if not (blend_digest := next((path.stem for path in paths), "")):
+                return None
+        with contextlib.suppress(FedRouterError):
+            return self._load_served_table(version, blend_digest) if self._store.get_path(version).exists() else None
+        return None
 
-    def _blend_table(self, table: RoutingTable) -> RoutingTable:
-        return RoutingTable(apply_blend(table.data, self._blend)) if self._blend else table
+    def _get_prepared_path(self, version: int) -> str:
+        return f"{self._prepared_directory}/{get_file_signature(self._blend_path) or 'shared'}-{version}"
 
-    def _read_prepared_table(self, version: int) -> RoutingTable | None:
-        """Return None if the file is missing or damaged. It can always be computed again.
-
-        A mapping would save the copy, but later damage to the file would then change decisions.
-        """
-        try:
-            with open(f"{self._prepared_prefix}{version}", "rb", buffering=0) as file:
-                (buffer,) = allocate_arrays((np.uint8, (os.fstat(file.fileno()).st_size,)))
-                file.readinto(buffer.data)
-            table = RoutingTable.from_prepared(buffer.data)
-        except (OSError, InvalidTableError):
+    def _read_blend(self) -> Blend | None:
+        """Also create or repair the copy that a replay needs after the file is replaced. Keep an erased copy."""
+        if not self._blend_path.exists():
             return None
-        return table if table.version == version else None
+        try:
+            blend = load_blend(self._blend_path)
+        except InvalidInputError as error:
+            _logger.error("blend is unreadable, so the shared table is served", extra={"error": str(error)})
+            return None
+        path = _get_blend_path(self._settings.data_directory, blend.digest)
+        with contextlib.suppress(OSError):
+            if not path.exists() or path.read_bytes() not in (b"", blend.to_bytes()):
+                create_private_directory(path.parent)
+                blend.save(path)
+            path.touch()
+        return blend
+
+    def _delete_old_blends(self) -> None:
+        """Keep the blends that were in force within the feedback window, and those that the audit log needs."""
+        directory, min_time = self._settings.data_directory, time.time() - FEEDBACK_WINDOW_SECONDS
+        paths = [path for path in (directory / "blends").glob("*.blend") if path.stat().st_mtime < min_time]
+        if digests := {path.stem for path in sorted(paths, key=os.path.getmtime)[:-1]}:
+            for segment in list_segments(directory):
+                with contextlib.suppress(FedRouterError), FileIO(segment.get_path(directory)) as file:
+                    digests.discard(read_header(file).blend_digest)
+        for digest in digests:
+            _get_blend_path(directory, digest).unlink()
 
 
-def load_served_table(data_directory: Path, credentials: Credentials, version: int, blend_digest: str) -> RoutingTable:
+def _blend_table(table: RoutingTable, blend: Blend | None) -> RoutingTable:
+    """After a change of embedder, the old blend must not keep the node from taking the new table."""
+    try:
+        return table.apply_blend(blend) if blend else table
+    except InvalidInputError as error:
+        _logger.error("blend does not fit the table, so the shared table is served", extra={"error": str(error)})
+        return table
+
+
+def _read_prepared_table(path: str, version: int) -> RoutingTable | None:
+    """Return None if the file is missing or damaged. It can always be computed again.
+
+    A mapping would save the copy, but later damage to the file would then change decisions.
+    """
+    try:
+        with open(path, "rb", buffering=0) as file:
+            (buffer,) = allocate_arrays((np.uint8, (os.fstat(file.fileno()).st_size,)))
+            file.readinto(buffer.data)
+        table = RoutingTable.from_prepared(buffer.data)
+    except (OSError, InvalidTableError):
+        return None
+    return table if table.version == version else None
+
+
+def load_served_table(
+    data_directory: Path, credentials: Credentials, version: int, blend_digest: str,
+    audit_format_version: int = AUDIT_FORMAT_VERSION,
+) -> RoutingTable:  # fmt: skip
     """Return a table as the node once served it. One that the data directory lacks comes from the coordinator."""
     store = TableStore(data_directory, credentials.public_key)
     if store.get_path(version).exists():
@@ -90,6 +169,9 @@ def load_served_table(data_directory: Path, credentials: Credentials, version: i
         data = decode_table(content, credentials.public_key)[0]
         if data.header.version != version:
             raise InvalidTableError(f"coordinator sent version={data.header.version}, expected {version}")
+    if audit_format_version == 1:
+        # The release that wrote this format ignores the later parts of a table.
+        data = convert_to_version_2(data)
     if not blend_digest:
         return RoutingTable(data)
     if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:
@@ -97,7 +179,7 @@ def load_served_table(data_directory: Path, credentials: Credentials, version: i
     blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")
-    return RoutingTable(apply_blend(data, blend))
+    return RoutingTable(data).apply_blend(blend)
 
 
 def _get_blend_path(data_directory: Path, digest: str) -> Path:

@@ -1,0 +1,46 @@
+"""A request's *context*: what is recorded with its decision, but does not change it.
+
+Packed, it is a CONTEXT_DTYPE record, the size of the labels as uint32, and the labels: client, a line feed, and
+matter. Kernels take contexts as rows of bytes, either one for all decisions or one for each.
+"""
+
+import functools
+import struct
+
+import numpy as np
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
+from fedrouter.policy.decision import parse_input_tokens
+from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.router.options import DecisionReason
+
+# `input_tokens` is the last field of a request's parameters, and the only one that is not cached with its context.
+INPUT_TOKENS_OFFSET = PARAMETER_DTYPE.itemsize - 4
+# A hash is 0 if the request has no such label. `reasons` holds DecisionReason flags.
+CONTEXT_DTYPE = np.dtype([("client", "<u8"), ("matter", "<u8"), ("reasons", "<u4")])
+REASONS_OFFSET = 16
+LABELS_SIZE_OFFSET = CONTEXT_DTYPE.itemsize
+LABELS_OFFSET = LABELS_SIZE_OFFSET + 4
+# Each label has up to 128 characters of up to 4 bytes.
+MAX_CONTEXT_SIZE = LABELS_OFFSET + 2 * 128 * 4 + 1
+
+
+def set_input_tokens(parameters: bytes, input_tokens: int | None) -> bytes:
+    """Return the PARAMETER_DTYPE record `parameters` with a request's `input_tokens`."""
+    return parameters[:INPUT_TOKENS_OFFSET] + parse_input_tokens(input_tokens).to_bytes(4, "little")
+
+
+def hash_label(kind: IdentifierKind, label: str | None) -> int:
+    return hash_identifier(kind, label) if label else 0
+
+
+@functools.lru_cache(16384)
+def pack_context(client: str | None, matter: str | None, explore: bool, reasons: int) -> bytes:
+    try:
+        labels = f"{client or ''}\n{matter or ''}".encode()
+    except UnicodeEncodeError:
+        raise InvalidInputError("client and matter must be valid Unicode") from None
+    reasons |= 0 if explore else DecisionReason.EXPLORATION_REFUSED
+    hashes = hash_label("client", client), hash_label("matter", matter)
+    return struct.pack("<QQII", *hashes, reasons, len(labels)) + labels

@@ -1,0 +1,104 @@
+"""Routes batches in time slices, so that a single query waits for at most one slice. See journal/routing-latency.md."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Generator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.embedders import Embedder
+from fedrouter.http.server.connection import HttpConnection
+from fedrouter.http.server.messages import RequestHead, encode_json_reply
+from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch
+from fedrouter.router.serving.query_queue import QueryQueue
+from fedrouter.router.state.counters import RequestCounters
+
+MAX_BATCH_BODY_SIZE = 128 << 20
+
+_SLICE_SECONDS = 50e-6
+_DECISION_STEP_ROW_COUNT = 128
+_EMBEDDING_STEP_SIZE = 8 << 10
+# A batch is refused if the unfinished ones, without the largest, exceed this size.
+_MAX_WAITING_SIZE = 32 << 20
+
+# Yields between steps. A yielded awaitable must be complete before the next step.
+Steps = Generator[Awaitable[None] | None, None, bytes]
+
+
+class BatchRouter:
+    def __init__(self, engine: DecisionEngine, queue: QueryQueue, counters: RequestCounters) -> None:
+        self._engine, self._queue, self._counters = engine, queue, counters
+        self._slice_lock = asyncio.Lock()
+        self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
+
+    def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
+        sizes = self._sizes_by_task.values()
+        if sum(sizes) - max(sizes, default=0) > _MAX_WAITING_SIZE:
+            connection.send_reply(self._queue.refuse_requests(1))
+            return
+        task = asyncio.create_task(self._run_steps(self._route_batch(head, memoryview(body))))
+        self._sizes_by_task[task] = len(body)
+        task.add_done_callback(self._sizes_by_task.pop)
+        connection.reply_from_future(task)
+
+    async def _run_steps(self, steps: Steps) -> bytes:
+        """All batches together get one slice per event-loop iteration, in turns."""
+        start_time = time.perf_counter()
+        try:
+            while True:
+                async with self._slice_lock:
+                    await asyncio.sleep(0)
+                    self._queue.flush_replies()
+                    end_time = time.perf_counter() + _SLICE_SECONDS
+                    while (awaitable := next(steps)) is None and time.perf_counter() < end_time:
+                        pass
+                if awaitable is not None:
+                    await awaitable
+        except StopIteration as stop:
+            self._counters.count_duration(time.perf_counter() - start_time, 1)
+            return bytes(stop.value)
+
+    def _route_batch(self, head: RequestHead, body: memoryview) -> Steps:
+        engine = self._engine
+        dimension = engine.get_table().embedding_space.dimension
+        if head.headers.get(b"content-type", b"").lower().startswith(b"application/octet-stream"):
+            rows, options, input_tokens = decode_raw_batch(body, head.query, dimension)
+        else:
+            rows, options, input_tokens = yield from decode_json_batch(body, dimension)
+        embedder, embeddings = None, rows
+        # Between two steps, a new table may come into force, and with it another embedder.
+        while True:
+            table = engine.get_table()
+            if isinstance(rows, list) and embedder is not engine.get_embedder():
+                embedder = engine.get_embedder()
+                embeddings, token_counts = yield from _embed_texts(embedder, rows)
+                input_tokens = token_counts if input_tokens is None else input_tokens
+                continue
+            embeddings = table.convert_embeddings(embeddings, axis_count=2)
+            for batch in engine.route_batch(table, embeddings, options, input_tokens, _DECISION_STEP_ROW_COUNT):
+                yield None
+                if batch is not None:
+                    return encode_json_reply(batch)
+
+
+def _embed_texts(
+    embedder: Embedder, texts: list[str]
+) -> Generator[Awaitable[None] | None, None, tuple[NDArray[np.float32], list[int]]]:
+    """Return the embeddings and the estimated token counts."""
+    embeddings = np.empty((len(texts), embedder.embedding_space.dimension), np.float32)
+    token_counts: list[int] = []
+
+    def embed_step(end: int) -> None:
+        token_counts.extend(embedder.embed_into(texts[len(token_counts) : end], embeddings[len(token_counts) :]))
+
+    step_size = 0
+    for end, text in enumerate(texts, 1):
+        step_size += len(text) + embeddings.shape[1]
+        if step_size >= _EMBEDDING_STEP_SIZE or end == len(texts):
+            step_size = 0
+            if embedder.is_inline:
+                embed_step(end)
+            yield None if embedder.is_inline else asyncio.to_thread(embed_step, end)
+    return embeddings, token_counts
