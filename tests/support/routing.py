@@ -2,9 +2,6 @@
 
 import dataclasses
 import errno
-from fedrouter.embedders import fetch_embedder_files
-from fedrouter.policy.table.blend import Blend, BlendHeader
-from fedrouter.policy.table.reference import quantize_embeddings
 import http.server
 import json
 import os
@@ -18,9 +15,12 @@ import msgspec
 import numpy as np
 import psutil
 
+from fedrouter.embedders import fetch_embedder_files
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.signatures import derive_public_key, generate_private_key
+from fedrouter.policy.table.blend import Blend, BlendHeader
+from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cluster import wait_until
 from tests.support.samples import add_input_costs, create_table_data

@@ -10,7 +10,7 @@ import trustme
 import uvloop
 from yarl import URL
 
-from fedrouter.http.client import ConnectError, HttpClient, TransferError, connection
+from fedrouter.http.client import ConnectError, HttpClient, TransferError
 from tests.support.connect_proxy import run_connect_proxy
 from tests.support.mock_upstream import run_mock_upstream
 
@@ -128,7 +128,7 @@ def test_idle_connection_expires(run, monkeypatch):
             await fetch_body(client)
         assert len(heads) == 2
 
-    monkeypatch.setattr(connection, "KEEPALIVE_SECONDS", 0.05)
+    monkeypatch.setattr("fedrouter.http.client.client.KEEPALIVE_SECONDS", 0.05)
     run(check())
 
 

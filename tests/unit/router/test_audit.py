@@ -8,7 +8,7 @@ import pytest
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.table import kernels, reference
-from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend
+from fedrouter.policy.table.blend import apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit import durability, writer
 from fedrouter.router.audit.explanation import explain_decision
@@ -16,8 +16,8 @@ from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
-from fedrouter.router.state.table_loader import load_served_table
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
+from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
 from tests.support.routing import create_blend, create_embeddings, fail_writing
 

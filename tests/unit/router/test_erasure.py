@@ -12,7 +12,6 @@ import fedrouter
 from fedrouter.client.logs import open_log
 from fedrouter.errors import NoEligibleModelError, NotFoundError
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
-from tests.support.routing import read_feedback_rows
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
@@ -22,6 +21,7 @@ from fedrouter.router.erasure import ErasureRequest, NodeErasureReport, erase_no
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command, wait_until
+from tests.support.routing import read_feedback_rows
 
 ROWS = create_rows(200)
 ROWS.client[:3] = "Acme"

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import itertools
 import json
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -13,10 +14,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.errors import InputTooLargeError, InvalidInputError
-import tracemalloc
-from fedrouter.router.serving import batch_decoding
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.context import pack_context
+from fedrouter.router.serving import batch_decoding
 from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_query_options
 from fedrouter.router.serving.request_decoding import QueryDecoder
 

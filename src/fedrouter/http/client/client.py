@@ -10,7 +10,8 @@ import aiohappyeyeballs
 import httptools
 from yarl import URL
 
-from fedrouter.http.client.connection import ClientConnection, HttpReply
+from fedrouter.http.client.connection import KEEPALIVE_SECONDS, ClientConnection
+from fedrouter.http.client.reply import HttpReply
 
 # After this time the host's next address is tried too (RFC 8305).
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25
@@ -39,15 +40,18 @@ class HttpClient:
     def post(self, header_lines: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
         """Start the request, so that the caller can work until it reads the reply."""
         loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
+        parts = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body)), body
         while idle_connections := pools.get(loop):
             if not (connection := idle_connections.popitem()[0]).is_closing():
+                connection.send_requests(parts, [reply := HttpReply(connection, timeout_seconds)])
                 break
         else:
             for closed_loop in [other for other in list(pools) if other.is_closed()]:
                 pools.pop(closed_loop, None)
-            connection = ClientConnection(pools.setdefault(loop, {}))
-        head = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body))
-        return connection.send_request(head, body, timeout_seconds, self._connect)
+            connection = _create_connection(pools.setdefault(loop, {}))
+            connection.connect_and_send(self._connect, parts, reply := HttpReply(connection, timeout_seconds))
+        connection.set_timeout(timeout_seconds)
+        return reply
 
     async def close(self) -> None:
         """Close the idle connections of the running event loop."""
@@ -104,6 +108,19 @@ class _TunnelHandshake(asyncio.Protocol):
     def on_headers_complete(self) -> None:
         self.status = self._parser.get_status_code()
         self.end_event.set()
+
+
+def _create_connection(idle_connections: dict[ClientConnection, None]) -> ClientConnection:
+    """Return a connection that keeps itself in `idle_connections` between requests."""
+
+    def keep_connection(connection: ClientConnection) -> None:
+        if connection.has_unsent_data():  # A server may reply before it has read the whole request.
+            connection.close()
+        else:
+            connection.set_timeout(KEEPALIVE_SECONDS)
+            idle_connections[connection] = None
+
+    return ClientConnection(keep_connection, lambda connection: idle_connections.pop(connection, None))
 
 
 def _create_proxy_headers(proxy: URL) -> dict[str, str]:

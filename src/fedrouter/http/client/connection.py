@@ -1,8 +1,9 @@
-"""One client connection and the reply that it is reading. llhttp does the parsing."""
+"""The connection class of both asynchronous clients, `HttpClient` and `AsyncRouterClient`. llhttp does the parsing."""
 
 import asyncio
+import collections
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 import httptools
 
@@ -11,9 +12,6 @@ Connect = Callable[[asyncio.Protocol], Awaitable[asyncio.Transport]]
 CONNECT_TIMEOUT_SECONDS = 5.0
 # Below the 5 s after which uvicorn, and so vLLM, closes an idle connection.
 KEEPALIVE_SECONDS = 4.0
-MAX_BODY_SIZE = 256 << 20
-# Reading from the socket pauses while this many bytes wait for the reader.
-_MAX_BUFFERED_SIZE = 1 << 20
 
 
 class TransferError(Exception):
@@ -28,96 +26,72 @@ class ConnectError(TransferError):
     """No connection could be opened, so the server has received nothing."""
 
 
-class HttpReply:
-    """A reply in progress. Its methods raise TransferError. Header names are in lower case."""
+class PendingReply:
+    """What a connection has received of one reply. Header names are in lower case."""
 
-    __slots__ = ("_connection", "_error", "_parts", "_size", "_timeout_seconds", "_waiter", "headers", "status")
+    __slots__ = ("buffered_size", "headers", "parts", "status")
 
-    def __init__(self, connection: "ClientConnection", timeout_seconds: float) -> None:
-        self.status = 0
+    def __init__(self) -> None:
+        self.status = self.buffered_size = 0
         self.headers: dict[bytes, bytes] = {}
-        self._connection: ClientConnection | None = connection  # None once the reply has ended.
-        self._timeout_seconds = timeout_seconds
-        self._parts: list[bytes] = []
-        self._size = 0
-        self._error: TransferError | None = None
-        self._waiter: asyncio.Future[None] | None = None
+        self.parts: list[bytes] = []
 
-    async def read_head(self) -> None:
-        while not self.status:
-            await self._wait_for_data()
+    def note_progress(self) -> None:
+        """Called when more of the reply, but not its end, has arrived."""
 
-    async def read_chunk(self) -> bytes:
-        """Return the part of the body that has arrived since the last call, or b"" at its end."""
-        while not self._parts and (self._connection is not None or self._error is not None):
-            await self._wait_for_data()
-        chunk, self._size = b"".join(self._parts), 0
-        self._parts.clear()
-        return chunk
+    def extend_timeout(self) -> None:
+        """Called before the connection's timeout is checked, which this may set again."""
 
-    async def read_body(self) -> bytes:
-        while self._connection is not None or self._error is not None:
-            if self._size > MAX_BODY_SIZE:
-                raise TransferError(f"the reply exceeds {MAX_BODY_SIZE} bytes")
-            await self._wait_for_data()
-        return b"".join(self._parts)
-
-    def discard_rest(self, timeout_seconds: float) -> None:
-        """Stop reading, but let the connection be reused if the body ends within `timeout_seconds`."""
-        if self._connection is not None:
-            self._connection.set_timeout(timeout_seconds)
-            self._connection = None
-
-    def close(self) -> None:
-        """Close the connection unless the whole body has arrived."""
-        if self._connection is not None:
-            self._connection.close()
-
-    def _wait_for_data(self) -> "asyncio.Future[None]":
-        if self._connection is None:
-            raise self._error or TransferError("the reply has ended")
-        self._connection.resume_reading()
-        self._connection.set_timeout(self._timeout_seconds)
-        self._waiter = self._connection.loop.create_future()
-        return self._waiter
-
-    def _is_reader_busy(self) -> bool:
-        """The time that a reader spends on earlier data does not count toward the timeout."""
-        return self._connection is not None and self._waiter is not None and self._waiter.done()
-
-    def _wake_reader(self) -> None:
-        if self._waiter is not None and not self._waiter.done():
-            self._waiter.set_result(None)
-
-    def _finish(self, error: TransferError | None) -> None:
-        self._connection, self._error = None, error
-        self._wake_reader()
+    def finish(self, error: TransferError | None) -> None:
+        """Called once, when the reply is complete or has failed."""
+        raise NotImplementedError
 
 
 class ClientConnection(asyncio.Protocol):
-    """Carries one request at a time. Between requests it keeps itself in `idle_connections`."""
+    """`replies` holds the unanswered requests, in order.
 
-    def __init__(self, idle_connections: dict["ClientConnection", None]) -> None:
+    `on_reply` is called after replies have ended and the connection remains open, and `on_close` when it closes.
+    """
+
+    def __init__(
+        self, on_reply: Callable[["ClientConnection"], None], on_close: Callable[["ClientConnection"], object]
+    ) -> None:
         self.loop = asyncio.get_running_loop()
-        self._idle_connections = idle_connections
+        self.replies: collections.deque[PendingReply] = collections.deque()
+        # Whether the server may close the connection without having failed: it has replied, or the connection was idle.
+        self.is_reused = False
+        self.has_invalid_input = False
+        self._on_reply, self._on_close = on_reply, on_close
         self._transport: asyncio.Transport | None = None
         self._connect_task: asyncio.Task[None] | None = None
         self._parser = httptools.HttpResponseParser(self)
-        self._reply: HttpReply | None = None
-        self._is_paused = False
+        self._complete_replies: list[PendingReply] = []
+        self._is_keep_alive, self._is_paused = True, False
         self._deadline = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
-    def send_request(self, head: bytes, body: bytes, timeout_seconds: float, connect: Connect) -> HttpReply:
-        """A new connection calls `connect` first. `timeout_seconds` limits each wait for data."""
-        self._reply = reply = HttpReply(self, timeout_seconds)
-        if self._transport is None:
-            self._connect_task = self.loop.create_task(self._connect_and_send(head, body, connect))
-        else:
-            self._transport.writelines((head, body))
-        self.set_timeout(timeout_seconds)
-        return reply
+    async def open_transport(self, connect: Connect, timeout_seconds: float) -> None:
+        async with asyncio.timeout(timeout_seconds):
+            self._transport = await connect(self)
+        if self._transport.is_closing() or not self._is_keep_alive:
+            self._transport.abort()
+            raise ConnectionError("the connection closed before the first request")
+
+    def connect_and_send(self, connect: Connect, parts: Iterable[bytes], reply: PendingReply) -> None:
+        """Open the transport in the background, and then send one request."""
+        self.replies.append(reply)
+        self._connect_task = self.loop.create_task(self._connect_and_send(connect, parts))
+
+    def send_requests(self, parts: Iterable[bytes], replies: Iterable[PendingReply]) -> None:
+        """Write `parts`, which hold one request for each of `replies`, to the open transport."""
+        assert self._transport is not None
+        self.replies.extend(replies)
+        if not self._transport.is_closing():  # Otherwise `connection_lost` follows, and fails the replies.
+            self._transport.writelines(parts)
+
+    def has_unsent_data(self) -> bool:
+        return self._transport is not None and self._transport.get_write_buffer_size() > 0
 
     def is_closing(self) -> bool:
         return self._transport is not None and self._transport.is_closing()
@@ -129,13 +103,14 @@ class ClientConnection(asyncio.Protocol):
         if self._deadline < self._timer_time:
             self._start_timer(min(self._deadline, now + KEEPALIVE_SECONDS))
 
-    def resume_reading(self) -> None:
-        if self._is_paused and self._transport is not None:
-            self._is_paused = False
-            self._transport.resume_reading()
+    def set_reading(self, is_paused: bool) -> None:
+        if is_paused != self._is_paused and self._transport is not None:
+            self._is_paused = is_paused
+            (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
 
     def close(self, error: TransferError | None = None) -> None:
-        self._idle_connections.pop(self, None)
+        self._is_keep_alive = False
+        self._on_close(self)
         if self._timer is not None:
             self._timer.cancel()
         if self._transport is not None:
@@ -143,74 +118,60 @@ class ClientConnection(asyncio.Protocol):
         elif self._connect_task is not None:
             self._connect_task.cancel()
             error = ConnectError(f"cannot connect: {error or 'the connection closed'}")
-        reply, self._reply = self._reply, None
-        if reply is not None:
-            reply._finish(error or TransferError("the connection closed before the end of the reply"))
+        while self.replies:
+            self.replies.popleft().finish(error or TransferError("the connection closed before the end of the reply"))
 
     def data_received(self, data: bytes) -> None:
+        error = None
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
-            self.close(TransferError("the reply is not valid HTTP"))
-        if (reply := self._reply) is not None:
-            if reply._size > _MAX_BUFFERED_SIZE and not self._is_paused and self._transport is not None:
-                self._is_paused = True
-                self._transport.pause_reading()
-            reply._wake_reader()
+            error, self.has_invalid_input = TransferError("the reply is not valid HTTP"), True
+        complete_replies, self._complete_replies = self._complete_replies, []
+        for reply in complete_replies:
+            reply.finish(None)
+        if error is not None or not self._is_keep_alive:
+            self.close(error)
+        elif complete_replies:
+            self._on_reply(self)
+        if self.replies:
+            self.replies[0].note_progress()
 
     def connection_lost(self, error: Exception | None) -> None:
-        reply = self._reply
-        if reply is not None and reply.status and error is None and not _has_framing(reply.headers):
-            self._reply = None
-            reply._finish(None)
-        if self._transport is not None:  # Otherwise `_connect_and_send` reports the cause.
+        if self.replies and self.replies[0].status and error is None and not _has_framing(self.replies[0].headers):
+            self.replies.popleft().finish(None)
+        if self._transport is not None:  # Otherwise `open_transport` reports the cause.
             self.close()
 
-    # The parser's callbacks. Input that no request asked for fails their assertion, which closes the connection.
+    # The parser's callbacks. Input that no request asked for raises IndexError, which closes the connection.
 
     def on_message_begin(self) -> None:
-        assert self._reply is not None
+        self.replies[0].headers.clear()  # Those of an interim reply, such as 103.
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        assert self._reply is not None
-        self._reply.headers[name.lower()] = value
+        self.replies[0].headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
-        assert self._reply is not None
         if (status := self._parser.get_status_code()) >= 200:
-            self._reply.status = status
-        else:
-            self._reply.headers.clear()
+            self.replies[0].status = status
 
     def on_body(self, content: bytes) -> None:
-        assert self._reply is not None
-        self._reply._parts.append(content)
-        self._reply._size += len(content)
+        reply = self.replies[0]
+        reply.parts.append(content)
+        reply.buffered_size += len(content)
 
     def on_message_complete(self) -> None:
-        assert self._reply is not None
-        if not self._reply.status:  # An interim reply, such as 103.
-            return
-        reply, self._reply = self._reply, None
-        reply._finish(None)
-        # A server may reply before it has read the whole request.
-        if self._parser.should_keep_alive() and self._transport and not self._transport.get_write_buffer_size():
-            self.set_timeout(KEEPALIVE_SECONDS)
-            self._idle_connections[self] = None
-        else:
-            self.close()
+        if self.replies[0].status:
+            self._complete_replies.append(self.replies.popleft())
+            self._is_keep_alive, self.is_reused = self._parser.should_keep_alive(), True
 
-    async def _connect_and_send(self, head: bytes, body: bytes, connect: Connect) -> None:
+    async def _connect_and_send(self, connect: Connect, parts: Iterable[bytes]) -> None:
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                self._transport = await connect(self)
+            await self.open_transport(connect, CONNECT_TIMEOUT_SECONDS)
         except (OSError, ValueError) as error:
             self.close(TransferError(str(error) or type(error).__name__))
         else:
-            if self._reply is None or self._transport.is_closing():
-                self.close()
-            else:
-                self._transport.writelines((head, body))
+            self.send_requests(parts, ())
 
     def _start_timer(self, time: float) -> None:
         if self._timer is not None:
@@ -218,8 +179,8 @@ class ClientConnection(asyncio.Protocol):
         self._timer, self._timer_time = self.loop.call_at(time, self._check_deadline), time
 
     def _check_deadline(self) -> None:
-        if self._reply is not None and self._reply._is_reader_busy():
-            self._deadline = self.loop.time() + self._reply._timeout_seconds
+        if self.replies:
+            self.replies[0].extend_timeout()
         if self._deadline <= self._timer_time:
             self.close(TransferError("no data within the timeout", is_timeout=True))
         else:

@@ -6,12 +6,12 @@ from typing import Any, Literal
 
 import msgspec
 
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN
-from fedrouter.policy.table import kernels, reference
-from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.formats.identifiers import get_short_decision_id
-from fedrouter.router.options import DecisionReason
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.policy.table import kernels
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import AuditRecord
+from fedrouter.router.options import DecisionReason
 
 Outcome = Literal[
     "chosen", "fallback", "lower_bound_too_low", "not_allowed", "no_evidence", "below_min_quality", "above_max_cost",
@@ -106,7 +106,9 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
     )
 
 
-def _find_exclusion(parameters: Any, index: int, quality: float, cost: float, has_evidence: bool, context_tokens: float) -> Outcome:
+def _find_exclusion(
+    parameters: Any, index: int, quality: float, cost: float, has_evidence: bool, context_tokens: float
+) -> Outcome:
     if not int(parameters["allowed_mask"]) >> index & 1:
         return "not_allowed"
     if parameters["input_tokens"] > context_tokens:

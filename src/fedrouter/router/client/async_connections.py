@@ -1,16 +1,16 @@
 """The connections of an `AsyncRouterClient` to one node. journal/routing-client.md explains the limits."""
 
 import asyncio
-import collections
 import itertools
 import math
 import ssl
 import time
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import NamedTuple, cast
 
+from fedrouter.http.client.connection import ClientConnection, PendingReply, TransferError
 from fedrouter.router.client.nodes import Node
-from fedrouter.router.client.wire import Reply, ReplyParser, RequestClass
+from fedrouter.router.client.wire import Reply, RequestClass
 
 Outcome = Reply | OSError
 
@@ -40,7 +40,7 @@ _BUSY_DEPTH = 8
 GROWTH_INTERVAL_SECONDS = 1.0
 
 
-class Attempt:
+class Attempt(PendingReply):
     """One request to one node. `report` is None once the attempt has ended or was abandoned."""
 
     __slots__ = ("connection", "content", "is_reused", "pool", "report", "send_time")
@@ -48,12 +48,23 @@ class Attempt:
     send_time: float
 
     def __init__(self, pool: "ConnectionPool", content: bytes, report: "Callable[[Attempt, Outcome], None]") -> None:
+        super().__init__()
         self.pool, self.content = pool, content
         self.report: Callable[[Attempt, Outcome], None] | None = report
-        self.connection: _Connection | None = None
+        self.connection: ClientConnection | None = None
         self.is_reused = False
 
-    def finish(self, outcome: Outcome) -> None:
+    def finish(self, error: TransferError | None) -> None:
+        assert self.connection is not None
+        if self.connection.has_invalid_input:  # Then a complete reply may be that of another request.
+            self.report_outcome(ConnectionError("the node sent invalid HTTP, or a reply without a request"))
+        elif error is None:
+            self.report_outcome((self.status, b"".join(self.parts)))
+        else:
+            self.is_reused = self.connection.is_reused
+            self.report_outcome(ConnectionError(str(error)))
+
+    def report_outcome(self, outcome: Outcome) -> None:
         report, self.report = self.report, None
         if report is not None:
             report(self, outcome)
@@ -75,7 +86,7 @@ class ConnectionPool:
         self._loop = asyncio.get_running_loop()
         self._stall_seconds, self._timeout_seconds = stall_seconds, timeout_seconds
         self._tls_context = tls_context if node.is_tls else None
-        self._connections: list[_Connection] = []
+        self._connections: list[ClientConnection] = []
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._growth_time = 0.0
         self.waiting_attempts: dict[Attempt, None] = {}
@@ -94,21 +105,16 @@ class ConnectionPool:
             for attempt in attempts:
                 del waiting_attempts[attempt]
                 attempt.connection, attempt.send_time = connection, now
-            connection.send_attempts(attempts)
+            connection.send_requests([b"".join([attempt.content for attempt in attempts])], attempts)
 
     def abandon_attempt(self, attempt: Attempt) -> None:
         """The connection stays open for a late reply, which is cheaper than connecting again."""
         attempt.report = None
         self.waiting_attempts.pop(attempt, None)
         if attempt.connection is not None:
-            self._loop.call_later(self._timeout_seconds, attempt.connection.close_if_serving, attempt)
+            self._loop.call_later(self._timeout_seconds, _close_if_serving, attempt.connection, attempt)
 
-    def add_connection(self, connection: "_Connection") -> None:
-        self._connections.append(connection)
-        self._growth_time = time.monotonic() + GROWTH_INTERVAL_SECONDS
-        self.send_attempts()
-
-    def remove_connection(self, connection: "_Connection") -> None:
+    def remove_connection(self, connection: ClientConnection) -> None:
         if connection in self._connections:
             self._connections.remove(connection)
             self._loop.call_soon(self.send_attempts)
@@ -120,14 +126,14 @@ class ConnectionPool:
         for connection in self._connections.copy():
             connection.close()
 
-    def _select_connection(self, min_send_time: float) -> "tuple[_Connection | None, int]":
+    def _select_connection(self, min_send_time: float) -> tuple[ClientConnection | None, int]:
         """Return the connection with the lowest depth, and that depth, or None if all are full or stalled."""
         best_connection, best_depth = None, self._limits.max_depth
         for connection in self._connections:
-            attempts = connection.attempts
+            attempts = connection.replies
             if not attempts:
                 return connection, 0
-            if len(attempts) < best_depth and attempts[0].send_time > min_send_time:
+            if len(attempts) < best_depth and cast(Attempt, attempts[0]).send_time > min_send_time:
                 best_connection, best_depth = connection, len(attempts)
         return best_connection, best_depth
 
@@ -140,13 +146,19 @@ class ConnectionPool:
             task.add_done_callback(self._finish_connect_task)
 
     async def _connect(self) -> None:
+        connection = ClientConnection(lambda _: self.send_attempts(), self.remove_connection)
         try:
-            async with asyncio.timeout(self._timeout_seconds):
-                await self._loop.create_connection(
-                    lambda: _Connection(self), self.node.host, self.node.port, ssl=self._tls_context
-                )
+            await connection.open_transport(self._open_transport, self._timeout_seconds)
         except OSError as error:
             self._fail_waiting_attempts(error)
+            return
+        connection.is_reused = not self.waiting_attempts
+        self._connections.append(connection)
+        self._growth_time = time.monotonic() + GROWTH_INTERVAL_SECONDS
+
+    async def _open_transport(self, protocol: asyncio.Protocol) -> asyncio.Transport:
+        host, port = self.node.host, self.node.port
+        return (await self._loop.create_connection(lambda: protocol, host, port, ssl=self._tls_context))[0]
 
     def _finish_connect_task(self, task: "asyncio.Task[None]") -> None:
         self._connect_tasks.discard(task)
@@ -156,64 +168,9 @@ class ConnectionPool:
         attempts = list(self.waiting_attempts)
         self.waiting_attempts.clear()
         for attempt in attempts:
-            attempt.finish(error)
+            attempt.report_outcome(error)
 
 
-class _Connection(asyncio.Protocol):
-    """`attempts` holds the unanswered requests, in the order of their replies."""
-
-    _transport: asyncio.Transport
-
-    def __init__(self, pool: ConnectionPool) -> None:
-        self._pool = pool
-        self._parser = ReplyParser()
-        self.attempts: collections.deque[Attempt] = collections.deque()
-        # Whether the node may close the connection without having failed: it has replied, or the connection was idle.
-        self._is_reused = False
-
-    def send_attempts(self, attempts: list[Attempt]) -> None:
-        self.attempts.extend(attempts)
-        if not self._transport.is_closing():  # Otherwise `connection_lost` follows, and fails the attempts.
-            self._transport.write(b"".join([attempt.content for attempt in attempts]))
-
-    def close(self) -> None:
-        self._pool.remove_connection(self)
-        self._transport.abort()
-
-    def close_if_serving(self, attempt: Attempt) -> None:
-        if attempt in self.attempts:
-            self.close()
-
-    def connection_made(self, transport: Any) -> None:
-        self._transport = transport
-        self._pool.add_connection(self)
-        self._is_reused = not self.attempts
-
-    def data_received(self, data: bytes) -> None:
-        attempts = self.attempts
-        try:
-            replies = self._parser.feed_data(data)
-            if not attempts or len(replies) > len(attempts):
-                raise ConnectionError("the node sent a reply without a request")
-        except ConnectionError as error:
-            self._is_reused = False
-            self._fail_attempts(error)
-            self.close()
-            return
-        for reply in replies:
-            self._is_reused = True
-            attempts.popleft().finish(reply)
-        if not self._parser.is_keep_alive:
-            self.close()
-        elif self._pool.waiting_attempts:
-            self._pool.send_attempts()
-
-    def connection_lost(self, error: Exception | None) -> None:
-        self._pool.remove_connection(self)
-        self._fail_attempts(ConnectionError(f"the node closed the connection: {error or 'end of stream'}"))
-
-    def _fail_attempts(self, error: OSError) -> None:
-        while self.attempts:
-            attempt = self.attempts.popleft()
-            attempt.is_reused = self._is_reused
-            attempt.finish(error)
+def _close_if_serving(connection: ClientConnection, attempt: Attempt) -> None:
+    if attempt in connection.replies:
+        connection.close()

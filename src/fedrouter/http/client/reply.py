@@ -1,0 +1,80 @@
+"""A reply that a coroutine reads while it arrives."""
+
+import asyncio
+
+from fedrouter.http.client.connection import ClientConnection, PendingReply, TransferError
+
+MAX_BODY_SIZE = 256 << 20
+# Reading from the socket pauses while this many bytes wait for the reader.
+_MAX_BUFFERED_SIZE = 1 << 20
+
+
+class HttpReply(PendingReply):
+    """Its coroutines raise TransferError. `timeout_seconds` limits each wait for data."""
+
+    __slots__ = ("_connection", "_error", "_timeout_seconds", "_waiter")
+
+    def __init__(self, connection: ClientConnection, timeout_seconds: float) -> None:
+        super().__init__()
+        self._connection: ClientConnection | None = connection  # None once the reply has ended.
+        self._timeout_seconds = timeout_seconds
+        self._error: TransferError | None = None
+        self._waiter: asyncio.Future[None] | None = None
+
+    async def read_head(self) -> None:
+        while not self.status:
+            await self._wait_for_data()
+
+    async def read_chunk(self) -> bytes:
+        """Return the part of the body that has arrived since the last call, or b"" at its end."""
+        while not self.parts and (self._connection is not None or self._error is not None):
+            await self._wait_for_data()
+        chunk, self.buffered_size = b"".join(self.parts), 0
+        self.parts.clear()
+        return chunk
+
+    async def read_body(self) -> bytes:
+        while self._connection is not None or self._error is not None:
+            if self.buffered_size > MAX_BODY_SIZE:
+                raise TransferError(f"the reply exceeds {MAX_BODY_SIZE} bytes")
+            await self._wait_for_data()
+        return b"".join(self.parts)
+
+    def discard_rest(self, timeout_seconds: float) -> None:
+        """Stop reading, but let the connection be reused if the body ends within `timeout_seconds`."""
+        if self._connection is not None:
+            self._connection.set_timeout(timeout_seconds)
+            self._connection = None
+
+    def close(self) -> None:
+        """Close the connection unless the whole body has arrived."""
+        if self._connection is not None:
+            self._connection.close()
+
+    def note_progress(self) -> None:
+        if self._connection is None:
+            self.parts.clear()
+        elif self.buffered_size > _MAX_BUFFERED_SIZE:
+            self._connection.set_reading(is_paused=True)
+        self._wake_reader()
+
+    def extend_timeout(self) -> None:
+        """The time that a reader spends on earlier data does not count toward the timeout."""
+        if self._connection is not None and self._waiter is not None and self._waiter.done():
+            self._connection.set_timeout(self._timeout_seconds)
+
+    def finish(self, error: TransferError | None) -> None:
+        self._connection, self._error = None, error
+        self._wake_reader()
+
+    def _wait_for_data(self) -> "asyncio.Future[None]":
+        if self._connection is None:
+            raise self._error or TransferError("the reply has ended")
+        self._connection.set_reading(is_paused=False)
+        self._connection.set_timeout(self._timeout_seconds)
+        self._waiter = self._connection.loop.create_future()
+        return self._waiter
+
+    def _wake_reader(self) -> None:
+        if self._waiter is not None and not self._waiter.done():
+            self._waiter.set_result(None)
