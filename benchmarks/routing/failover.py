@@ -25,7 +25,11 @@ import uvloop
 
 import fedrouter
 from benchmarks.routing.load import SAMPLE_DTYPE, build_generator
-from benchmarks.routing.traffic import Traffic, sample_embeddings
+from benchmarks.routing.texts import sample_texts
+from benchmarks.routing.traffic import TextTraffic, Traffic, check_feedback_files, sample_embeddings, sample_queries
+from fedrouter.embedders import load_embedder
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.policy.table.blend import load_blend
 from fedrouter.simulation.world import create_world
 
 # A histogram has one row per second. Its columns are these upper limits, 1% apart, then the failed and wrong calls.
@@ -49,17 +53,27 @@ class Load:
     batch_size: int = 1
     seed: int = 0
     is_control: bool = False
+    texts: Path | None = None
+    embedder_directory: Path | None = None
+    blend: Path | None = None
+    feedback_interval: int = 0
 
     def __post_init__(self):
-        table = fedrouter.load_table(self.table)
-        embeddings = sample_embeddings(create_world(seed=101), 8192, self.seed)
-        self.traffic = Traffic(embeddings, "raw" if self.batch_size > 1 else "base64", self.batch_size)
-        self.answers, self.min_version = self.traffic.compute_answers(table.data), table.version
+        table, world = fedrouter.load_table(self.table), create_world(seed=101)
+        if self.texts:
+            texts = sample_texts(self.texts, sample_queries(world, 8192, self.seed, "topics"), self.seed)
+            embedder = load_embedder(table.header.embedder, self.embedder_directory)
+            self.traffic = TextTraffic(texts, embedder, self.batch_size)
+        else:
+            form = "raw" if self.batch_size > 1 else "base64"
+            self.traffic = Traffic(sample_embeddings(world, 8192, self.seed), form, self.batch_size)
+        table = table.apply_blend(load_blend(self.blend)) if self.blend else table
+        self.answers, self.min_version = self.traffic.prepare_answers(table.data), table.version
         self.request_rate = self.rate / len(self.cpus) / self.batch_size
         self.generator = build_generator(self.urls[0].startswith("https")) if self.is_control else None
 
     def start_processes(self, pool, start_time):
-        """Return the pending results: the histogram and the CPU seconds of each process."""
+        """Return the pending results: each process's histogram, CPU seconds and feedback outcomes."""
         return pool.starmap_async(self.run_process, [(cpu, start_time) for cpu in self.cpus], 1)
 
     def run_process(self, cpu, start_time):
@@ -84,29 +98,34 @@ class Load:
                 process.wait()
             samples = np.fromfile(Path(directory, "output.samples"), SAMPLE_DTYPE)
         latencies = np.where(samples["status"] == 200, samples["latency"], FAILED)
-        return create_histogram(samples["scheduled"], latencies, self.seconds), 0
+        return create_histogram(samples["scheduled"], latencies, self.seconds), 0, []
 
     async def measure_calls(self, rng, start_time):
         call_count = round(self.request_rate * self.seconds)
         offsets = np.sort(rng.uniform(0, self.seconds, call_count))
         times, latencies = memoryview(start_time + offsets), memoryview(np.full(call_count, float(FAILED)))
-        rows = self.traffic.embeddings.reshape(self.traffic.request_count, self.batch_size, -1).squeeze()
-        queries = list(zip(rows, self.traffic.cost_weights.tolist(), self.answers, strict=True))
-        rng.shuffle(queries)
+        traffic, weights = self.traffic, self.traffic.cost_weights.tolist()
+        queries = [(row, traffic.get_query(row), weights[row]) for row in rng.permutation(len(weights)).tolist()]
+        self.answers[0].route(traffic.embeddings[0])  # Loads the kernels that check an explored decision.
         client = fedrouter.AsyncRouterClient(self.urls, self.token, ca_certificate_path=self.ca_certificate)
-        route, tasks = client.route_batch if self.batch_size > 1 else client.route, {}
+        route = getattr(client, "route" + "_text" * bool(self.texts) + "_batch" * (self.batch_size > 1))
+        tasks, graded_ids = {}, []  # A failed feedback call adds None.
 
         async def send_request(index):
-            row, cost_weight, expected_answer = queries[index % len(queries)]
+            row, query, cost_weight = queries[index % len(queries)]
             try:
-                reply = await route(row, cost_weight)
+                reply = await route(query, cost_weight)
+                latency = time.time() - times[index]
+                is_right = traffic.matches_answer(row, reply, *self.answers) and reply.table_version >= self.min_version
+                latencies[index] = latency if is_right else WRONG
+                if self.feedback_interval and index % self.feedback_interval == 0:
+                    for decision_id in reply.decision_ids if self.batch_size > 1 else [reply.decision_id]:
+                        await client.send_feedback(decision_id, 0.75, 0.004)
+                        graded_ids.append(get_short_decision_id(decision_id))
             except fedrouter.FedRouterError:
-                return
+                graded_ids.extend([None] * (latencies[index] != FAILED))
             finally:
                 del tasks[index]
-            answer = tuple(reply.models) if self.batch_size > 1 else (reply.model, reply.region)
-            is_right = answer == expected_answer and reply.table_version >= self.min_version
-            latencies[index] = time.time() - times[index] if is_right else WRONG
 
         def start_request(index):
             tasks[index] = create_task(send_request(index))
@@ -119,7 +138,7 @@ class Load:
             await call_at_times(times, start_request)
             await asyncio.gather(*tasks.values())
         cpu_seconds = time.process_time() - start_cpu_seconds
-        return create_histogram(offsets, np.asarray(latencies), self.seconds), cpu_seconds
+        return create_histogram(offsets, np.asarray(latencies), self.seconds), cpu_seconds, graded_ids
 
 
 def get_start_delay(start_time):
@@ -160,11 +179,19 @@ async def call_at_times(times, callback):
 
 
 def merge_results(results):
-    """Return the sum of the histograms, and print the processes' CPU time per call."""
-    histogram, cpu_seconds = map(sum, zip(*results, strict=True))
+    """Return the sum of the histograms and the acknowledged grades' IDs. Print the CPU time per call."""
+    histograms, cpu_times, id_lists = zip(*results, strict=True)
+    histogram, cpu_seconds, graded_ids = sum(histograms), sum(cpu_times), list(itertools.chain(*id_lists))
+    if graded_ids:
+        print(f"{graded_ids.count(None)} of {len(graded_ids)} feedback calls failed")
     if cpu_seconds:
         print(f"{1e6 * cpu_seconds / histogram.sum():.0f} us of CPU time per call, the generator's included")
-    return histogram
+    return histogram, list(filter(None, graded_ids))
+
+
+def print_stored_grades(feedback_paths, graded_ids):
+    row_count = check_feedback_files(feedback_paths, graded_ids)
+    print(f"all {len(graded_ids)} acknowledged grades are among {row_count} stored rows")
 
 
 def print_interval(name, histogram, batch_size):
@@ -188,21 +215,30 @@ def main():
     parser.add_argument("--rate", type=float, default=5000, help="decisions per second from this machine")
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--batch-size", type=int, default=1)
+    parser.add_argument("--texts", type=Path, help="send texts from the column `query` of this Parquet file")
+    parser.add_argument("--embedder-directory", type=Path, help="a copy of a node's embedders/, in place of the hub")
+    parser.add_argument("--blend", type=Path, help="the blend that the nodes serve")
+    parser.add_argument("--feedback-interval", type=int, default=0, help="grade one request in this many")
+    parser.add_argument("--feedback-files", nargs="+", type=Path, help="with --report: the nodes' feedback files")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--control", dest="is_control", action="store_true", help="use the C load generator")
     parser.add_argument("--start-time", type=float, default=time.time() + 20, help="Unix time")
-    parser.add_argument("--output", type=Path, help="also save the histogram to this .npy file")
+    parser.add_argument("--output", type=Path, help="save the histogram to this .npy file, and the grades beside it")
     parser.add_argument("--report", nargs="+", type=Path, help="only summarize these saved files")
     parser.add_argument("--split", nargs="+", type=int, default=[1], help="the seconds at which intervals begin")
     arguments = parser.parse_args()
     if arguments.report:
         histogram = sum(map(np.load, arguments.report))
+        if arguments.feedback_files:
+            graded_ids = [line for path in arguments.report for line in path.with_suffix(".ids").read_text().split()]
+            print_stored_grades(arguments.feedback_files, graded_ids)
     else:
         load = Load(**{name: getattr(arguments, name) for name in Load.__dataclass_fields__})
         with multiprocessing.Pool(len(load.cpus)) as pool:
-            histogram = merge_results(load.start_processes(pool, arguments.start_time).get())
+            histogram, graded_ids = merge_results(load.start_processes(pool, arguments.start_time).get())
         if arguments.output:
             np.save(arguments.output, histogram)
+            arguments.output.with_suffix(".ids").write_text("\n".join(graded_ids))
     for start, end in itertools.pairwise([0, *arguments.split, len(histogram)]):
         print_interval(f"{start} to {end} s", histogram[start:end], arguments.batch_size)
 

@@ -4,6 +4,7 @@ import functools
 import os
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -41,17 +42,21 @@ def pin_command(cpus, command):
 
 
 def run_load(
-    server, traffic, *, seconds, rate=0, burst_size=3, connection_count=128, get_table_data=None, seed=0, on_end=None
-):
+    server, traffic, *, seconds, rate=0, burst_size=3, connection_count=128, get_table_data=None, seed=0, on_end=None,
+    generator_cpus=None, barrier=None,
+):  # fmt: skip
     """Load `server` (with `port` or `ports`, `token`, `cpus` and `is_tls`) and return the figures after the warm-up.
 
     `rate` is in requests per second, or 0 for a closed loop. With `get_table_data`, a wrong reply raises.
-    `on_end` is called when the load has ended, before the replies are checked.
+    `on_end` is called when the load has ended, before the replies are checked. Loads that share `barrier` start
+    and end together.
     """
-    generator_cpus, ports = split_cpus(len(server.cpus))[1], getattr(server, "ports", None) or [server.port]
+    generator_cpus = generator_cpus or split_cpus(len(server.cpus))[1]
+    barrier, ports = barrier or threading.Barrier(1), getattr(server, "ports", None) or [server.port]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory_name:
         directory = Path(directory_name)
         traffic.write_requests(directory / "requests", server.token)
+        barrier.wait()
         processes = []
         for index, cpu in enumerate(generator_cpus):
             command = [
@@ -71,6 +76,7 @@ def run_load(
             process.stdin.close()
         if {process.wait() for process in processes} != {0}:
             raise RuntimeError("the load generator failed")
+        barrier.wait()
         if on_end:
             on_end()
         parts = [np.fromfile(directory / f"{index}.samples", SAMPLE_DTYPE) for index in range(len(processes))]

@@ -35,7 +35,7 @@ def run_nginx(worker_count=1):
             daemon off; worker_processes {worker_count}; pid nginx.pid; events {{ worker_connections 8192; }}
             http {{
                 access_log off; keepalive_requests 1000000000; {temporary_paths}
-                server {{ listen 127.0.0.1:{port} reuseport; location / {{ return 200 "{"x" * 220}"; }} }}
+                server {{ listen 127.0.0.1:{port} reuseport; location / {{ return 200 "{"x" * 800}"; }} }}
             }}
         """)
         return ["nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf"]

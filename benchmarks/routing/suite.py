@@ -1,4 +1,4 @@
-"""Every figure of docs/performance/routing.md. It needs nginx, a C compiler and, for TLS, libssl."""
+"""The figures for ready vectors in docs/performance/routing.md. It needs nginx, a C compiler and, for TLS, libssl."""
 
 import argparse
 import asyncio
@@ -55,15 +55,12 @@ def select_overload_figures(name, figures, peak_rate):
     return {f"{name}_{key}": value for key, value in selection.items() if value}
 
 
-class Suite:
-    """Each `measure_*` method makes one run of the node and its peers, and returns named figures."""
+class NodeLoad:
+    """Each `measure_*` method of a subclass makes one run of the node and its peers, and returns named figures."""
 
     def __init__(self, federation, seconds):
         self.federation, self.seconds = federation, seconds
         self.table = fedrouter.RoutingTable(federation.get_table_data(federation.get_latest_version()))
-        self.embeddings = sample_embeddings(federation.world, 65536)
-        self.traffic = Traffic(self.embeddings)
-        self.float_traffic = Traffic(self.embeddings[:16384], "floats")
         self.seeds = itertools.count()
 
     def load_node(self, node, traffic=None, **arguments):
@@ -74,14 +71,22 @@ class Suite:
         }
         return run_load(node, traffic or self.traffic, **arguments)
 
-    def get_node_rate(self, worker_count=1, *arguments):
-        with self.federation.run_node(worker_count, *arguments) as node:
-            return self.load_node(node, connection_count=128 * worker_count)["decisions_per_second"]
-
     def get_peer_rate(self, peer_context):
         with peer_context as peer:
             figures = run_load(peer, self.traffic, seconds=self.seconds, connection_count=128 * len(peer.cpus))
         return figures["decisions_per_second"]
+
+
+class Suite(NodeLoad):
+    def __init__(self, federation, seconds):
+        super().__init__(federation, seconds)
+        self.embeddings = sample_embeddings(federation.world, 65536)
+        self.traffic = Traffic(self.embeddings)
+        self.float_traffic = Traffic(self.embeddings[:16384], "floats")
+
+    def get_node_rate(self, worker_count=1, *arguments):
+        with self.federation.run_node(worker_count, *arguments) as node:
+            return self.load_node(node, connection_count=128 * worker_count)["decisions_per_second"]
 
     def measure_single(self):
         rate = self.get_node_rate()
@@ -212,15 +217,15 @@ class Suite:
             for factor in (2, 4, 6):
                 run = self.load_node(node, rate=factor * peak_rate, connection_count=32)
                 figures |= select_overload_figures(f"x{factor}", run, peak_rate)
-            figures |= select_overload_figures("c4096", self.load_node(node, connection_count=4096), peak_rate)
+            figures |= select_overload_figures("c5000", self.load_node(node, connection_count=5000), peak_rate)
             batches = Traffic(self.embeddings, "raw")
             peak_rate = self.load_node(node, batches, connection_count=4)["decisions_per_second"]
             run = self.load_node(node, batches, rate=2 * peak_rate / batches.batch_size, connection_count=32)
             figures |= select_overload_figures("batch_x2", run, peak_rate)
             sizes = [child.memory_info().rss for child in psutil.Process(node.process.pid).children()]
         with peers.run_nginx() as peer:
-            runs = [run_load(peer, self.traffic, seconds=self.seconds, connection_count=count) for count in (128, 4096)]
-        figures |= select_overload_figures("nginx_c4096", runs[1], runs[0]["decisions_per_second"])
+            runs = [run_load(peer, self.traffic, seconds=self.seconds, connection_count=count) for count in (128, 5000)]
+        figures |= select_overload_figures("nginx_c5000", runs[1], runs[0]["decisions_per_second"])
         return figures | {"rss_mib": max(sizes) / 2**20}
 
     def measure_restart(self):
@@ -250,22 +255,34 @@ def format_number(value):
     return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def main():
-    names = [name.removeprefix("measure_") for name in vars(Suite) if name.startswith("measure_")]
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"by default all of: {', '.join(names)}")
-    parser.add_argument("--seconds", type=float, default=4)
+def list_scenarios(suite_class):
+    return [name.removeprefix("measure_") for name in vars(suite_class) if name.startswith("measure_")]
+
+
+def create_parser(suite_class, description):
+    parser, names = argparse.ArgumentParser(description=description), ", ".join(list_scenarios(suite_class))
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"by default all of: {names}")
+    parser.add_argument("--seconds", type=float, default=2)
     parser.add_argument("--repeats", type=int, default=3)
-    arguments = parser.parse_args()
+    return parser
+
+
+def run_scenarios(suite, arguments):
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
-    with open_federation() as federation, threadpool_limits(1):
-        suite = Suite(federation, arguments.seconds)
-        print(f"{suite.table.region_count} regions; each figure lists its runs")
-        for name in arguments.scenarios or names:
+    print(f"{suite.table.region_count} regions; each figure lists its runs")
+    for name in arguments.scenarios or list_scenarios(type(suite)):
+        with threadpool_limits(1):
             runs = [getattr(suite, f"measure_{name}")() for _ in range(arguments.repeats)]
-            keys = dict.fromkeys(itertools.chain(*runs))
-            cells = [f"{key}={';'.join(format_number(run.get(key)) for run in runs)}" for key in keys]
-            print(f"{name}:", *cells, flush=True)
+        keys = dict.fromkeys(itertools.chain(*runs))
+        print(
+            f"{name}:", *(f"{key}={';'.join(format_number(run.get(key)) for run in runs)}" for key in keys), flush=True
+        )
+
+
+def main():
+    arguments = create_parser(Suite, __doc__).parse_args()
+    with open_federation() as federation:
+        run_scenarios(Suite(federation, arguments.seconds), arguments)
 
 
 if __name__ == "__main__":
