@@ -9,7 +9,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import expit
+from scipy.special import expit, logsumexp
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.summary import RECENT_PERIOD_COUNT
@@ -25,10 +25,12 @@ from fedrouter.policy.table.reference import compute_center_estimates
 _MAX_TOPIC_COUNT = 64
 # A centroid is a new topic, which has no history to compare with, if its projection on its region's center is less.
 _MIN_PROJECTION_SHARE = 0.6
-# The prior odds that one model changes in one round.
-_CHANGE_LOG_ODDS = np.log(0.003)
-# A less probable change is applied in proportion to its probability, but is neither recorded nor reported.
-_MIN_RECORDED_PROBABILITY = 0.9
+# The prior odds that one model changes in one period.
+_CHANGE_LOG_ODDS = np.log(0.02)
+# A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
+_MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
+# The most deviating firms add at most this much evidence, and have no part in the size of a change.
+_MAX_TRIMMED_LOG_BAYES_FACTOR = 3.0
 _MAX_CHANGES_PER_MODEL = 8
 _MIN_FIRMS_PER_PERIOD = 3
 # A cost is in another unit, or not paid, if it differs from its prediction by more than this factor.
@@ -113,21 +115,22 @@ class _ModelHistory:
         candidates = [period for period in candidates if period not in change_periods]
         if not candidates:
             return steps
-        contrasts = [self._comparison.compute_contrast(self._model, period, 0, self._shifts) for period in candidates]
-        log_factors = [self._scan.compute_log_bayes_factor(contrast) for contrast in contrasts]
-        best = int(np.argmax(log_factors))
-        probability = expit(_CHANGE_LOG_ODDS + log_factors[best])
-        if probability >= _MIN_RECORDED_PROBABILITY:
+        contrasts = [self._comparison.compute_contrasts(self._model, period, 0, self._shifts) for period in candidates]
+        pairs = np.array([[self._scan.compute_log_bayes_factor(entry) for entry in pair] for pair in contrasts])
+        log_factors = np.minimum(pairs[:, 0], pairs[:, 1] + _MAX_TRIMMED_LOG_BAYES_FACTOR)
+        best = int(log_factors.argmax())
+        if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
             return self._estimate_steps(sorted([*change_periods, candidates[best]])[-_MAX_CHANGES_PER_MODEL:])
         if log_factors[best] > 0:
-            self._shifts[: candidates[best]] -= probability * self._scan.estimate_shifts(contrasts[best])
+            probability = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors))
+            self._shifts[: candidates[best]] -= probability * self._scan.estimate_shifts(contrasts[best][1])
         return steps
 
     def _estimate_steps(self, change_periods: list[int]) -> dict[int, Array]:
         """Align the periods between two changes with all later ones, beginning with the latest."""
         self._shifts[:], steps = 0, {}
         for first_period, period in reversed(list(zip([0, *change_periods], change_periods, strict=False))):
-            contrast = self._comparison.compute_contrast(self._model, period, first_period, self._shifts)
+            contrast = self._comparison.compute_contrasts(self._model, period, first_period, self._shifts)[1]
             steps[period] = self._scan.estimate_shifts(contrast)
             self._shifts[:period] -= steps[period]
         return steps

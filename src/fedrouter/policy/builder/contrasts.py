@@ -14,6 +14,7 @@ from fedrouter.policy.builder.spatial_scan import Contrast
 _FIRM_TOPIC_VARIANCE, _FIRM_VARIANCE = 0.15**2, 0.1**2
 # The firms that deviate most are left out, so that no two firms can cause or distort a change.
 _MAX_TRIMMED_FIRM_COUNT, _FIRMS_PER_TRIMMED_FIRM = 2, 4
+_TABLE_ERROR_VARIANCE = 0.25**2
 _SWEEP_COUNT = 6
 
 
@@ -80,40 +81,54 @@ class PeriodComparison:
         self._dispersion = self._firm_model_variance = 1.0
         self._fit_firm_effects()
 
-    def compute_contrast(self, model: int, period: int, first_period: int, shifts: Array) -> Contrast:
+    def compute_contrasts(self, model: int, period: int, first_period: int, shifts: Array) -> tuple[Contrast, Contrast]:
         """Compare the periods from `period` on with those from `first_period` up to it.
 
-        `shifts` [period_count, topic_count] are the scores by which other changes explain a period's results.
+        Return the contrast of all firms, and that without the most deviating ones. `shifts` [period_count,
+        topic_count] are the scores by which other changes explain a period's results.
         """
         metric, rows = self.metric, self._rows.select_rows(slice(*self._rows.models.searchsorted([model, model + 1])))
+        rows = rows.select_rows(rows.periods >= first_period)
         predicted = metric.inverse_link(metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
-        rows = rows._replace(predicted=predicted, periods=rows.periods >= period).select_rows(
-            rows.periods >= first_period
-        )
-        rows = self._limit_firms(rows.merge_rows(rows.firms, rows.topics, rows.periods))
+        rows = rows._replace(predicted=predicted, periods=rows.periods >= period)
+        rows = self._cap_counts(rows.merge_rows(rows.firms, rows.topics, rows.periods))
+        return self._compare_sides(rows), self._compare_sides(self._trim_firms(rows))
+
+    def _compare_sides(self, rows: Observations) -> Contrast:
+        """In this and the next two methods, `rows.periods` is the side of the comparison."""
         rows = rows.merge_rows(rows.topics, rows.periods)
         levels, precisions, information = np.full((3, 2, self._topic_count), 1e-9)
         indices = rows.periods.astype(np.intp), rows.topics
         levels[indices], precisions[indices] = self._compute_residuals(rows)
-        information[indices] = metric.compute_information(rows.predicted)
-        errors = metric.tolerance / information[1]
-        return Contrast(
-            levels[1] - levels[0], 1 / ((1 / precisions).sum(axis=0) + errors**2), _SHARED_TOLERANCE_SHARE * errors
-        )
+        information[indices] = self.metric.compute_information(rows.predicted)
+        # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
+        weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
+        prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.count_nonzero(rows.periods) / weights.sum())
+        gains = prior_precision / (prior_precision + precisions[0])
+        levels[0] += gains * (np.average(levels[0], weights=weights) - levels[0])
+        precisions[0] += prior_precision
+        errors = self.metric.tolerance / information[1]
+        variances = (1 / precisions).sum(axis=0) + errors**2
+        return Contrast(levels[1] - levels[0], 1 / variances, _SHARED_TOLERANCE_SHARE * errors)
 
-    def _limit_firms(self, rows: Observations) -> Observations:
-        """Cap each firm's counts and drop the most deviating firms. `rows.periods` is the side of the comparison."""
+    def _cap_counts(self, rows: Observations) -> Observations:
+        """Reduce the counts to effective ones, given the errors that a firm's evaluations share."""
         weights = self.metric.compute_information(rows.predicted) / self._dispersion
         counts = rows.counts / (1 + _FIRM_TOPIC_VARIANCE * weights * rows.counts)
         firm_sides = 2 * rows.firms + rows.periods
         totals = np.bincount(firm_sides, weights * counts, 2 * self._firm_count)
         # How well a model serves a firm is known only as far as the other side shows it.
         variances = _FIRM_VARIANCE + 1 / (1 / self._firm_model_variance + totals[firm_sides ^ 1])
-        rows = rows._replace(counts=counts / (1 + variances * totals[firm_sides]))
-        residuals, precisions = self._compute_residuals(rows)
-        ranking = np.argsort(-np.bincount(rows.firms, precisions * residuals**2))
+        return rows._replace(counts=counts / (1 + variances * totals[firm_sides]))
+
+    def _trim_firms(self, rows: Observations) -> Observations:
+        """Drop the firms whose squared residuals, by topic and overall, most exceed their expectation."""
+        excesses = np.zeros(self._firm_count)
+        for parts in (rows, rows.merge_rows(rows.firms, rows.periods)):
+            residuals, precisions = self._compute_residuals(parts)
+            excesses += np.bincount(parts.firms, precisions * residuals**2 - 1, self._firm_count)
         trimmed_count = min(_MAX_TRIMMED_FIRM_COUNT, self._firm_count // _FIRMS_PER_TRIMMED_FIRM)
-        return rows.select_rows(~np.isin(rows.firms, ranking[:trimmed_count]))
+        return rows.select_rows(~np.isin(rows.firms, np.argsort(-excesses)[:trimmed_count]))
 
     def _compute_residuals(self, rows: Observations) -> tuple[Array, Array]:
         """Return observed minus predicted scores, and precisions under which their weighted sum is unbiased."""
