@@ -38,6 +38,7 @@ class ModelChange(msgspec.Struct, frozen=True, kw_only=True):
     detected_version: int  # The first table that reported it.
     size: float  # The mean change where it applies: quality points, or relative cost (0.5 is +50%).
     query_share: float  # The share of the cooperative's queries in the topics that changed.
+    is_declared: bool = False  # It follows from new list prices, and is not estimated.
 
 
 class _BaseHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +60,8 @@ class TableHeader(_BaseHeader, frozen=True, kw_only=True):
     format_version: Annotated[int, msgspec.Meta(ge=2)] = FORMAT_VERSION
     provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.
     model_changes: tuple[ModelChange, ...] = ()
+    latest_period: NonNegativeInteger = 0  # The last table whose routed rows this one has learned from.
+    is_sequential: bool = False  # It updates its parent, because the uploads have lost most unrouted evidence.
     # A blend sets these two, so that a small firm explores few models at a time.
     exploration_seed: Annotated[int, msgspec.Meta(ge=0, lt=2**32)] = 0
     exploration_draw_count: Annotated[int, msgspec.Meta(ge=1, le=2**32)] = 2**32
@@ -126,6 +129,8 @@ class TableArrays:
     firm_covariance: NDArray[np.float32] = _define_array(np.float32, "M M", is_optional=True)
     # The evaluations of the latest period, from all firms. Exploration favors the models with few.
     recent_sample_counts: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
+    # The most unrouted evidence that a round has had; see `policy.builder.succession`.
+    unrouted_strengths: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
 
     def __post_init__(self) -> None:
         stored_arrays = _get_stored_arrays(self)

@@ -17,7 +17,6 @@ from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.carry_over import carry_over_regions
-from fedrouter.policy.builder.changes import follow_changes
 from fedrouter.policy.builder.design import create_design
 from fedrouter.policy.builder.evidence import stack_summaries
 from fedrouter.policy.builder.flags import describe_flags
@@ -26,6 +25,7 @@ from fedrouter.policy.builder.regions import fit_regions
 from fedrouter.policy.builder.regression import CostRegression, QualityRegression, Regression
 from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.builder.succession import Succession
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -77,7 +77,8 @@ def build_table_data(
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
-        evidence, model_changes = follow_changes(evidence, previous, pool, version)
+        succession = Succession(evidence, previous, pool, version)
+        evidence = succession.evidence
         initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
         regions = fit_regions(evidence, initial_centers, settings, executor)
         design = create_design(evidence, regions, settings, executor)
@@ -87,7 +88,7 @@ def build_table_data(
         quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
         list(executor.map(Regression.fit, (quality, cost)))
         arrays, is_provisional = assemble_arrays(regions, pool, input_costs, (quality, cost), executor)
-        if previous:
+        if previous and not succession.is_sequential:
             arrays = carry_over_regions(
                 arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
             )
@@ -98,8 +99,8 @@ def build_table_data(
         parent_digest=parent_digest,
         manifest_digest=manifest_digest,
         firm_count=len(evidence.firm_ids),
-        model_changes=model_changes,
         provisional_models=tuple(model.name for model in compress(pool, is_provisional)),
     )
     flags = describe_flags(evidence.firm_ids, pool, is_inverted, quality, cost)
-    return BuildResult(TableData(header, complete_input_costs(arrays, pool)), flags)
+    fitted = TableData(header, complete_input_costs(arrays, pool))
+    return BuildResult(succession.complete_table(fitted, regions.metric), flags)

@@ -74,7 +74,7 @@ def carry_over_regions(
     distances = 2 - 2 * metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
     distances /= compute_merge_distances(old_centers, settings)[:, None]
     nearest = distances.argmin(axis=1)
-    renewed = _estimate_at_centers(current, old_centers, nearest)
+    renewed = estimate_at_centers(current, old_centers, nearest)
     # A region of this round is dropped if the previous region nearest to it is carried and covers the same queries.
     is_replaced = is_carried[distances.argmin(axis=0)] & (distances.min(axis=0) < _REPLACEMENT_DISTANCE)
     carried, kept = np.flatnonzero(is_carried), np.flatnonzero(~is_replaced)
@@ -162,7 +162,7 @@ def _find_weakened_regions(
     return np.asarray(is_weakened)
 
 
-def _estimate_at_centers(
+def estimate_at_centers(
     arrays: TableArrays, centers: NDArray[np.float32], regions: NDArray[np.intp]
 ) -> dict[str, NDArray[Any]]:
     """Return the rows of `arrays` for `regions`, moved along their slopes to `centers`."""
@@ -192,7 +192,7 @@ def _find_contradictions(
     predictions = np.empty((2, len(centroid_labels), design.model_count), np.float32)
 
     def predict_chunk(rows: slice) -> None:
-        estimates = _estimate_at_centers(previous, evidence.centroids[rows], centroid_labels[rows])
+        estimates = estimate_at_centers(previous, evidence.centroids[rows], centroid_labels[rows])
         predictions[:, rows] = estimates["quality_scores"], np.log(np.maximum(estimates["costs"], MIN_COST))
 
     run_on_chunks(predict_chunk, len(centroid_labels), executor)

@@ -6,25 +6,18 @@ counts twice, and evidence that has left the uploads has no effect. See journal/
 
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import NamedTuple
 
 import numpy as np
 from scipy.special import expit, logsumexp
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.summary import RECENT_PERIOD_COUNT
-from fedrouter.formats.table import ModelChange, TableData
+from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.clustering import fit_clusters
-from fedrouter.policy.builder.contrasts import COST, QUALITY, Observations, PeriodComparison
-from fedrouter.policy.builder.evidence import Evidence, merge_periods
-from fedrouter.policy.builder.spatial_scan import SpatialScan
-from fedrouter.policy.table.pricing import remove_input_costs
-from fedrouter.policy.table.reference import compute_center_estimates
+from fedrouter.policy.builder.contrasts import COST, QUALITY, ContrastPair, PeriodComparison
+from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
+from fedrouter.policy.builder.residuals import TableResiduals
 
-_MAX_TOPIC_COUNT = 64
-# A centroid is a new topic, which has no history to compare with, if its projection on its region's center is less.
-_MIN_PROJECTION_SHARE = 0.6
 # The prior odds that one model changes in one period.
 _CHANGE_LOG_ODDS = np.log(0.02)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
@@ -32,151 +25,164 @@ _MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
 # The most deviating firms add at most this much evidence, and have no part in the size of a change.
 _MAX_TRIMMED_LOG_BAYES_FACTOR = 3.0
 _MAX_CHANGES_PER_MODEL = 8
-_MIN_FIRMS_PER_PERIOD = 3
-# A cost is in another unit, or not paid, if it differs from its prediction by more than this factor.
-_MAX_COST_RATIO = 50
 
 
-class _Topics(NamedTuple):
-    """Groups of the previous table's regions."""
+class ChangeAnalysis:
+    """Compares the latest periods with the earlier ones or, if `is_sequential`, with the previous table.
 
-    region_topics: Array
-    query_shares: Array
-    quality: Array  # [topic_count, model_count of the previous table]
-    scan: SpatialScan
+    `changes` lists every recorded change. `table_steps` [2, model_count, topic_count] are the changes of quality and
+    of cost that a sequential update must add to the previous table's scores.
+    """
 
+    def __init__(
+        self,
+        evidence: Evidence,
+        residuals: TableResiduals,
+        previous_pool: Sequence[ModelSpec],
+        version: int,
+        is_sequential: bool,
+    ) -> None:
+        self._evidence, self._residuals, topics = evidence, residuals, residuals.topics
+        recent_periods = list_common_periods(evidence)[-RECENT_PERIOD_COUNT - 1 :]
+        candidates = residuals.periods.searchsorted(recent_periods).tolist()
+        self._shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
+        self.table_steps = np.zeros_like(self._shifts[:, :, 0])
+        self.changes: list[ModelChange] = []
+        for index, metric in enumerate((QUALITY, COST)):
+            comparison = residuals.compare_periods(metric, topics.region_topics)
+            for model in range(evidence.model_count):
+                history = _ModelHistory(residuals, comparison, model, version)
+                if metric is COST:
+                    self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
+                if not is_sequential:
+                    history.compare_with_earlier_periods(candidates)
+                elif not self.table_steps[index, model].any():
+                    self.table_steps[index, model] = history.compare_with_table(candidates)
+                self._shifts[index, model] = history.shifts
+                self.changes += history.changes
 
-def follow_changes(
-    evidence: Evidence, previous: TableData | None, pool: Sequence[ModelSpec], version: int
-) -> tuple[Evidence, tuple[ModelChange, ...]]:
-    """Return `evidence` at the models' present levels with its periods merged, and every change that is in force."""
-    periods, cell_periods = np.unique(evidence.cell_periods, return_inverse=True)
-    if previous is None or len(periods) == 1:
-        return merge_periods(evidence, np.zeros_like(cell_periods)), ()
-    topics, centroids = _group_regions(previous), evidence.cell_centroids
-    names = [model.name for model in previous.header.models]
-    columns = np.array([names.index(model.name) if model.name in names else -1 for model in pool])
-    regions, quality, costs = _predict_cells(evidence, previous, columns[evidence.cell_models])
-    keys = evidence.cell_models, evidence.firms[centroids], topics.region_topics[regions[centroids]], cell_periods
-    is_known = _find_familiar_centroids(evidence, previous, regions)[centroids] & (columns[evidence.cell_models] >= 0)
-    is_paid = (evidence.cell_costs * _MAX_COST_RATIO > costs) & (evidence.cell_costs < _MAX_COST_RATIO * costs)
-    candidates = _select_candidate_periods(cell_periods, keys[1], len(evidence.firm_ids))
-    shifts = np.zeros((2, len(pool), len(periods), len(topics.query_shares)))
-    changes, epochs = [], np.zeros(shifts.shape[1:3], np.intp)
-    for metric_shifts, metric, observed, predicted, is_used in (
-        (shifts[0], QUALITY, evidence.cell_quality, quality, is_known),
-        (shifts[1], COST, evidence.cell_costs, costs, is_known & is_paid),
-    ):
-        if not is_used.any():
-            continue
-        observations = Observations(*keys, evidence.cell_counts, observed, predicted).select_rows(is_used)
-        comparison = PeriodComparison(observations, metric, len(topics.query_shares))
-        for model in np.flatnonzero(columns >= 0).tolist():
-            detected_versions = {
-                int(periods.searchsorted(change.since_version)): change.detected_version
-                for change in previous.header.model_changes
-                if (change.model, change.metric) == (pool[model].name, metric.name)
-                and periods[0] < change.since_version <= periods[-1]
-            }
-            history = _ModelHistory(comparison, topics.scan, model, metric_shifts[model])
-            for period, steps in history.update_changes(sorted(detected_versions), candidates).items():
-                epochs[model, period:] += metric is QUALITY
-                present = topics.quality[:, columns[model]]
-                sizes = present - expit(QUALITY.link(present) - steps) if metric is QUALITY else np.expm1(steps)
-                shares = _select_changed_shares(steps, topics.query_shares)
-                changes.append(
-                    ModelChange(
-                        model=pool[model].name,
-                        metric=metric.name,
-                        since_version=int(periods[period]),
-                        detected_version=detected_versions.get(period, version),
-                        size=round(float(np.average(sizes, weights=shares)), 3),
-                        query_share=round(float(shares.sum()), 3),
-                    )
-                )
-    quality_shifts, cost_shifts = shifts[:, evidence.cell_models, cell_periods, keys[2]]
-    evidence = replace(
-        evidence,
-        cell_quality_offsets=evidence.cell_quality_offsets + quality_shifts,
-        cell_costs=evidence.cell_costs * np.exp(-cost_shifts),
-    )
-    return merge_periods(evidence, epochs[evidence.cell_models, cell_periods]), tuple(changes)
+    def restate_evidence(self) -> Evidence:
+        """Return the evidence at the models' present levels, with its periods merged between changes of quality."""
+        evidence, residuals = self._evidence, self._residuals
+        names = [model.name for model in residuals.table.header.models]
+        cells = evidence.cell_models, residuals.cell_periods
+        epochs = np.zeros(self._shifts.shape[1:3], np.intp)
+        for change in self.changes:
+            epochs[names.index(change.model), residuals.periods >= change.since_version] += change.metric == "quality"
+        quality_shifts, cost_shifts = self._shifts[:, *cells, residuals.topics.region_topics[residuals.cell_regions]]
+        evidence = replace(
+            evidence,
+            cell_quality_offsets=evidence.cell_quality_offsets + quality_shifts,
+            cell_costs=evidence.cell_costs * np.exp(-cost_shifts),
+        )
+        return merge_periods(evidence, epochs[cells])
 
 
 class _ModelHistory:
-    """Fills `shifts` [period_count, topic_count] with one model's score in each period minus its present score."""
+    """One model's `changes` in one metric, in order, and its past minus its present scores, `shifts` [period, topic].
 
-    def __init__(self, comparison: PeriodComparison, scan: SpatialScan, model: int, shifts: Array) -> None:
-        self._comparison, self._scan, self._model, self._shifts = comparison, scan, model, shifts
+    Periods are indices into `residuals.periods`.
+    """
 
-    def update_changes(self, change_periods: list[int], candidates: list[int]) -> dict[int, Array]:
-        """Test for one more change. Return the step per topic of each recorded change, by its first period."""
-        steps = self._estimate_steps(change_periods)
-        candidates = [period for period in candidates if period not in change_periods]
-        if not candidates:
-            return steps
-        contrasts = [self._comparison.compute_contrasts(self._model, period, 0, self._shifts) for period in candidates]
-        pairs = np.array([[self._scan.compute_log_bayes_factor(entry) for entry in pair] for pair in contrasts])
-        log_factors = np.minimum(pairs[:, 0], pairs[:, 1] + _MAX_TRIMMED_LOG_BAYES_FACTOR)
-        best = int(log_factors.argmax())
-        if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
-            return self._estimate_steps(sorted([*change_periods, candidates[best]])[-_MAX_CHANGES_PER_MODEL:])
-        if log_factors[best] > 0:
-            probability = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors))
-            self._shifts[: candidates[best]] -= probability * self._scan.estimate_shifts(contrasts[best][1])
-        return steps
+    def __init__(self, residuals: TableResiduals, comparison: PeriodComparison, model: int, version: int) -> None:
+        self._comparison, self._model, self._version = comparison, model, version
+        self._table, self._periods, self._topics = residuals.table, residuals.periods, residuals.topics
+        self._key = self._table.header.models[model].name, comparison.metric.name
+        self.changes = [entry for entry in self._table.header.model_changes if (entry.model, entry.metric) == self._key]
+        self.shifts = np.zeros((len(self._periods), len(self._topics.query_shares)))
 
-    def _estimate_steps(self, change_periods: list[int]) -> dict[int, Array]:
+    def record_price_change(self, previous_pool: Sequence[ModelSpec], candidates: list[int]) -> float:
+        """Record list prices that were replaced without a PriceChange. Return the logarithm of the cost's factor."""
+        arrays, new = self._table.arrays, self._table.header.models[self._model]
+        old = next((model for model in previous_pool if model.name == new.name), new)
+        prices = [(old.input_price, new.input_price), (old.output_price, new.output_price)]
+        ratios = [new_price / old_price if old_price and new_price else 1.0 for old_price, new_price in prices]
+        if ratios == [1, 1]:
+            return 0.0
+        parts = arrays.typical_input_tokens[-1] * arrays.input_token_costs[self._model], arrays.costs[-1, self._model]
+        step, since_version = float(np.log(np.average(ratios, weights=np.add(parts, 1e-30)))), self._version
+        # The operator may have entered the prices some rounds late.
+        for period in reversed(candidates):
+            if self.changes and self._periods[period] < self.changes[-1].since_version:
+                break
+            levels = self._comparison.compare_with_table(self._model, range(period, period + 1)).trimmed
+            if not levels.precisions @ (levels.differences - step / 2) * step > 1:
+                break
+            since_version = int(self._periods[period])
+        change = self._describe_change(since_version, self._version, np.full(self.shifts.shape[1], step), True)
+        self.changes.append(change)
+        return step
+
+    def compare_with_earlier_periods(self, candidates: list[int]) -> None:
+        """Estimate the recorded changes, and test for one more."""
+        self._estimate_changes()
+        known_periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
+        candidates = [period for period in candidates if period not in known_periods]
+        pairs = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
+        period, steps, is_recorded = self._select_change(candidates, pairs)
+        if is_recorded:
+            self._estimate_changes()
+        else:
+            self.shifts[:period] -= steps
+
+    def compare_with_table(self, candidates: list[int]) -> Array:
+        """Test for a change that the table lacks, and return its steps."""
+        first_version = max((change.since_version for change in self.changes), default=0)
+        candidates = [period for period in candidates if self._periods[period] >= first_version]
+        spans = [range(period, len(self._periods)) for period in candidates]
+        pairs = [self._comparison.compare_with_table(self._model, span, has_table_error=True) for span in spans]
+        return self._select_change(candidates, pairs)[1]
+
+    def _select_change(self, candidates: list[int], pairs: list[ContrastPair]) -> tuple[int, Array, bool]:
+        """Return the first period and the expected steps of the most probable change, and whether it was recorded."""
+        scan = self._topics.scan
+        log_factors = [
+            min(
+                scan.compute_log_bayes_factor(full),
+                scan.compute_log_bayes_factor(trimmed) + _MAX_TRIMMED_LOG_BAYES_FACTOR,
+            )
+            for full, trimmed in pairs
+        ]
+        if max(log_factors, default=0) <= 0:
+            return 0, np.zeros(self.shifts.shape[1]), False
+        best = int(np.argmax(log_factors))
+        steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * scan.estimate_shifts(pairs[best].trimmed)
+        changes = {change.since_version: change for change in self.changes}
+        if is_recorded := log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
+            since_version = int(self._periods[candidates[best]])
+            changes.setdefault(since_version, self._describe_change(since_version, self._version, steps))
+            self.changes = [changes[key] for key in sorted(changes)[-_MAX_CHANGES_PER_MODEL:]]
+        return candidates[best], steps, is_recorded
+
+    def _estimate_changes(self) -> None:
         """Align the periods between two changes with all later ones, beginning with the latest."""
-        self._shifts[:], steps = 0, {}
-        for first_period, period in reversed(list(zip([0, *change_periods], change_periods, strict=False))):
-            contrast = self._comparison.compute_contrasts(self._model, period, first_period, self._shifts)[1]
-            steps[period] = self._scan.estimate_shifts(contrast)
-            self._shifts[:period] -= steps[period]
-        return steps
+        self.shifts[:] = 0
+        periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)]).tolist()
+        for index, change in reversed(list(enumerate(self.changes))):
+            first_period, period = periods[index : index + 2]
+            if change.is_declared:
+                self.shifts[:period] -= np.log1p(change.size)
+            elif first_period < period < len(self._periods):
+                contrast = self._comparison.compare_periods(self._model, first_period, period, self.shifts).trimmed
+                steps = self._topics.scan.estimate_shifts(contrast)
+                self.shifts[:period] -= steps
+                self.changes[index] = self._describe_change(change.since_version, change.detected_version, steps)
 
-
-def _group_regions(table: TableData) -> _Topics:
-    arrays = table.arrays
-    centers, weights = arrays.region_centers.astype(np.float32), arrays.region_weights + 1e-9
-    clustering = fit_clusters(centers, _MAX_TOPIC_COUNT, np.sqrt(weights))
-    memberships = (clustering.labels == np.arange(len(clustering.centers))[:, None]) * weights / weights.sum()
-    shares = memberships.sum(axis=1)
-    quality = memberships @ expit(arrays.quality_scores[:-1]) / shares[:, None]
-    # Directions from the mean: a center that averages several topics is short, and would be near every other.
-    directions = clustering.centers - centers.mean(axis=0)
-    directions /= np.linalg.norm(directions, axis=1, keepdims=True) + 1e-9
-    return _Topics(clustering.labels, shares, quality, SpatialScan(directions))
-
-
-def _predict_cells(evidence: Evidence, table: TableData, cell_columns: Array) -> tuple[Array, Array, Array]:
-    """Return each centroid's region in `table`, and each cell's mean quality and cost at the registered prices."""
-    arrays, estimates = table.arrays, compute_center_estimates(remove_input_costs(table), evidence.centroids)
-    cells = evidence.cell_centroids, cell_columns
-    quality = expit(QUALITY.link(estimates.quality[cells]) + evidence.cell_quality_offsets)
-    typical_tokens = arrays.typical_input_tokens[estimates.regions[evidence.cell_centroids]]
-    tokens = np.where(np.isnan(evidence.cell_input_tokens), typical_tokens, evidence.cell_input_tokens)
-    costs = estimates.cost[cells] * np.exp(evidence.cell_cost_offsets) + tokens * arrays.input_token_costs[cell_columns]
-    return estimates.regions, quality, costs
-
-
-def _find_familiar_centroids(evidence: Evidence, table: TableData, regions: Array) -> Array:
-    centers = table.arrays.region_centers.astype(np.float32)
-    origin = centers.mean(axis=0)
-    offsets = centers - origin
-    products = np.einsum("ij,ij->i", evidence.centroids, offsets[regions]) - (offsets @ origin)[regions]
-    return np.asarray(products >= _MIN_PROJECTION_SHARE * (offsets**2).sum(axis=1)[regions])
-
-
-def _select_candidate_periods(cell_periods: Array, cell_firms: Array, firm_count: int) -> list[int]:
-    """Return the latest periods that several firms report. One firm's invented periods cannot displace them."""
-    is_reported = np.zeros((cell_periods.max() + 1, firm_count), np.bool_)
-    is_reported[cell_periods, cell_firms] = True
-    is_common = is_reported.sum(axis=1) >= min(_MIN_FIRMS_PER_PERIOD, (firm_count + 1) // 2)
-    return [int(period) for period in np.flatnonzero(is_common)[-RECENT_PERIOD_COUNT - 1 :] if period > 0]
-
-
-def _select_changed_shares(steps: Array, query_shares: Array) -> Array:
-    """Return `query_shares`, with 0 for the topics whose step is under half of the typical step."""
-    typical_step = np.average(np.abs(steps), weights=query_shares * steps**2 + 1e-30)
-    return np.asarray(query_shares * (np.abs(steps) >= typical_step / 2))
+    def _describe_change(
+        self, since_version: int, detected_version: int, steps: Array, is_declared: bool = False
+    ) -> ModelChange:
+        """A topic counts as changed if its step is at least half of the typical step."""
+        (name, metric), shares, quality = self._key, self._topics.query_shares, self._topics.quality[:, self._model]
+        shares = shares * (np.abs(steps) >= np.average(np.abs(steps), weights=shares * steps**2 + 1e-30) / 2)
+        # The table predates a new change, and reflects an older one.
+        scores = QUALITY.link(quality) - steps * (detected_version != self._version)
+        sizes = expit(scores + steps) - expit(scores) if metric == "quality" else np.expm1(steps)
+        return ModelChange(
+            model=name,
+            metric=metric,
+            since_version=since_version,
+            detected_version=detected_version,
+            size=float(np.average(sizes, weights=shares)),
+            query_share=round(float(shares.sum()), 3),
+            is_declared=is_declared,
+        )

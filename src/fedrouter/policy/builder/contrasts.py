@@ -1,6 +1,6 @@
 """Compares a model's results before and after a period, net of the differences between firms and queries."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -15,6 +15,7 @@ _FIRM_TOPIC_VARIANCE, _FIRM_VARIANCE = 0.15**2, 0.1**2
 # The firms that deviate most are left out, so that no two firms can cause or distort a change.
 _MAX_TRIMMED_FIRM_COUNT, _FIRMS_PER_TRIMMED_FIRM = 2, 4
 _TABLE_ERROR_VARIANCE = 0.25**2
+_MIN_PRECISION = 1e-9
 _SWEEP_COUNT = 6
 
 
@@ -71,45 +72,65 @@ class Observations(NamedTuple):
         return self.select_rows(first_rows)._replace(counts=counts, observed=observed, predicted=predicted)
 
 
+class ContrastPair(NamedTuple):
+    """A contrast from all firms, and the same without the most deviating ones."""
+
+    full: Contrast
+    trimmed: Contrast
+
+
 class PeriodComparison:
-    """The nonempty `observations` of one metric, whose periods count from 0, with the firms' effects fitted."""
+    """The `observations` of one metric, whose periods count from 0, with the firms' effects fitted."""
 
-    def __init__(self, observations: Observations, metric: Metric, topic_count: int) -> None:
-        self.metric, self._topic_count = metric, topic_count
+    def __init__(self, observations: Observations, metric: Metric, firm_count: int, topic_count: int) -> None:
+        self.metric, self._firm_count, self._topic_count = metric, firm_count, topic_count
         self._rows = observations.merge_rows(*observations[:4])
-        self._firm_count = int(self._rows.firms.max()) + 1
         self._dispersion = self._firm_model_variance = 1.0
-        self._fit_firm_effects()
+        if len(self._rows.counts):
+            self._fit_firm_effects()
 
-    def compute_contrasts(self, model: int, period: int, first_period: int, shifts: Array) -> tuple[Contrast, Contrast]:
+    def compare_periods(self, model: int, first_period: int, period: int, shifts: Array) -> ContrastPair:
         """Compare the periods from `period` on with those from `first_period` up to it.
 
-        Return the contrast of all firms, and that without the most deviating ones. `shifts` [period_count,
-        topic_count] are the scores by which other changes explain a period's results.
+        `shifts` [period_count, topic_count] are the scores by which other changes explain a period's results.
         """
-        metric, rows = self.metric, self._rows.select_rows(slice(*self._rows.models.searchsorted([model, model + 1])))
-        rows = rows.select_rows(rows.periods >= first_period)
-        predicted = metric.inverse_link(metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
-        rows = rows._replace(predicted=predicted, periods=rows.periods >= period)
-        rows = self._cap_counts(rows.merge_rows(rows.firms, rows.topics, rows.periods))
-        return self._compare_sides(rows), self._compare_sides(self._trim_firms(rows))
+        rows = self._select_rows(model, range(first_period, len(shifts)))
+        predicted = self.metric.inverse_link(self.metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
+        contrasts = []
+        for levels, precisions, errors in self._measure_sides(rows._replace(predicted=predicted), period):
+            # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
+            weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
+            prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.sum(precisions[1] > _MIN_PRECISION) / weights.sum())
+            precisions[0] += prior_precision
+            levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
+            contrasts.append(_create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors))
+        return ContrastPair(*contrasts)
 
-    def _compare_sides(self, rows: Observations) -> Contrast:
-        """In this and the next two methods, `rows.periods` is the side of the comparison."""
-        rows = rows.merge_rows(rows.topics, rows.periods)
-        levels, precisions, information = np.full((3, 2, self._topic_count), 1e-9)
-        indices = rows.periods.astype(np.intp), rows.topics
-        levels[indices], precisions[indices] = self._compute_residuals(rows)
-        information[indices] = self.metric.compute_information(rows.predicted)
-        # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
-        weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
-        prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.count_nonzero(rows.periods) / weights.sum())
-        gains = prior_precision / (prior_precision + precisions[0])
-        levels[0] += gains * (np.average(levels[0], weights=weights) - levels[0])
-        precisions[0] += prior_precision
-        errors = self.metric.tolerance / information[1]
-        variances = (1 / precisions).sum(axis=0) + errors**2
-        return Contrast(levels[1] - levels[0], 1 / variances, _SHARED_TOLERANCE_SHARE * errors)
+    def compare_with_table(self, model: int, periods: range, *, has_table_error: bool = False) -> ContrastPair:
+        """Compare `periods` with their predictions, which count as exact unless `has_table_error`."""
+        variance = _TABLE_ERROR_VARIANCE * has_table_error
+        sides = self._measure_sides(self._select_rows(model, periods), periods.start)
+        return ContrastPair(
+            *(_create_contrast(levels[1], 1 / precisions[1] + variance, errors) for levels, precisions, errors in sides)
+        )
+
+    def _select_rows(self, model: int, periods: range) -> Observations:
+        rows = self._rows.select_rows(slice(*self._rows.models.searchsorted([model, model + 1])))
+        return rows.select_rows((rows.periods >= periods.start) & (rows.periods < periods.stop))
+
+    def _measure_sides(self, rows: Observations, period: int) -> Iterator[tuple[Array, Array, Array]]:
+        """Yield levels and precisions [2, topic_count] before and from `period`, and the tolerance per topic.
+
+        The first result is from all firms, and the second is trimmed. Below, `rows.periods` is the side.
+        """
+        rows = rows._replace(periods=(rows.periods >= period).astype(np.intp))
+        rows = self._cap_counts(rows.merge_rows(rows.firms, rows.topics, rows.periods))
+        for firm_rows in (rows, self._trim_firms(rows)):
+            sides = firm_rows.merge_rows(firm_rows.topics, firm_rows.periods)
+            values = np.full((3, 2, self._topic_count), _MIN_PRECISION)
+            information = self.metric.compute_information(sides.predicted)
+            values[:, sides.periods, sides.topics] = *self._compute_residuals(sides), information
+            yield values[0], values[1], self.metric.tolerance / values[2, 1]
 
     def _cap_counts(self, rows: Observations) -> Observations:
         """Reduce the counts to effective ones, given the errors that a firm's evaluations share."""
@@ -169,3 +190,7 @@ class PeriodComparison:
         firm_effects = sum(effects[term][labels[term]] for term in range(first_firm_term, len(labels)))
         self._rows = rows._replace(predicted=metric.inverse_link(metric.link(rows.predicted) + firm_effects))
         self._firm_model_variance = variances[first_firm_term + 1]
+
+
+def _create_contrast(differences: Array, variances: Array, errors: Array) -> Contrast:
+    return Contrast(differences, 1 / (variances + errors**2), _SHARED_TOLERANCE_SHARE * errors)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import SumFlag, has_flag
+from fedrouter.formats.period_sums import INITIAL_PERIOD, SumFlag, has_flag
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
@@ -19,6 +19,7 @@ _MAX_CLAIM_RATIO = 4.0
 # Evidence is measured as samples times firms, counting at most 3 firms. It is thin below this strength: fewer than
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
+_MIN_FIRMS_PER_PERIOD = 3
 # Field of Evidence -> the field of PERIOD_SUM_DTYPE whose mean it is.
 _MEAN_FIELDS = {
     "cell_quality": "quality",
@@ -106,6 +107,15 @@ def stack_summaries(
         cell_periods=entries["period"].copy(),
         **{name: entries[field] / entries["count"] for name, field in _MEAN_FIELDS.items()},
     )
+
+
+def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
+    """Return the sorted periods after the first logs that several firms report. One firm cannot invent one."""
+    periods, indices = np.unique(evidence.cell_periods, return_inverse=True)
+    is_reported = np.zeros((len(periods), len(evidence.firm_ids)), np.bool_)
+    is_reported[indices, evidence.firms[evidence.cell_centroids]] = True
+    min_firm_count = min(_MIN_FIRMS_PER_PERIOD, (len(evidence.firm_ids) + 1) // 2)
+    return np.asarray(periods[(is_reported.sum(axis=1) >= min_firm_count) & (periods > INITIAL_PERIOD)])
 
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:

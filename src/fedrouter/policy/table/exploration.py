@@ -20,9 +20,10 @@ _FULL_WEIGHT_DEVIATION = 0.1
 # A wider margin expresses distrust of the evidence, and no larger error.
 _MAX_MARGIN_DEVIATION = 0.15
 # A model is monitored on the queries that it would win after a silent improvement of this size, in log-odds.
-_MONITORED_IMPROVEMENT = 0.8
+_MONITORED_IMPROVEMENT = 1.5
 # This many evaluations in a period show such an improvement, so they halve a model's priority.
-_SUFFICIENT_SAMPLE_COUNT = 100
+_SUFFICIENT_SAMPLE_COUNT = 200
+_MAX_PRIORITY = 2.0
 # With more evaluations per period, a cooperative needs a smaller share of them for monitoring.
 _SMALL_COOPERATIVE_SAMPLE_COUNT = 20_000
 # Before any feedback, a period is assumed to bring this share of the first logs.
@@ -30,10 +31,10 @@ _PERIOD_SHARE = 0.1
 
 
 def compute_priorities(table: TableData) -> NDArray[np.float32]:
-    """Return each model's need for monitoring [M], from 0 to 1."""
+    """Return each model's need for monitoring [M], from 0 to _MAX_PRIORITY."""
     counts = table.arrays.recent_sample_counts.astype(np.float64)
     period_count = math.fsum(counts) or _PERIOD_SHARE * math.fsum(table.arrays.sample_counts[-1])
-    intensity = 1 / math.sqrt(max(period_count / _SMALL_COOPERATIVE_SAMPLE_COUNT, 1))
+    intensity = _MAX_PRIORITY / math.sqrt(max(period_count / _SMALL_COOPERATIVE_SAMPLE_COUNT, 1))
     return (intensity * _SUFFICIENT_SAMPLE_COUNT / (_SUFFICIENT_SAMPLE_COUNT + counts)).astype(np.float32)
 
 

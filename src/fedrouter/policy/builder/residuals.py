@@ -1,0 +1,88 @@
+"""One round's cells beside the previous table's predictions for them, by period and topic."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import expit
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import TableData
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.clustering import fit_clusters
+from fedrouter.policy.builder.contrasts import QUALITY, Metric, Observations, PeriodComparison
+from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.spatial_scan import SpatialScan
+from fedrouter.policy.derivation import derive_table_data
+from fedrouter.policy.table.pricing import remove_input_costs
+from fedrouter.policy.table.reference import compute_center_estimates
+
+_MAX_TOPIC_COUNT = 64
+# A point is in a new topic if its projection on the center of its region is less than this share of that center.
+_MIN_PROJECTION_SHARE = 0.6
+# A cost is in another unit, or not paid, if it differs from its prediction by more than this factor.
+_MAX_COST_RATIO = 50
+
+
+class Topics(NamedTuple):
+    """Groups of a table's regions."""
+
+    region_topics: Array
+    query_shares: Array
+    quality: Array  # [topic_count, model_count]
+    scan: SpatialScan
+
+
+class TableResiduals:
+    """`table` is the previous table for this round's pool. `cell_periods` are indices into the sorted `periods`."""
+
+    def __init__(self, evidence: Evidence, previous: TableData, pool: Sequence[ModelSpec]) -> None:
+        self.table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
+        self.periods, self.cell_periods = np.unique(evidence.cell_periods, return_inverse=True)
+        self.topics, self._evidence, arrays = _group_regions(self.table), evidence, self.table.arrays
+        estimates = compute_center_estimates(remove_input_costs(self.table), evidence.centroids)
+        cells = centroids, models = evidence.cell_centroids, evidence.cell_models
+        self.cell_regions = estimates.regions[centroids]
+        self._quality = expit(QUALITY.link(estimates.quality[cells]) + evidence.cell_quality_offsets)
+        tokens = evidence.cell_input_tokens
+        tokens = np.where(np.isnan(tokens), arrays.typical_input_tokens[self.cell_regions], tokens)
+        self._costs = estimates.cost[cells] * np.exp(evidence.cell_cost_offsets)
+        self._costs += tokens * arrays.input_token_costs[models]
+        is_new_topic = find_new_topics(self.table, evidence.centroids, estimates.regions)
+        self._is_predicted = ~is_new_topic[centroids] & (arrays.sample_counts[-1, models] > 0)
+
+    def compare_periods(self, metric: Metric, region_labels: Array) -> PeriodComparison:
+        """Return the comparison whose topics are the `region_labels`."""
+        evidence, is_used = self._evidence, self._is_predicted
+        observed, predicted = evidence.cell_quality, self._quality
+        if metric is not QUALITY:
+            observed, predicted = evidence.cell_costs, self._costs
+            is_used = is_used & (observed * _MAX_COST_RATIO > predicted) & (observed < _MAX_COST_RATIO * predicted)
+        firms, topics = evidence.firms[evidence.cell_centroids], region_labels[self.cell_regions]
+        observations = Observations(
+            evidence.cell_models, firms, topics, self.cell_periods, evidence.cell_counts, observed, predicted
+        )
+        shape = len(evidence.firm_ids), int(region_labels.max()) + 1
+        return PeriodComparison(observations.select_rows(is_used), metric, *shape)
+
+
+def find_new_topics(table: TableData, points: Array, regions: Array) -> Array:
+    """Return which means of queries lie outside the topics of their `regions`."""
+    centers = table.arrays.region_centers.astype(np.float32)
+    origin = centers.mean(axis=0)
+    offsets = centers - origin
+    products = np.einsum("ij,ij->i", points, offsets[regions]) - (offsets @ origin)[regions]
+    return np.asarray(products < _MIN_PROJECTION_SHARE * (offsets**2).sum(axis=1)[regions])
+
+
+def _group_regions(table: TableData) -> Topics:
+    arrays = table.arrays
+    centers, weights = arrays.region_centers.astype(np.float32), arrays.region_weights + 1e-9
+    clustering = fit_clusters(centers, _MAX_TOPIC_COUNT, np.sqrt(weights))
+    memberships = (clustering.labels == np.arange(len(clustering.centers))[:, None]) * weights / weights.sum()
+    shares = memberships.sum(axis=1)
+    quality = memberships @ expit(arrays.quality_scores[:-1]) / shares[:, None]
+    # Directions from the mean: a center that averages several topics is short, and would be near every other.
+    directions = clustering.centers - centers.mean(axis=0)
+    directions /= np.linalg.norm(directions, axis=1, keepdims=True) + 1e-9
+    return Topics(clustering.labels, shares, quality, SpatialScan(directions))
