@@ -15,7 +15,7 @@ from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import ModelSpec, parse_model_list
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
@@ -24,11 +24,15 @@ if TYPE_CHECKING:
     from fedrouter.client.evaluation.comparison import EvaluationReport
     from fedrouter.client.logs.check import CheckResult
     from fedrouter.client.logs.source import FileLog
+    from fedrouter.policy.table.blend import Blend
 
 LogArgument = Annotated[list[Path], typer.Argument(metavar="LOG...", help="Log files or directories.")]
 LogConfigOption = Annotated[Path | None, typer.Option("--log-config", help="TOML file of import settings.")]
 OptionalCredentials = Annotated[
     Path | None, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
+]
+PricesOption = Annotated[
+    str | None, typer.Option(help="The firm's own USD per million input and output tokens, as in a=0.15/0.60,b=2/8.")
 ]
 TableOption = Annotated[Path | None, typer.Option("--table", help="Table file. Default: the latest published table.")]
 CacheOption = Annotated[
@@ -112,12 +116,14 @@ def run_evaluation(
     budget: Annotated[float | None, typer.Option(min=0, help="Find the cost_weight for this USD per query.")] = None,
     min_quality: Annotated[float | None, typer.Option(min=0, max=1, help="Find it for this mean quality.")] = None,
     allowed_models: Annotated[str | None, typer.Option(help="Comma-separated models that may be chosen.")] = None,
+    prices: PricesOption = None,
     plot: Annotated[Path | None, typer.Option(help="Write the frontier as a PNG, SVG or PDF file.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Compare the shared table with the firm's own router and its best single model on held-out rows."""
     from fedrouter.client.evaluation.comparison import compare_routers, hold_out_rows
     from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
+    from fedrouter.policy.table.blend import apply_blend
     from fedrouter.policy.table.routing_table import DEFAULT_COST_WEIGHT
 
     has_target, names, recommendation = (
@@ -136,7 +142,8 @@ def run_evaluation(
     source.set_default_embedder(table.header.embedder)
     data = hold_out_rows(source, table)
     if has_target:
-        recommendation = recommend_cost_weight(table, data.rows, budget, min_quality, names)
+        blended_table = apply_blend(table, _create_blend(source, table, prices))
+        recommendation = recommend_cost_weight(blended_table, data.rows, budget, min_quality, names)
         cost_weight = recommendation.cost_weight
     report = compare_routers(data, DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight, names)
     if plot:
@@ -159,17 +166,21 @@ def write_blend(
     credentials: OptionalCredentials = None,
     table_path: TableOption = None,
     state_directory: CacheOption = None,
+    prices: PricesOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
+    table = _load_table(table_path, credentials)
+    blend = _create_blend(_open_log(log, log_config, state_directory), table, prices)
+    blend.save(output)
+    print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
+
+
+def _create_blend(source: "FileLog", table: TableData, prices: str | None) -> "Blend":
     from fedrouter.client.evaluation.blend_sample import create_blend
     from fedrouter.policy.table.routing_table import RoutingTable
 
-    table = RoutingTable(_load_table(table_path, credentials))
-    source = _open_log(log, log_config, state_directory)
-    blend = create_blend(source, table)
-    blend.save(output)
-    print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
+    return create_blend(source, RoutingTable(table), prices=parse_model_list(prices) if prices else ())
 
 
 def _open_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":

@@ -11,7 +11,7 @@ from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, InvalidLogError
 from fedrouter.policy.table.reference import choose_models, compute_estimates
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.samples import create_table_data
+from tests.support.samples import change_table, create_table_data
 
 VERSION = 1_800_000_000_000
 MODELS = ("a", "untried", "b", "c")
@@ -128,3 +128,18 @@ def test_blend_sample_keeps_a_short_calibration_run(tmp_path):
     frame.to_parquet(path)
     blend = create_blend(open_log(path), RoutingTable(TABLE), 500)
     assert (len(blend.quality), np.count_nonzero(blend.model_indices == 1)) == (500, 30)
+
+
+def test_both_routers_and_the_budget_use_the_rows_lengths(tmp_path):
+    path, table = tmp_path / "log.parquet", change_table(TABLE, input_token_costs=[1e-6, 9e-6, 2e-6, 8e-6])
+    create_log(path, 8000)
+    frame = pd.read_parquet(path).assign(input_tokens=np.tile([100, 40_000], 4000))
+    frame["cost"] += frame.input_tokens * frame.model.map({"a": 1e-6, "b": 2e-6, "c": 8e-6})
+    frame.to_parquet(path)
+    data = hold_out_rows(open_log(path), table)
+    is_long = data.rows.input_tokens > 100
+    for choices in data.choose_models(10, None)[:2]:
+        assert np.mean(choices[is_long] == 2) == 0 < np.mean(choices[~is_long] == 2)
+    # Half of the rows cost at least 40,000 tokens at 1 USD per million.
+    with pytest.raises(InvalidInputError, match="no cost_weight meets"):
+        recommend_cost_weight(table, data.rows, 0.019, None)

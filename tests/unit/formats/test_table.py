@@ -3,12 +3,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
+from fedrouter import RoutingTable
 from fedrouter.errors import InvalidTableError, SignatureError
 from fedrouter.formats.signatures import SIGNATURE_SIZE, derive_public_key, generate_private_key
-from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table import TableData, convert_to_version_2, decode_table
 from fedrouter.policy.table.routing_table import load_table
-from tests.support.samples import create_table_data
+from tests.support.samples import add_input_costs, create_table_data
 
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures" / "table-v1.table"
 
@@ -62,3 +64,33 @@ def test_version_2_fixture_gives_the_recorded_decision_bit_for_bit():
     assert table.data.arrays.quality_curvatures.shape == (2, 2, 3)
     assert (decision.model, decision.region, decision.is_unfamiliar) == ("b", 0, False)
     assert (decision.expected_quality, decision.expected_cost) == (0.7275335192680359, 0.037658680230379105)
+
+
+def test_version_3_fixture_gives_the_recorded_decisions_bit_for_bit():
+    table, query = load_table(FIXTURE_PATH.with_name("table-v3.table")), [1, -2, 3, 4, 0, 1, -1, 2]
+    decision = table.route(query, input_tokens=30_000)
+    assert (decision.model, decision.expected_quality, decision.expected_cost) == (
+        "b",
+        0.8675853610038757,
+        0.05509099364280701,
+    )
+    # Release 0.2.1 made this decision from the same file.
+    decision = RoutingTable(convert_to_version_2(table.data)).route(query)
+    assert (decision.model, decision.expected_quality, decision.expected_cost) == (
+        "b",
+        0.8675853610038757,
+        0.012752644717693329,
+    )
+
+
+def test_version_3_has_the_container_version_and_the_arrays_that_earlier_releases_require():
+    contents = [
+        FIXTURE_PATH.with_name("table-v2.table").read_bytes(),
+        add_input_costs(create_table_data(curvature_count=2)).to_bytes(),
+    ]
+    old_layout, new_layout = (
+        (content[:10], {name: array.dtype for name, array in safetensors.numpy.load(content[10:-64]).items()})
+        for content in contents
+    )
+    assert new_layout == old_layout
+    assert decode_table(contents[0])[0].to_bytes()[:-SIGNATURE_SIZE] == contents[0][:-SIGNATURE_SIZE]

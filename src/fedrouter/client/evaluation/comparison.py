@@ -1,7 +1,7 @@
 """The shared table against the firm's own router and its best single model, on held-out rows."""
 
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Literal
 
@@ -17,7 +17,7 @@ from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.errors import InvalidLogError, NoEligibleModelError
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.clustering import assign_clusters, fit_clusters
-from fedrouter.policy.table.reference import Estimates, choose_models, compute_estimates
+from fedrouter.policy.table.reference import Estimates, choose_models
 from fedrouter.policy.table.routing_table import check_parameters
 
 ROUTER_NAMES = ("shared_table", "own_router", "best_single_model")
@@ -27,6 +27,7 @@ MIN_LATER_ROW_COUNT = 2000
 _MAX_SAMPLE_VALUE_COUNT = 100_000_000
 _MAX_VALIDATION_ROW_COUNT = 20_000
 _MIN_MODEL_ROW_COUNT = 10
+_MIN_KNOWN_LENGTH_SHARE = 0.5
 _CHUNK_ROW_COUNT = 20_000
 
 
@@ -115,21 +116,28 @@ def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
     )
     points = sample.select(slice(local_router.SAMPLE_ROWS_PER_CLUSTER * cluster_count)).compute_unit_queries()
     centers = fit_clusters(points, cluster_count).centers
+    token_costs, mean_length = _estimate_input_costs(table, sample)
+
+    def fill_lengths(rows: Rows) -> Floats:
+        return np.where(rows.input_tokens > 0, rows.input_tokens, mean_length)
+
+    def subtract_input_costs(rows: Rows) -> Rows:
+        return replace(rows, cost=np.maximum(rows.cost - fill_lengths(rows) * token_costs[rows.model_indices], 0))
 
     def read_training_batches() -> Iterator[LogBatch]:
         reserved_keys = np.unique(np.concatenate([held_out.keys, validation.keys]))
         for rows in read_log():
             is_reserved = reserved_keys.take(np.searchsorted(reserved_keys, rows.keys), mode="clip") == rows.keys
             is_too_late = is_later_than_table & (rows.timestamps_ms > table.header.version)
-            rows = rows.select(~is_reserved & ~is_too_late & np.isin(rows.model_indices, models))
+            rows = subtract_input_costs(rows.select(~is_reserved & ~is_too_late & np.isin(rows.model_indices, models)))
             if len(rows):
                 yield LogBatch(rows.compute_unit_queries(), rows.model_indices, rows.quality, rows.cost)
 
     assign = partial(assign_clusters, centers=centers)
     statistics = local_router.LogStatistics(read_training_batches(), models, centers, assign)
-    own_estimates, cluster_counts = _predict_own_outcomes(statistics, validation, held_out)
-    chunks = [held_out.queries[start : start + 2048].astype(np.float32) for start in range(0, len(held_out), 2048)]
-    estimates = Estimates(*map(np.concatenate, zip(*map(partial(compute_estimates, table), chunks), strict=True)))
+    own_estimates, cluster_counts = _predict_own_outcomes(statistics, subtract_input_costs(validation), held_out)
+    own_estimates[1] += np.outer(fill_lengths(held_out), token_costs[models])
+    estimates = held_out.compute_estimates(table)
     shared_estimates = np.stack([estimates.quality[:, models], estimates.cost[:, models]])
     means = [entry.mean(axis=2) for entry in (own_estimates, shared_estimates)]
     features = np.column_stack([column for quality, cost in means for column in (quality, np.log(cost + 1e-12))])
@@ -144,6 +152,19 @@ def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
         estimate_propensities(cluster_counts, features, logged_models),
     )
     return HeldOutData(table, row_count, held_out, is_later_than_table, models, estimates, estimator, own_estimates)
+
+
+def _estimate_input_costs(table: TableData, rows: Rows) -> tuple[Floats, float]:
+    """Return the costs per token [M] with which the own router prices a request by its length, and the mean length.
+
+    They are the table's, lowered by any discount that the log shows. With few token counts, they are 0.
+    """
+    token_costs = table.compute_current_costs()[1].astype(np.float64)
+    input_costs = rows.input_tokens * token_costs[rows.model_indices]
+    if np.mean(is_known := input_costs > 0) < _MIN_KNOWN_LENGTH_SHARE:
+        return np.zeros_like(token_costs), 0.0
+    max_factor = float(np.quantile(rows.cost[is_known] / input_costs[is_known], 0.05))
+    return token_costs * min(max_factor, 1), float(rows.input_tokens[is_known].mean())
 
 
 def _predict_own_outcomes(

@@ -9,7 +9,7 @@ import numpy as np
 from fedrouter.client.evaluation.sampling import Rows
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.policy.table.reference import choose_models, compute_estimates
+from fedrouter.policy.table.reference import choose_models
 
 _MAX_ROW_COUNT = 20_000
 # Every value with two significant digits, so that the printed value is the one that was checked.
@@ -35,7 +35,7 @@ def recommend_cost_weight(
 ) -> Recommendation:
     """Return the best quality within `budget` (USD per query), or else the lowest cost that keeps `min_quality`."""
     rows = rows.select(slice(_MAX_ROW_COUNT))
-    estimates, indices = compute_estimates(table, rows.queries.astype(np.float32)), np.arange(len(rows))
+    estimates, indices = rows.compute_estimates(table), np.arange(len(rows))
     known = np.flatnonzero(estimates.margins[indices, rows.model_indices] < NO_EVIDENCE_MARGIN)
     if not len(known):
         raise NoEligibleModelError("the table has no evidence on any model of the log")

@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.formats.table import TableData
+from fedrouter.policy.table.reference import Estimates, compute_estimates, quantize_embeddings
 
 _CHUNK_ROW_COUNT = 512
 
@@ -26,6 +27,7 @@ class Rows:
     quality: NDArray[np.float64]
     cost: NDArray[np.float64]  # USD at the latest price.
     timestamps_ms: NDArray[np.int64]
+    input_tokens: NDArray[np.int64]  # 0 if unknown.
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -37,6 +39,11 @@ class Rows:
         values = self.queries.astype(np.float32)
         values /= np.sqrt(np.einsum("ij,ij->i", values, values))[:, None]
         return values
+
+    def compute_estimates(self, table: TableData) -> Estimates:
+        chunks = map(self.select, np.array_split(np.arange(len(self)), len(self) // _CHUNK_ROW_COUNT + 1))
+        parts = (compute_estimates(table, chunk.queries.astype(np.float32), chunk.input_tokens) for chunk in chunks)
+        return Estimates(*map(np.concatenate, zip(*parts, strict=True)))
 
 
 def _concatenate_rows(parts: Sequence[Rows]) -> Rows:
@@ -62,7 +69,8 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
                 is_earlier = (batch.model_indices == index) & (times >= 0) & (times < change.effective_time_ms)
                 cost[is_earlier] *= change.factor / previous_factor
                 previous_factor = change.factor
-        yield Rows(queries, keys, batch.model_indices, batch.quality, cost, times)
+        lengths = np.zeros_like(times) if batch.input_tokens is None else np.maximum(batch.input_tokens, 0)
+        yield Rows(queries, keys, batch.model_indices, batch.quality, cost, times, lengths)
 
 
 class RowSampler:
