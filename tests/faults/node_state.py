@@ -36,7 +36,7 @@ def record_node_state(node_name, data_directories, history, writer):
     tables, find_queries = decode_tables(history), _create_query_finder(history.queries)
 
     @cache
-    def load_table(directory, version, blend_digest):
+    def load_table(directory, version, blend_digest, audit_format_version):
         if version not in tables:
             raise NotFoundError(f"no coordinator has returned table version={version}")
         if not blend_digest:
