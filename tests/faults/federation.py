@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
+from fedrouter import RouterClient
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.proofs import Receipt
@@ -78,3 +79,9 @@ class Federation:
     def wait_until_served(self, version):
         wait_until(lambda: all(self.get_served_version(index) == version for index in range(len(self.routers))))
         return version
+
+    def route_query(self):
+        """Return the first node's decision for the best model, once the node answers."""
+        wait_until(self.get_served_version, interval_seconds=0.005)
+        with RouterClient([self.routers[0]["url"]], token=self.routers[0]["token"]) as client:
+            return client.route(np.ones(self.cluster.settings.dimension), cost_weight=0)

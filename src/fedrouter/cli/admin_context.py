@@ -8,6 +8,7 @@ import typer
 
 from fedrouter.cli.output import format_value, print_result
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.coordinator.rounds.rules import format_coverage
 from fedrouter.formats.credentials import load_credentials
 
 
@@ -21,24 +22,19 @@ def create_admin_client(context: typer.Context) -> AdminClient:
 
 
 def print_reply(reply: object, as_json: bool) -> None:
-    """Print like `print_result`, with times as dates in the text form."""
+    """Print like `print_result`, with times as dates and coverages as percentages in the text form."""
     print_result(reply, as_json, None if as_json else format_reply(reply))
 
 
 def format_reply(reply: object) -> str:
-    return format_value(_replace_times(msgspec.to_builtins(reply, enc_hook=str)))
+    return format_value(_format_fields(msgspec.to_builtins(reply, enc_hook=str)))
 
 
-def _replace_times(value: Any) -> Any:
+def _format_fields(value: Any, key: str = "") -> Any:
     if isinstance(value, list | tuple):
-        return [_replace_times(entry) for entry in value]
-    if not isinstance(value, dict):
-        return value
-    return {
-        key.removesuffix("_ms"): _format_time(entry) if key.endswith("_ms") else _replace_times(entry)
-        for key, entry in value.items()
-    }
-
-
-def _format_time(time_ms: int | None) -> str | None:
-    return None if time_ms is None else f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%dT%H:%M:%SZ}"
+        return [_format_fields(entry) for entry in value]
+    if isinstance(value, dict):
+        return {name.removesuffix("_ms"): _format_fields(entry, name) for name, entry in value.items()}
+    if key.endswith("_ms") and value is not None:
+        return f"{datetime.fromtimestamp(value / 1000, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    return format_coverage(value) if key.endswith("coverage") else value

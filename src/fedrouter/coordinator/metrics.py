@@ -12,9 +12,11 @@ from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import list_rounds
+from fedrouter.coordinator.store.tables import read_table_data
 from fedrouter.coordinator.store.transactions import Transaction, procedure
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.admin_messages import NodeStatus, Page, Request, RoundState
+from fedrouter.formats.table import TableHeader
 
 PREFIX = "fedrouter_coordinator"
 # `/metrics` needs no token, so scrapes share one store read per interval.
@@ -33,6 +35,19 @@ def _create_state_gauge(name: str, description: str, values: dict[str, int]) -> 
     return family
 
 
+def _create_model_gauges(header: TableHeader) -> list[Metric]:
+    provisional = GaugeMetricFamily(f"{PREFIX}_model_provisional", "1 if a model rests on few firms.", labels=["model"])
+    changed = GaugeMetricFamily(
+        f"{PREFIX}_model_change_version", "The table that reported a model's latest change.", labels=["model", "metric"]
+    )
+    for model in header.models:
+        provisional.add_metric([model.name], float(model.name in header.provisional_models))
+    changes = sorted(header.model_changes, key=lambda change: change.detected_version)
+    for labels, version in {(change.model, change.metric): change.detected_version for change in changes}.items():
+        changed.add_metric(labels, float(version))
+    return [provisional, changed]
+
+
 @procedure("read")
 def _read_federation_metrics(transaction: Transaction) -> list[Metric]:
     status, now_ms = get_status(transaction, Request()), transaction.now_ms
@@ -48,6 +63,7 @@ def _read_federation_metrics(transaction: Transaction) -> list[Metric]:
         metrics += [
             _create_gauge("table_version", "Version of the latest table.", table.version),
             _create_gauge("table_age_seconds", "Age of the latest table.", (now_ms - table.published_ms) / 1000),
+            *_create_model_gauges(read_table_data(transaction, table.version).header),
         ]
     if (latest := status.latest_round) is not None:
         states = {state: int(state == latest.state) for state in get_args(RoundState)}
@@ -91,6 +107,6 @@ class CoordinatorMetrics:
         now_ms = self._follower.store.clock()
         if abs(now_ms - self._read_time_ms) >= MIN_READ_INTERVAL_MS:
             self._read_time_ms = now_ms
-            with suppress(RetryLaterError):
+            with suppress(FedRouterError):
                 self._federation_metrics = await self._follower.run_procedure(_read_federation_metrics)
         return generate_latest(self._registry)

@@ -32,6 +32,7 @@ Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
 TokenCount = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
 RoundState = Literal["open", "sealed", "published", "refused"]
 MemberRole = Literal["firm", "node"]
+MemberState = Literal["active", "revoked", "removed"]
 NodeStatus = Literal["current", "lagging", "waiting", "silent", "refused"]
 
 
@@ -145,7 +146,7 @@ class SettingsChange(Request, frozen=True):
 
 class Member(msgspec.Struct, frozen=True):
     name: str
-    state: Literal["active", "revoked", "removed"]
+    state: MemberState
     sample_weight: int
     latest_round_id: int | None
 
@@ -195,6 +196,20 @@ class FirmWeight(msgspec.Struct, frozen=True):
     name: str
     registered_weight: int
     credited_weight: int
+    state: MemberState = "active"
+
+
+class ChangedModel(msgspec.Struct, frozen=True):
+    """`size` is in quality points or relative cost (0.5 is +50%), on `query_share` of the queries.
+
+    `is_new` means that no earlier table reported the change.
+    """
+
+    model: str
+    metric: str
+    size: float
+    query_share: float
+    is_new: bool
 
 
 class FlaggedFirm(msgspec.Struct, frozen=True):
@@ -234,6 +249,8 @@ class RoundReport(RoundOverview, frozen=True, kw_only=True):
     flagged_firms: tuple[FlaggedFirm, ...]
     partly_credited_firms: tuple[FirmWeight, ...]
     missing_firms: tuple[FirmWeight, ...]
+    changed_models: tuple[ChangedModel, ...] = ()
+    provisional_models: tuple[str, ...] = ()  # Their estimates in the round's table rest on few firms.
 
 
 class TableRecord(msgspec.Struct, frozen=True):

@@ -53,8 +53,7 @@ def test_deficit_is_zero_exactly_from_60_percent(registered_weight, offset):
 def test_refusal_reason_does_not_round_up_to_the_threshold():
     participants = [Participant("x", 599_999, 599_999, "digest"), Participant("y", 400_001, 0, None)]
     assert round_logic.find_refusal_reason(participants) == (
-        "coverage is 59.9% (credited_weight=599999 of registered_weight=1000000), 1 short of 60%; "
-        "1 of 2 firms did not upload"
+        "coverage is 59.9% (599,999 of 1,000,000 registered evaluations), 1 short of 60%; 1 of 2 firms did not upload"
     )
 
 

@@ -6,6 +6,7 @@ on command, and never merely because its coverage suffices: the largest firms co
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from enum import Enum, auto
 
 import msgspec
@@ -90,6 +91,11 @@ def compute_weight_deficit(credited_weight: int, registered_weight: int) -> int:
     return max(0, required_weight - credited_weight)
 
 
+def format_coverage(coverage: float) -> str:
+    """Round down, so that a coverage just below the threshold does not print as the threshold."""
+    return f"{int(1000 * Decimal(repr(coverage))) / 10:g}%"
+
+
 def find_refusal_reason(participants: Sequence[Participant]) -> str | None:
     """Return why a round with these participants may not publish, or None if it may."""
     credited_weight = sum(entry.credited_weight for entry in participants)
@@ -98,11 +104,10 @@ def find_refusal_reason(participants: Sequence[Participant]) -> str | None:
     if deficit == 0:
         return None
     missing_count = sum(entry.upload_digest is None for entry in participants)
-    # Rounding down keeps a coverage just below the threshold from printing as the threshold.
-    percent = 1000 * credited_weight // registered_weight / 10
+    coverage = format_coverage(credited_weight / registered_weight)
     return (
-        f"coverage is {percent:g}% (credited_weight={credited_weight} of registered_weight={registered_weight}), "
-        f"{deficit} short of {MIN_COVERAGE_PERCENT}%; {missing_count} of {len(participants)} firms did not upload"
+        f"coverage is {coverage} ({credited_weight:,} of {registered_weight:,} registered evaluations), "
+        f"{deficit:,} short of {MIN_COVERAGE_PERCENT}%; {missing_count} of {len(participants)} firms did not upload"
     )
 
 

@@ -7,10 +7,11 @@ from sqlalchemy import Row, func, insert, literal, select, update
 
 from fedrouter.coordinator.rounds import rules as round_logic
 from fedrouter.coordinator.rounds.rules import RoundAction, RoundProgress
-from fedrouter.coordinator.store.schema import members, participants, rounds
+from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.admin_messages import (
+    ChangedModel,
     FirmWeight,
     FlaggedFirm,
     Manifest,
@@ -22,6 +23,7 @@ from fedrouter.formats.admin_messages import (
     RoundSelector,
     RoundState,
 )
+from fedrouter.formats.table import decode_table
 
 RoundRow = Row[*tuple[Any, ...]]
 
@@ -156,15 +158,19 @@ def get_manifest(transaction: Transaction, request: RoundSelector) -> Manifest:
 
 @procedure("read")
 def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
-    """Report a round's state, coverage, and missing and flagged firms."""
+    """Report a round's state, coverage, missing and flagged firms, and changed and provisional models."""
     row = require_round(transaction, request.round_id)
     entries = list_participants(transaction, row.round_id)
     credited_weight = sum(entry.credited_weight for entry in entries)
     registered_weight = sum(entry.registered_weight for entry in entries)
     upload_count = sum(entry.upload_digest is not None for entry in entries)
     overview = _create_overview(row, len(entries), upload_count, credited_weight, registered_weight)
+    states = {
+        name: state
+        for name, state in transaction.execute(select(members.c.name, members.c.state).filter_by(role="firm"))
+    }
     uncredited_firms = [
-        FirmWeight(entry.firm_id, entry.registered_weight, entry.credited_weight)
+        FirmWeight(entry.firm_id, entry.registered_weight, entry.credited_weight, states[entry.firm_id])
         for entry in sorted(entries, key=lambda entry: entry.credited_weight - entry.registered_weight)
         if entry.credited_weight < entry.registered_weight
     ]
@@ -177,7 +183,18 @@ def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
         flagged_firms=tuple(FlaggedFirm(*entry) for entry in msgspec.json.decode(row.flagged_firms).items()),
         partly_credited_firms=tuple(firm for firm in uncredited_firms if firm.credited_weight > 0),
         missing_firms=tuple(firm for firm in uncredited_firms if firm.credited_weight == 0),
+        **({} if row.table_version is None else _report_models(transaction, row.table_version)),
     )
+
+
+def _report_models(transaction: Transaction, version: int) -> dict[str, Any]:
+    content = transaction.execute(select(routing_tables.c.content).filter_by(version=version)).scalar_one()
+    header = decode_table(bytes(content))[0].header
+    changes = (
+        ChangedModel(entry.model, entry.metric, entry.size, entry.query_share, entry.detected_version == version)
+        for entry in header.model_changes
+    )
+    return {"changed_models": tuple(changes), "provisional_models": header.provisional_models}
 
 
 @procedure("read", LONG_TIMEOUT_SECONDS)

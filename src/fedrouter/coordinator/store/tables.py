@@ -63,7 +63,13 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     version = transaction.allocate_identifier(0 if parent is None else parent.version)
     parent_digest = "" if parent is None else parent.digest
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
-    data = TableData(msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain), data.arrays)
+    # A build does not know its table's version, and gives 0 to the changes that it detects.
+    model_changes = tuple(
+        msgspec.structs.replace(change, detected_version=change.detected_version or version)
+        for change in data.header.model_changes
+    )
+    header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
+    data = TableData(header, data.arrays)
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), round_id, cause)
 
 

@@ -1,0 +1,104 @@
+"""A restore undoes nothing that a reachable party can prove."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fedrouter.errors import AuthenticationError, ConflictError
+from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
+from fedrouter.formats.files import create_volatile_directory
+from fedrouter.formats.floors import open_second_floor
+from fedrouter.formats.table import decode_table
+from fedrouter.http.transport import CoordinatorConnection
+from tests.faults.federation import DIMENSION, Federation
+from tests.support.cluster import run_command, wait_until
+
+
+@pytest.fixture
+def federation(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "operator"))
+    arguments = ["--floor-directory", tmp_path / "floors"]
+    federation = Federation(create_cluster(dimension=DIMENSION, router_arguments=arguments))
+    federation.publish_round()
+    return federation
+
+
+def reboot_coordinator_on_old_disk(federation):
+    control, public_key = federation.control, federation.admin.credentials.public_key
+    control.kill("coordinator-0")
+    control.restore_disk("coordinator-0")
+    directory = Path(control.get_info("coordinator-0").data_directory)
+    open_second_floor(create_volatile_directory(), directory, public_key).path.unlink()
+    control.start("coordinator-0")
+
+
+def stop_node_and_restore_its_disk(federation, tmp_path):
+    federation.control.kill("router-0")
+    federation.control.restore_disk("router-0")
+    shutil.rmtree(tmp_path / "floors")
+
+
+@pytest.mark.parametrize("holder", ["node", "operator"])
+def test_changes_survive_a_restore_of_the_store(federation, tmp_path, holder):
+    admin, control, (leaked, removed, _) = federation.admin, federation.control, federation.firms
+    control.copy_disk("coordinator-0")
+    lost_table = decode_table(admin.download_table(federation.publish_round(seed=1)))[0]
+    later = admin.add_firm("later", 10)
+    admin.revoke_member(later.name)
+    admin.revoke_member(leaked.name)
+    admin.remove_member(removed.name)
+    admin.call(CHANGE_SETTINGS, SettingsChange(min_cell_size=6))
+    admin.set_model_price("small", 0.5)
+    lost_version = federation.wait_until_served(admin.retire_model("large").table_version)
+    if holder == "node":
+        shutil.rmtree(tmp_path / "operator")
+    else:
+        control.kill("router-0")
+    reboot_coordinator_on_old_disk(federation)
+
+    output = run_command("admin", "--credentials", federation.cluster.admin_credentials, "recover", "--json").stdout
+    recovery = json.loads(output)
+    assert "model large retired: true" in recovery["adopted"]
+    assert any("router-0/router-0" in line for line in recovery["unverified"]) == (holder == "operator")
+    assert recovery["table_version"] > lost_version
+    assert {firm.name: firm.state for firm in admin.list_firms()} == {"firm-0": "revoked", "firm-2": "active"}
+    assert admin.get_status().min_cell_size == 6
+    for credentials in (leaked, removed):
+        with CoordinatorConnection(credentials) as connection, pytest.raises(AuthenticationError):
+            connection.send_request("GET", "/v1/federation")
+    with pytest.raises(ConflictError, match="revoked"):
+        admin.enrol_members({later: 10})
+
+    # A node that returns after the recovery still gives back the lost estimates.
+    control.start("router-0")
+    wait_until(lambda: lost_version in [record.version for record in admin.list_tables()])
+    table = decode_table(admin.download_table(federation.wait_until_served(admin.list_tables()[0].version)))[0]
+    assert [(model.name, model.price_factor) for model in table.header.models] == [("small", 0.5), ("medium", 1)]
+    assert table.header.manifest_digest == lost_table.header.manifest_digest
+    assert admin.get_status().restore_alarm is None
+
+
+def test_version_does_not_fall_when_store_and_node_reboot_on_old_disks(federation, tmp_path):
+    for name in ("coordinator-0", "router-0"):
+        federation.control.copy_disk(name)
+    lost_version = federation.publish_round(seed=1)
+    stop_node_and_restore_its_disk(federation, tmp_path)
+    reboot_coordinator_on_old_disk(federation)
+    federation.control.start("router-0")
+    assert wait_until(federation.get_served_version) > lost_version
+
+
+def test_block_survives_a_reboot_on_an_old_disk(federation, tmp_path):
+    directory = federation.control.get_info("router-0").data_directory
+    federation.control.copy_disk("router-0")
+    assert federation.route_query().model == "large"
+    run_command("router", "block", "large", "--data-directory", directory)
+    wait_until(lambda: json.loads(Path(directory, "blocked-models.json").read_text())["is_backed_up"])
+    stop_node_and_restore_its_disk(federation, tmp_path)
+    federation.control.start("router-0")
+    decision = federation.route_query()
+    assert "large" not in (decision.model, *decision.fallback_models)
+    run_command("router", "unblock", "large", "--data-directory", directory)
+    assert federation.route_query().model == "large"
