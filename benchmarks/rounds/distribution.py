@@ -1,10 +1,12 @@
-"""The time from publishing a table until every routing node decides with it.
+"""The time from a publication until every routing node has it.
 
-Each node is a real in-process `Router` with its own directory and connection: it downloads, verifies, persists and
-loads the table. A version is its publication time, so a node computes its delay from its own clock.
+Most nodes are simulated: they use the product's transport and protocol, each on its own connection, and stop the clock
+when a table or its delta has arrived. One in `--router-interval` is a real `Router`, which also verifies, persists and
+loads the table, and stops the clock at its first decision. Real nodes alone would measure the load machines' CPUs.
 
-Without a subcommand, everything runs on this machine. On several machines, run `follow` on the firms' machines and
-`publish` once, with synchronized clocks.
+A version is its publication time, so each node computes its delay from its own clock. Without a subcommand, everything
+runs on this machine. On several machines with synchronized clocks, publish two rounds, run `follow` on the firms'
+machines and `publish` beside a coordinator, and then `report` on the files of both.
 """
 
 import argparse
@@ -12,114 +14,183 @@ import contextlib
 import json
 import logging
 import os
-import secrets
+import signal
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import httpx
+import msgspec
 import numpy as np
-from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.rounds import workload
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.messages import NodeState, PollReply, TablePoll
+from fedrouter.formats.table import decode_table
+from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.router.in_process import Router
 
 CHECK_INTERVAL_SECONDS = 0.02
-PAUSE_SECONDS = 3.0
-TIMEOUT_SECONDS = 400.0
+PAUSE_SECONDS = 4.0
+TIMEOUT_SECONDS = 300.0
+STOP_MODEL = "benchmark-finished"
 
 
-def run_nodes(credentials, node_count, version_count):
-    """Return {version: seconds until each node's first decision with it} for the next `version_count` versions."""
+def simulate_node(credentials, name, proofs, record_version):
+    """Poll for ever. `proofs` lets the nodes of a process decode each table once."""
+    connection, proof, log, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), None, ChangeLog(), 0.0
+    while True:
+        has_table, digest = proof is not None, log.compute_prefix_digests()[-1]
+        node = NodeState(node_id=name, change_digest=digest, is_starting=not has_table, has_table=has_table)
+        try:
+            poll = TablePoll(name, proof, wait_seconds, node)
+            response = connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=wait_seconds + 6)
+        except RetryLaterError:
+            wait_seconds = 0.0
+            time.sleep(np.random.uniform(0.25, 1))
+            continue
+        old_proof, wait_seconds, content = proof, 10.0, response.content
+        if response.headers.get("content-type") == "application/json":
+            reply = decode_reply(response, PollReply)
+            log, proof = log.extend(reply.changes), proof if reply.delta is None else reply.delta.proof
+        elif content:
+            proof = proofs.get(content[-64:]) or proofs.setdefault(content[-64:], decode_table(content)[1])
+        if old_proof not in (None, proof):
+            record_version("simulated", proof.version)
+
+
+def run_nodes(credentials, node_count, router_interval):
+    """Return [kind, version, seconds] for each node and new version, until STOP_MODEL joins the pool."""
     logging.disable(logging.WARNING)
-    delays, deadline = {}, time.monotonic() + TIMEOUT_SECONDS
+    delays, proofs, names = [], {}, [os.urandom(6).hex() for _ in range(node_count)]
+
+    def record_version(kind, version):
+        delays.append([kind, version, time.time() - version / 1000])
+
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        names = [secrets.token_hex(6) for _ in range(node_count)]
-        paths = [Path(directory, name) for name in names]
         routers = [
-            stack.enter_context(Router(credentials, path, name=path.name, floor_directory=f"{path}-floor"))
-            for path in paths
+            stack.enter_context(Router(credentials, Path(directory, name), name=name, floor_directory=directory))
+            for name in names[::router_interval]
         ]
-        query = np.random.default_rng(0).normal(size=routers[0].table.data.header.embedding_space.dimension)
+        for name in set(names).difference(names[::router_interval]):
+            threading.Thread(
+                target=simulate_node, args=(credentials, name, proofs, record_version), daemon=True
+            ).start()
+        query = np.random.default_rng(0).normal(size=routers[0].table.embedding_space.dimension)
         versions = [router.route(query).table_version for router in routers]
-        while len(delays) < version_count or len(set(versions)) > 1:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"saw {len(delays)} of version_count={version_count}")
+        while STOP_MODEL not in routers[0].table.models:
             time.sleep(CHECK_INTERVAL_SECONDS)
             for index, router in enumerate(routers):
                 if router.table.version > versions[index]:
-                    versions[index] = version = router.route(query).table_version
-                    delays.setdefault(version, []).append(time.time() - version / 1000)
-        time.sleep(PAUSE_SECONDS)
-    return delays
+                    versions[index] = router.route(query).table_version
+                    record_version("real", versions[index])
+    return list(delays)
 
 
-def follow_tables(credentials, node_count, version_count):
-    process_count, delays = min(node_count, len(os.sched_getaffinity(0))), {}
-    counts = [len(range(index, node_count, process_count)) for index in range(process_count)]
+def follow_tables(credentials, arguments):
+    process_count = min(arguments.nodes, len(os.sched_getaffinity(0)))
+    counts = [len(range(index, arguments.nodes, process_count)) for index in range(process_count)]
     with workload.create_process_pool(process_count) as executor:
-        for future in [executor.submit(run_nodes, credentials, count, version_count) for count in counts]:
-            for version, values in future.result().items():
-                delays.setdefault(version, []).extend(values)
-    return delays
+        futures = [executor.submit(run_nodes, credentials, count, arguments.router_interval) for count in counts]
+        return [delay for future in futures for delay in future.result()]
 
 
-def publish_tables(admin, node_count, version_count):
-    """Republish `version_count` times, each time after all nodes have reported the latest version."""
+def wait_until_current(admin, node_count):
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    for _ in range(version_count):
-        while sum(node.state == "current" for node in admin.list_nodes()) < node_count:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"fewer than node_count={node_count} nodes serve the latest table")
-            time.sleep(0.5)
-        time.sleep(2 * PAUSE_SECONDS)
-        admin.republish_table(admin.list_tables(1)[0].version)
+    while True:
+        # Listing the nodes occupies a coordinator, so it stays out of the first seconds after a publication.
+        time.sleep(PAUSE_SECONDS)
+        if sum(node.state == "current" for node in admin.list_nodes()) >= node_count:
+            return
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"fewer than node_count={node_count} nodes have the latest table")
 
 
-def read_counter(url, name):
-    families = text_string_to_metric_families(httpx.get(f"{url}/metrics", trust_env=False).text)
-    return sum(sample.value for family in families for sample in family.samples if sample.name == name)
+def publish_tables(admin, arguments, paused_pid):
+    """Return the scenario of each published version. `admin` must not use the coordinator with `paused_pid`."""
+    round_versions = [record.version for record in admin.list_tables(1000) if record.cause == "round"]
+    model, scenarios = admin.list_models()[0].name, {}
+
+    def publish_table(scenario, publish):
+        wait_until_current(admin, arguments.nodes)
+        time.sleep(PAUSE_SECONDS)
+        scenarios[publish()] = scenario
+
+    def change_price():
+        return admin.set_model_price(model, np.random.uniform(0.5, 2)).table_version
+
+    def republish_other_round():
+        round_versions.reverse()
+        return admin.republish_table(round_versions[0]).version
+
+    try:
+        for _ in range(arguments.versions):
+            publish_table("new table", republish_other_round)
+            publish_table("price change", change_price)
+        if paused_pid:
+            publish_table(
+                "price change, one coordinator paused", lambda: os.kill(paused_pid, signal.SIGSTOP) or change_price()
+            )
+        wait_until_current(admin, arguments.nodes)
+    finally:
+        if paused_pid:
+            os.kill(paused_pid, signal.SIGCONT)
+        admin.add_model(STOP_MODEL)
+    return scenarios
+
+
+def print_report(scenarios, delays):
+    for version, scenario in scenarios.items():
+        for kind in ("simulated", "real"):
+            values = [seconds for *key, seconds in delays if key == [kind, int(version)]]
+            print(f"{scenario}, {len(values)} {kind} nodes: {workload.format_latencies(values)}")
+
+
+def prepare_tables(admin, credentials, summaries):
+    """Publish two rounds, the second without one firm, so that their estimates differ."""
+    for participants in (summaries, summaries[1:]):
+        report = workload.publish_round(admin, credentials, participants)
+        seconds, table = (report.finished_ms - report.sealed_ms) / 1000, admin.list_tables(1)[0]
+        print(f"seal to published {seconds:.1f} s; {table.region_count} regions, {table.size_bytes} bytes", flush=True)
 
 
 def measure_locally(arguments):
-    summaries, cpus = workload.load_summaries(400), sorted(os.sched_getaffinity(0))
-    with workload.run_federation(summaries, cpus[:2]) as (cluster, admin, credentials):
-        workload.publish_round(admin, credentials, summaries)
-        print(f"{arguments.nodes} nodes, table of {admin.list_tables(1)[0].size_bytes} bytes", flush=True)
-        os.sched_setaffinity(0, cpus[2:] or cpus)
-        names = [f"fedrouter_coordinator_{name}_total" for name in ("snapshot_reads", "requests")]
-        names.append("process_cpu_seconds_total")
-        start_time, start_values = time.monotonic(), [read_counter(cluster.coordinator_urls[0], name) for name in names]
-        threading.Thread(target=publish_tables, args=(admin, arguments.nodes, arguments.versions), daemon=True).start()
-        for values in follow_tables(admin.add_node("benchmark"), arguments.nodes, arguments.versions).values():
-            print(f"published to served on {len(values)} nodes: {workload.format_latencies(values)}")
-        reads, requests, cpu_seconds = (
-            read_counter(cluster.coordinator_urls[0], name) - value
-            for name, value in zip(names, start_values, strict=True)
-        )
-        print(
-            f"in {time.monotonic() - start_time:.0f} s the coordinator answered {requests:.0f} requests with "
-            f"{reads:.0f} shared store reads and {cpu_seconds:.1f} s of CPU time"
-        )
+    summaries, cpus = workload.load_summaries(arguments.firms), sorted(os.sched_getaffinity(0))
+    with workload.run_federation(summaries, cpus[:3], coordinator_count=3) as (cluster, admin, credentials):
+        prepare_tables(admin, credentials, summaries)
+        os.sched_setaffinity(0, cpus[3:] or cpus)
+        first_only = msgspec.structs.replace(admin.credentials, coordinator_urls=tuple(cluster.coordinator_urls[:1]))
+        with AdminClient(first_only) as publisher, ThreadPoolExecutor(1) as executor:
+            scenarios = executor.submit(publish_tables, publisher, arguments, cluster.get_process("coordinator-2").pid)
+            delays = follow_tables(admin.add_node("benchmark"), arguments)
+        print_report(scenarios.result(), delays)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("subcommand", nargs="?", choices=["follow", "publish"])
+    parser.add_argument("subcommand", nargs="?", choices=["follow", "publish", "report"])
+    parser.add_argument("files", nargs="*", type=Path, help="for `report`: the output of `publish`, then of `follow`")
     parser.add_argument("--credentials", help="a node's for `follow`, the admin's for `publish`")
+    parser.add_argument("--firms", type=int, default=400)
     parser.add_argument("--nodes", type=int, default=1000, help="on this machine for `follow`, else in all")
+    parser.add_argument("--router-interval", type=int, default=100)
     parser.add_argument("--versions", type=int, default=3)
+    parser.add_argument("--pause-pid", type=int, help="for `publish`: a coordinator on this machine to pause once")
     arguments = parser.parse_args()
     if arguments.subcommand is None:
         measure_locally(arguments)
     elif arguments.subcommand == "follow":
-        print(json.dumps(follow_tables(load_credentials(arguments.credentials), arguments.nodes, arguments.versions)))
-    else:
+        print(json.dumps(follow_tables(load_credentials(arguments.credentials), arguments)))
+    elif arguments.subcommand == "publish":
         with AdminClient(load_credentials(arguments.credentials)) as admin:
-            publish_tables(admin, arguments.nodes, arguments.versions)
+            print(json.dumps(publish_tables(admin, arguments, arguments.pause_pid)))
+    else:
+        scenarios, *outputs = (json.loads(path.read_text()) for path in arguments.files)
+        print_report(scenarios, [delay for delays in outputs for delay in delays])
 
 
 if __name__ == "__main__":

@@ -166,8 +166,8 @@ def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
     upload_count = sum(entry.upload_digest is not None for entry in entries)
     overview = _create_overview(row, len(entries), upload_count, credited_weight, registered_weight)
     states = {
-        name: state
-        for name, state in transaction.execute(select(members.c.name, members.c.state).filter_by(role="firm"))
+        firm.name: firm.state
+        for firm in transaction.execute(select(members.c.name, members.c.state).filter_by(role="firm"))
     }
     uncredited_firms = [
         FirmWeight(entry.firm_id, entry.registered_weight, entry.credited_weight, states[entry.firm_id])
