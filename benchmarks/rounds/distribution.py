@@ -11,10 +11,12 @@ machines and `publish` beside a coordinator, and then `report` on the files of b
 
 import argparse
 import contextlib
+import dataclasses
 import json
 import logging
 import os
 import signal
+import sys
 import tempfile
 import threading
 import time
@@ -25,6 +27,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.rounds import workload
+from benchmarks.rounds.rounds import probe_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.changes import ChangeLog
@@ -37,12 +40,17 @@ from fedrouter.router.in_process import Router
 CHECK_INTERVAL_SECONDS = 0.02
 PAUSE_SECONDS = 4.0
 TIMEOUT_SECONDS = 300.0
+# Adding one of these models to the pool tells the nodes what to do.
+RECONNECT_MODEL = "benchmark-reconnect"
 STOP_MODEL = "benchmark-finished"
+
+_DECODE_LOCK = threading.Lock()
 
 
 def simulate_node(credentials, name, proofs, record_version):
     """Poll for ever. `proofs` lets the nodes of a process decode each table once."""
     connection, proof, log, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), None, ChangeLog(), 0.0
+    spare_connection = CoordinatorConnection(credentials, retry_seconds=0)
     while True:
         has_table, digest = proof is not None, log.compute_prefix_digests()[-1]
         node = NodeState(node_id=name, change_digest=digest, is_starting=not has_table, has_table=has_table)
@@ -57,8 +65,12 @@ def simulate_node(credentials, name, proofs, record_version):
         if response.headers.get("content-type") == "application/json":
             reply = decode_reply(response, PollReply)
             log, proof = log.extend(reply.changes), proof if reply.delta is None else reply.delta.proof
+            if reply.delta is not None and reply.delta.models[-1].name == RECONNECT_MODEL:
+                connection.close()
+                connection, wait_seconds = spare_connection, 0.0
         elif content:
-            proof = proofs.get(content[-64:]) or proofs.setdefault(content[-64:], decode_table(content)[1])
+            with _DECODE_LOCK:
+                proof = proofs.get(content[-64:]) or proofs.setdefault(content[-64:], decode_table(content)[1])
         if old_proof not in (None, proof):
             record_version("simulated", proof.version)
 
@@ -110,6 +122,23 @@ def wait_until_current(admin, node_count):
             raise TimeoutError(f"fewer than node_count={node_count} nodes have the latest table")
 
 
+def measure_reconnection(admin):
+    """Print the latency of repeated uploads, before and after all simulated nodes open a new connection."""
+    summary = dataclasses.replace(workload.load_summaries(2)[0], firm_id=f"probe-{os.urandom(4).hex()}")
+    firm, round_id = admin.add_firm(summary.firm_id, 1), admin.open_round().round_id
+    content = workload.encode_upload(summary, round_id)
+    with CoordinatorConnection(firm) as connection:
+        for phase in ("warm-up", "idle", "reconnecting"):
+            if phase == "reconnecting":
+                admin.add_model(RECONNECT_MODEL)
+            stop_event = threading.Event()
+            threading.Timer(PAUSE_SECONDS, stop_event.set).start()
+            latencies = probe_until(stop_event, lambda: workload.send_upload(connection, round_id, content), 10)
+            print(f"uploads, {phase}: {workload.format_latencies(latencies)}", file=sys.stderr)
+    admin.cancel_round()
+    admin.retire_model(RECONNECT_MODEL)
+
+
 def publish_tables(admin, arguments, paused_pid):
     """Return the scenario of each published version. `admin` must not use the coordinator with `paused_pid`."""
     round_versions = [record.version for record in admin.list_tables(1000) if record.cause == "round"]
@@ -131,6 +160,8 @@ def publish_tables(admin, arguments, paused_pid):
         for _ in range(arguments.versions):
             publish_table("new table", republish_other_round)
             publish_table("price change", change_price)
+        wait_until_current(admin, arguments.nodes)
+        measure_reconnection(admin)
         if paused_pid:
             publish_table(
                 "price change, one coordinator paused", lambda: os.kill(paused_pid, signal.SIGSTOP) or change_price()
@@ -140,6 +171,8 @@ def publish_tables(admin, arguments, paused_pid):
         if paused_pid:
             os.kill(paused_pid, signal.SIGCONT)
         admin.add_model(STOP_MODEL)
+        time.sleep(3 * PAUSE_SECONDS)
+        admin.retire_model(STOP_MODEL)
     return scenarios
 
 

@@ -68,6 +68,9 @@ def create_client_tls_context(is_used: bool, ca_certificate: Path | str | None) 
     return context
 
 
+_get_shared_tls_context = functools.cache(create_client_tls_context)
+
+
 def parse_coordinator_url(text: str) -> str:
     """Return the URL without a trailing slash. Tokens travel in plain HTTP on loopback only."""
     try:
@@ -195,7 +198,7 @@ class CoordinatorConnection:
         self._urls = list(dict.fromkeys(map(parse_coordinator_url, credentials.coordinator_urls)))
         self._current_url = random.choice(self._urls)
         is_tls = any(url.startswith("https") for url in self._urls)
-        context = create_client_tls_context(is_tls, credentials.ca_certificate)
+        context = _get_shared_tls_context(is_tls, credentials.ca_certificate)
         self._clients = {url: httpx.Client(transport=_create_transport(url, context)) for url in self._urls}
 
     def send_request(

@@ -11,11 +11,13 @@ import pytest
 
 from fedrouter.errors import AuthenticationError, InvalidInputError, SignatureError
 from fedrouter.formats import admin_messages as api
-from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.changes import Change, ChangeLog
+from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection, decode_reply
+from fedrouter.policy.table_delta import apply_table_delta
 from tests.support.cluster import wait_until
 from tests.support.coordinator import run_coordinator
 from tests.support.samples import create_summary
@@ -100,7 +102,7 @@ def test_request_before_malformed_bytes_gets_its_own_reply(coordinator):
 
 def test_chunked_body_has_the_same_limit(coordinator):
     (firm,) = add_firms(coordinator, 1)
-    chunks = (bytes(1 << 20) for _ in range(6))
+    chunks = (bytes(1 << 20) for _ in range((MAX_SUMMARY_SIZE >> 20) + 1))
     reply = coordinator.http.put("/v1/rounds/1/upload", content=chunks, headers=authorize(firm))
     assert (reply.status_code, reply.json()["error"]["code"]) == (413, "too_large")
 
@@ -142,6 +144,39 @@ def test_long_polls_return_the_next_table(coordinator):
         assert {future.result() for future in futures} == {coordinator.admin.download_table(new_version)}
     wait_until(lambda: sum(node.table_version == version for node in coordinator.admin.list_nodes()) == 31)
     wait_until(lambda: coordinator.get_metric("table_version") == new_version)
+
+
+def test_pool_changes_reach_a_node_as_one_small_delta(coordinator):
+    admin, firms = coordinator.admin, add_firms(coordinator, 3)
+    data, proof = decode_table(admin.download_table(coordinator.run_round(firms).table_version))
+    with CoordinatorConnection(firms[0]) as connection:
+
+        def send_poll(proof, wait_seconds=0):
+            digest = connection.exchange_changes(ChangeLog()).compute_prefix_digests()[-1]
+            poll = TablePoll("node", proof, wait_seconds, NodeState(node_id="1", change_digest=digest, has_table=True))
+            return connection.send_request("POST", "/v1/tables/poll", poll)
+
+        assert send_poll(proof, wait_seconds=0.1).json() == {}
+        admin.add_model("d", input_price=1, output_price=2)
+        admin.set_model_price("a", 0.5)
+        content = admin.download_table(admin.set_model_price("d", output_price=1).table_version)
+        response = send_poll(proof)
+        assert len(response.content) < 1000
+        assert apply_table_delta(data, decode_reply(response, PollReply).delta) == content
+        data, proof = decode_table(content)
+        content = admin.download_table(admin.retire_model("d").table_version)
+        assert apply_table_delta(data, decode_reply(send_poll(proof), PollReply).delta) == content
+        content = admin.download_table(coordinator.run_round(firms[::-1]).table_version)
+        assert send_poll(proof).content == content
+
+
+def test_unsigned_change_is_not_adopted(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    forged = Change(2**50, "model a retired", "true", bytes(64))
+    with CoordinatorConnection(firm) as connection:
+        assert forged not in connection.exchange_changes(ChangeLog((forged,))).changes
+    status = coordinator.admin.get_status()
+    assert (status.models[0].name, status.restore_alarm) == ("a", None)
 
 
 def test_forged_proof_raises_no_alarm(coordinator):

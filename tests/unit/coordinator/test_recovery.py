@@ -5,11 +5,11 @@ import shutil
 import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
-from fedrouter.coordinator.settings import initialize_coordinator
+from fedrouter.coordinator.settings import initialize_coordinator, rotate_signing_key
 from fedrouter.coordinator.store import builds, federation, rounds, tables, uploads
-from fedrouter.coordinator.store.recovery import check_proof, recover_store
+from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, check_proof, recover_store
 from fedrouter.coordinator.store.state import RestoreDetectedError
-from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.messages import LedgerAdvance
 from fedrouter.formats.proofs import Receipt, TableProof
@@ -112,6 +112,52 @@ def test_recovery_reuses_no_version_after_the_clock_was_ahead(driver, open_drive
     restored = open_driver(tmp_path / "backup")
     restored.now_ms = driver.now_ms
     assert restored.run(recover_store, api.Request()).table_version > max(lost_versions)
+
+
+@pytest.mark.parametrize("delay_ms", [10, 10_007, 86_400_000])
+def test_unnoticed_restore_publishes_above_lost_versions_after_a_clock_step(open_driver, tmp_path, delay_ms):
+    initialize_coordinator(tmp_path / "store", MODELS, ["http://127.0.0.1:1"])
+    driver = open_driver(tmp_path / "store")
+    driver.add_firms(x=100)
+    for step_ms in (86_400_000, 1000 - 86_400_000):
+        driver.publish_round()
+        driver.now_ms += step_ms
+    shutil.copytree(driver.directory, tmp_path / "snapshot")
+    lost_version = driver.publish_round().version
+    restored = open_driver(tmp_path / "snapshot", driver.now_ms + delay_ms)
+    assert restored.publish_round(seed=1).version > lost_version
+
+
+def test_adoption_keeps_the_later_change_of_each_key(driver, open_driver, tmp_path):
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    driver.run(tables.set_price, api.NewPrice("a", 2))
+    driver.run(tables.set_price, api.NewPrice("b", 2))
+    driver.run(tables.add_model, api.NewModel("d", 100, 1, 2))
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    restored.run(tables.set_price, api.NewPrice("a", 3))
+    restored.run(tables.set_context_size, api.NewContextSize("b", 200))
+    lost_changes = driver.run(federation.read_snapshot, None).change_log.changes
+    assert [restored.run(adopt_changes, lost_changes) for _ in range(2)] == [5, 0]
+    models = restored.run(federation.get_status, api.Request()).models
+    assert [(model.price_factor, model.context_tokens, model.input_price) for model in models] == [
+        (3, None, None), (2, 200, None), (1, None, None), (1, 100, 1),
+    ]  # fmt: skip
+
+
+def test_recovery_needs_a_signing_key_that_was_rotated_after_the_backup(driver, open_driver, tmp_path):
+    driver.add_firms(x=100)
+    driver.publish_round()
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    version = rotate_signing_key(driver.directory)
+    with pytest.raises(RetryLaterError, match="copy the new"):
+        driver.open_round()
+    restored = open_driver(tmp_path / "backup")
+    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    with pytest.raises(ConflictError, match="rotated"):
+        restored.run(recover_store, api.Request())
+    shutil.copy(driver.directory / "signing.key", restored.directory)
+    restored.store.reload_private_key()
+    assert restored.run(recover_store, api.Request()).table_version > version
 
 
 def test_status_marks_a_restored_ledger_record_until_the_firm_advances(driver):

@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 from alembic.autogenerate import compare_metadata
@@ -15,7 +16,7 @@ from fedrouter.coordinator.store import builds, federation, members, rounds, sch
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import compute_next_identifier
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange, TableData
 from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller
 from tests.support.samples import create_summary, create_table_data
@@ -248,3 +249,14 @@ def test_first_build_after_a_removal_carries_nothing_over(driver):
     version = driver.run(builds.publish_round, round_id, create_table_data(), {"x": "inverted scores"}).version
     assert driver.get_round().flagged_firms == (api.FlaggedFirm("x", "inverted scores"),)
     assert driver.run(builds.read_build_input, driver.seal_full_round()).previous.header.version == version
+
+
+def test_round_reports_new_and_earlier_model_changes(driver):
+    driver.add_firms(x=100)
+    data, fields = create_table_data(), {"metric": "quality", "since_version": 1, "size": -0.1, "query_share": 1}
+    changes = ModelChange(model="a", detected_version=0, **fields), ModelChange(model="b", detected_version=7, **fields)
+    header = msgspec.structs.replace(data.header, model_changes=changes, provisional_models=("c",))
+    driver.run(builds.publish_round, driver.seal_full_round(), TableData(header, data.arrays), {})
+    report = driver.get_round()
+    assert [(change.model, change.is_new) for change in report.changed_models] == [("a", True), ("b", False)]
+    assert report.provisional_models == ("c",)

@@ -126,3 +126,13 @@ def test_admin_retry_repeats_its_request_id(start_server):
 def test_unsafe_or_malformed_url_is_refused(url):
     with pytest.raises(InvalidInputError, match="coordinator_url"):
         transport.parse_coordinator_url(url)
+
+
+@pytest.mark.parametrize("no_proxy", ["fd00::/8,127.0.0.1", "[::1], 127.0.0.1"])
+def test_proxy_variables_work_or_give_a_clear_error(start_server, monkeypatch, no_proxy):
+    for name, value in {"no_proxy": no_proxy, "https_proxy": "", "all_proxy": "socks4://127.0.0.1:1"}.items():
+        monkeypatch.setenv(name, value)
+    assert send_requests(start_server(OK).url)[0].status_code == 200
+    CoordinatorConnection(create_credentials("https://127.0.0.1:8600")).close()
+    with pytest.raises(InvalidInputError, match="ALL_PROXY"):
+        CoordinatorConnection(create_credentials("https://coordinator.example"))

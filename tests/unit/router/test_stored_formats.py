@@ -23,6 +23,8 @@ def test_floor_opens():
 def test_block_list_opens(tmp_path):
     shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v1.json", tmp_path / "blocked-models.json")
     assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "b", "c"]
+    shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v2.json", tmp_path / "blocked-models.json")
+    assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "c"]
 
 
 def test_recorded_decisions_replay_bit_for_bit():

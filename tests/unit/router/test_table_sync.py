@@ -4,11 +4,13 @@ import errno
 import multiprocessing
 import shutil
 
+import msgspec
 import pytest
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats import floors
-from fedrouter.formats.signatures import generate_private_key
+from fedrouter.formats.signatures import generate_private_key, generate_successor_key, get_key_chain
+from fedrouter.formats.table import TableData
 from fedrouter.router.state import table_store, table_sync
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
@@ -206,3 +208,19 @@ def test_forked_child_has_its_own_decision_ids(publisher, open_router):
 def test_floor_directory_inside_the_data_directory_is_refused(open_router, tmp_path):
     with pytest.raises(InvalidInputError, match="inside the data directory"):
         open_router(floor_directory=tmp_path / "data/floor")
+
+
+def test_superseded_signing_key_is_refused_also_after_a_restart(publisher, open_router):
+    leaked_key = publisher.private_key
+
+    def publish_table(version, private_key):
+        data = create_table_data(version)
+        header = msgspec.structs.replace(data.header, key_chain=get_key_chain(private_key))
+        publisher.publish_bytes(version, TableData(header, data.arrays).to_bytes(private_key))
+
+    publish_table(5, generate_successor_key(leaked_key))
+    open_router().close()
+    router = open_router()
+    for private_key in (leaked_key, generate_successor_key(generate_successor_key(leaked_key))):
+        publish_table(6, private_key)
+        assert_version_stays(publisher, router, 5)

@@ -16,6 +16,7 @@ from fedrouter.formats.messages import MAX_BLOCK_COUNT, Blocks, merge_blocks
 
 NODE_RETENTION_MS = 7 * 86_400_000
 SILENCE_MS = 180_000
+_MAX_POLL_INTERVAL_MS = 15_000
 # Per credential. Every coordinator holds all blocks in memory.
 MAX_BLOCKING_NODE_COUNT = 10_000
 
@@ -93,7 +94,11 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
     records = []
     for row in rows:
         caller, poll_age_ms = callers.get(row.token_digest), now_ms - row.last_poll_ms
-        if row.node_id or poll_age_ms <= SILENCE_MS or (row.member_name, row.node_name) not in upgraded_nodes:
+        if (
+            row.node_id
+            or poll_age_ms <= _MAX_POLL_INTERVAL_MS
+            or (row.member_name, row.node_name) not in upgraded_nodes
+        ):
             record = NodeRecord(
                 member_name=row.member_name,
                 node_name=row.node_name,
