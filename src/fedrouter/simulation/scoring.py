@@ -157,18 +157,23 @@ def compute_upper_hull(cost: Floats, quality: Floats) -> tuple[Floats, Floats]:
     return hull_cost, hull_quality
 
 
-def compute_spend_saved(score: Score, baseline: Score, cost_weight: float = DEFAULT_COST_WEIGHT) -> float:
-    """Return the share of spend saved when each firm keeps the quality that `baseline` gives it at `cost_weight`.
+def compute_costs_at_equal_quality(score: Score, baseline: Score, cost_weight: float = DEFAULT_COST_WEIGHT) -> Floats:
+    """Return USD per query [2, F]: with `score` at the quality that `baseline` gives each firm, and with `baseline`.
 
-    Every firm asks equally many queries. A firm whose quality `score` cannot reach keeps `baseline` and saves nothing.
+    A firm whose quality at `cost_weight` is out of the reach of `score` keeps `baseline` and saves nothing.
     """
     column = FRONTIER_COST_WEIGHTS.index(cost_weight)
-    spend = 0.0
-    for firm_index in range(len(score.cost)):
-        hull_cost, hull_quality = compute_upper_hull(score.cost[firm_index], score.quality[firm_index])
-        required_quality, baseline_cost = baseline.quality[firm_index, column], baseline.cost[firm_index, column]
-        spend += np.interp(required_quality, hull_quality, hull_cost, right=baseline_cost)
-    return float(1 - spend / baseline.cost[:, column].sum())
+    costs = np.stack([baseline.cost[:, column]] * 2)
+    for index, required_quality in enumerate(baseline.quality[:, column]):
+        hull_cost, hull_quality = compute_upper_hull(score.cost[index], score.quality[index])
+        costs[0, index] = np.interp(required_quality, hull_quality, hull_cost, right=costs[1, index])
+    return costs
+
+
+def compute_spend_saved(score: Score, baseline: Score, cost_weight: float = DEFAULT_COST_WEIGHT) -> float:
+    """Return the share of spend saved at equal quality, if every firm asks equally many queries."""
+    spend, baseline_spend = compute_costs_at_equal_quality(score, baseline, cost_weight).sum(axis=1)
+    return float(1 - spend / baseline_spend)
 
 
 def _compute_slope(start: tuple[float, float], end: tuple[float, float]) -> float:

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from fedrouter.numerics.compilation import njit
 from fedrouter.simulation.families import WorldSettings
 
 AREA_COUNT = 24

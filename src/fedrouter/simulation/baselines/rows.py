@@ -5,7 +5,6 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.evaluation.local_router import (
@@ -16,6 +15,7 @@ from fedrouter.client.evaluation.local_router import (
 from fedrouter.client.log_source import LogBatch
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT
 from fedrouter.numerics.clustering import Clustering, compute_squared_norms, fit_clusters
+from fedrouter.numerics.compilation import njit
 from fedrouter.numerics.matrix_product import create_matrix_product
 from fedrouter.simulation.world import World
 

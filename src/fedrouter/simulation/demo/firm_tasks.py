@@ -1,12 +1,16 @@
 """What one simulated firm does in the demo. Each function runs in a worker process."""
 
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
+from fedrouter.client.log_source import LogBatch
+from fedrouter.client.logs import open_log
 from fedrouter.client.uploader import PreparedUpload, prepare_upload, upload_log
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.router.client import RouterClient
 from fedrouter.simulation.scoring import (
@@ -16,16 +20,13 @@ from fedrouter.simulation.scoring import (
     get_model_indices,
     score_choices,
 )
-from fedrouter.simulation.world import SimulatedLog, World
-
-# After the first round, each log grows by this share of its length per round.
-GROWTH_PER_ROUND = 0.01
-CALIBRATION_SHARE = 0.02
-_CALIBRATION_STREAM = 2
+from fedrouter.simulation.world import World
 
 
 @dataclass(frozen=True)
 class DemoFirm:
+    """Also a `LogSource`: the firm's first log, then the feedback that its node has recorded."""
+
     world: World
     index: int
     credentials: Credentials
@@ -35,23 +36,26 @@ class DemoFirm:
     def row_count(self) -> int:
         return self.world.row_counts[self.index]
 
-    def get_log(self, round_index: int) -> SimulatedLog:
-        return self.world.get_log(self.index, round(self.row_count * (1 + GROWTH_PER_ROUND * round_index)))
+    @property
+    def node_directory(self) -> Path:
+        return self.state_directory.with_suffix(".node")
+
+    def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
+        yield from self.world.get_log(self.index).read_batches(models, embedding_space)
+        if paths := sorted(self.node_directory.glob("feedback/*.jsonl")):
+            yield from open_log(paths).read_batches(models, embedding_space)
+
+    def estimate_row_count(self) -> int:
+        return self.row_count
 
 
-def upload_firm_log(firm: DemoFirm, round_index: int, calibrate: bool = False) -> None:
-    """With `calibrate`, the firm first runs the held-back model on some of its own queries."""
-    log, world = firm.get_log(round_index), firm.world
-    if calibrate:
-        queries = world.sample_queries(firm.index, round(CALIBRATION_SHARE * firm.row_count), _CALIBRATION_STREAM)
-        model_index = world.all_models.index(world.held_back_model)
-        log = log.append_batch(world.evaluate_models(firm.index, queries, model_index, _CALIBRATION_STREAM))
-    upload_log(log, firm.credentials, firm.state_directory)
+def upload_firm_log(firm: DemoFirm) -> None:
+    upload_log(firm, firm.credentials, firm.state_directory)
 
 
-def prepare_firm_upload(firm: DemoFirm, round_index: int) -> PreparedUpload:
+def prepare_firm_upload(firm: DemoFirm) -> PreparedUpload:
     with CoordinatorConnection(firm.credentials) as connection:
-        return prepare_upload(firm.get_log(round_index), connection, firm.state_directory)
+        return prepare_upload(firm, connection, firm.state_directory)
 
 
 def score_routing_node(firm: DemoFirm, url: str, token: str) -> Score:

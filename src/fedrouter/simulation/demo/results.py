@@ -2,6 +2,7 @@
 
 import msgspec
 
+from fedrouter.simulation.demo.feedback import PeriodResult
 from fedrouter.simulation.demo.traffic import TrafficReport
 
 
@@ -23,12 +24,17 @@ class RouterResult(msgspec.Struct, frozen=True):
 
 
 class FirmResult(msgspec.Struct, frozen=True):
-    """`gain` is the utility gained over the firm's own router, with its paired 95% `error_bar`."""
+    """`gain` is the utility gained over the firm's own router, with its paired 95% `error_bar`.
+
+    `cost` and `local_cost` are USD per query with the shared table and with its own router, at the latter's quality.
+    """
 
     firm_id: str
     row_count: int
     gain: float
     error_bar: float
+    cost: float
+    local_cost: float
 
 
 class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,3 +51,6 @@ class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
     traffic: TrafficReport
     routers: list[RouterResult]
     firms: list[FirmResult]
+    periods: list[PeriodResult]
+    new_model: str
+    degraded_model: str

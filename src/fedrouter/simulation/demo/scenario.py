@@ -1,4 +1,4 @@
-"""The demo's steps: four rounds, a new model and a coordinator crash."""
+"""The demo's steps: three rounds with faults, rounds that learn from feedback, and a coordinator crash."""
 
 import contextlib
 import http.client
@@ -20,8 +20,8 @@ from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputErr
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.simulation.baselines import score_best_single_model, score_local_routers, score_oracle
+from fedrouter.simulation.demo.feedback import PeriodResult, average_results, run_period
 from fedrouter.simulation.demo.firm_tasks import (
-    CALIBRATION_SHARE,
     DemoFirm,
     prepare_firm_upload,
     score_routing_node,
@@ -29,7 +29,13 @@ from fedrouter.simulation.demo.firm_tasks import (
 )
 from fedrouter.simulation.demo.results import DemoResult, FirmResult, RoundResult, RouterResult
 from fedrouter.simulation.demo.traffic import LiveTraffic
-from fedrouter.simulation.scoring import Score, compare_scores, compute_spend_saved, concatenate_scores
+from fedrouter.simulation.scoring import (
+    Score,
+    compare_scores,
+    compute_costs_at_equal_quality,
+    compute_spend_saved,
+    concatenate_scores,
+)
 from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import World
 
@@ -42,6 +48,8 @@ MAX_WORKER_COUNT = 16
 _ROUND_DEADLINE_SECONDS = 86_400
 _SAMPLE_DECISION_COUNT = 500
 _STATE_SIZE_PER_ROW = 150
+# A node explores only once it has received feedback, so the new model joins after the first period.
+_NEW_MODEL_PERIOD, _DEGRADATION_PERIOD, _PERIOD_COUNT = 1, 4, 7
 
 
 def run_demo(world: World, output_directory: Path, print_line: Callable[[str], None]) -> DemoResult:
@@ -84,13 +92,15 @@ class _Scenario:
         self._observations: list[str] = []
         self._rounds: list[RoundResult] = []
         self._version = 0
+        self._first_table_path = directory / "first.table"
 
     def run(self) -> DemoResult:
         world = self._world
         self._print_line(f"{world.firm_count} firms summarize and upload {sum(world.row_counts):,} evaluations...")
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
-        self._upload_logs(self._firms)
+        self._map_firms(upload_firm_log, self._firms)
         self._close_round("every firm uploads", "published")
+        self._first_table_path.write_bytes(self._admin.download_table(self._version))
         with LiveTraffic(world, self._node.url, self._node.token) as traffic:
             self._print_line("Scoring the node's replies against each firm's own router...")
             shared, local = self._score_node(traffic), score_local_routers(world, self._executor)
@@ -102,7 +112,7 @@ class _Scenario:
             )
             self._run_stalled_round(traffic, shared)
             self._run_refused_round()
-            self._add_model(traffic)
+            periods, degraded_model = self._run_feedback_rounds(traffic)
             self._crash_coordinator(traffic)
         report = traffic.check_replies(self._admin.download_table, self._admin.credentials.public_key)
         self._record_observation(
@@ -132,17 +142,20 @@ class _Scenario:
             rounds=self._rounds,
             traffic=report,
             routers=[_describe_router(name, score) for name, score in scores.items()],
-            firms=list(map(FirmResult, *firm_columns)),
+            firms=list(map(FirmResult, *firm_columns, *compute_costs_at_equal_quality(shared, local).tolist())),
+            periods=periods,
+            new_model=world.held_back_model,
+            degraded_model=degraded_model,
         )
 
     def _run_stalled_round(self, traffic: LiveTraffic, first_score: Score) -> None:
         stalled_firms = self._firms[4::5] or self._firms[-1:]
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
-        uploads = self._map_firms(partial(prepare_firm_upload, round_index=len(self._rounds)), stalled_firms)
+        uploads = self._map_firms(prepare_firm_upload, stalled_firms)
         with contextlib.ExitStack() as connections:
             for firm, upload in zip(stalled_firms, uploads, strict=True):
                 connections.callback(_send_half_upload(firm, upload).close)
-            self._upload_logs([firm for firm in self._firms if firm not in stalled_firms])
+            self._map_firms(upload_firm_log, [firm for firm in self._firms if firm not in stalled_firms])
             self._close_round(f"{len(stalled_firms)} firms stall mid-upload", "published")
         indices = [firm.index for firm in stalled_firms]
         before, after = (score.select_firms(indices).mean_regret for score in (first_score, self._score_node(traffic)))
@@ -150,21 +163,36 @@ class _Scenario:
 
     def _run_refused_round(self) -> None:
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
-        self._upload_logs(self._firms[-max(len(self._firms) // 4, 1) :])
+        self._map_firms(upload_firm_log, self._firms[-max(len(self._firms) // 4, 1) :])
         self._close_round("only the smallest quarter uploads", "refused")
 
-    def _add_model(self, traffic: LiveTraffic) -> None:
-        model = self._world.held_back_model
-        self._version = self._admin.add_model(model).table_version or self._version
-        self._record_observation(
-            f"{model} joins the pool and gets {self._measure_share(traffic, model):.0%} of live traffic."
-        )
-        self._admin.open_round(_ROUND_DEADLINE_SECONDS)
-        self._upload_logs(self._firms, calibrate=True)
-        self._close_round(f"firms try {model} on {CALIBRATION_SHARE:.0%} of their queries", "published")
-        self._record_observation(
-            f"With that evidence, {model} gets {self._measure_share(traffic, model):.0%} of live traffic."
-        )
+    def _run_feedback_rounds(self, traffic: LiveTraffic) -> tuple[list[PeriodResult], str]:
+        """Return each period's results, and the model that got worse."""
+        new_model, degraded_model = self._world.held_back_model, ""
+        periods: list[PeriodResult] = []
+        for period in range(_PERIOD_COUNT):
+            if period == _NEW_MODEL_PERIOD:
+                self._version = self._admin.add_model(new_model).table_version or self._version
+                self._record_observation(f"{new_model} joins the pool. No firm has tried it.")
+            elif period:
+                self._admin.open_round(_ROUND_DEADLINE_SECONDS)
+                self._map_firms(upload_firm_log, self._firms)
+                self._close_round("firms add their nodes' feedback", "published")
+            if period == _DEGRADATION_PERIOD:
+                degraded_model = max(self._world.models, key=periods[-1].shares.__getitem__)
+                self._record_observation(f"{degraded_model} gets worse, and nobody is told.")
+            traffic.collect_models(1, self._version)
+            task = partial(
+                run_period,
+                period=period,
+                version=self._version,
+                degraded_model=degraded_model,
+                first_table_path=self._first_table_path,
+            )
+            periods.append(result := average_results(self._map_firms(task, self._firms)))
+            shares = (f"{result.shares[model]:.0%} to {model}" for model in (new_model, degraded_model) if model)
+            self._record_observation(f"The firms' nodes send {' and '.join(shares)}, with regret {result.regret:.4f}.")
+        return periods, degraded_model
 
     def _crash_coordinator(self, traffic: LiveTraffic) -> None:
         for process in self._cluster.get_processes("coordinator"):
@@ -177,12 +205,6 @@ class _Scenario:
         )
         # The check of the recorded decisions downloads their tables.
         start_cluster(self._cluster.directory)
-
-    def _measure_share(self, traffic: LiveTraffic, model: str) -> float:
-        return traffic.collect_models(_SAMPLE_DECISION_COUNT, self._version).count(model) / _SAMPLE_DECISION_COUNT
-
-    def _upload_logs(self, firms: Sequence[DemoFirm], calibrate: bool = False) -> None:
-        self._map_firms(partial(upload_firm_log, round_index=len(self._rounds), calibrate=calibrate), firms)
 
     def _score_node(self, traffic: LiveTraffic) -> Score:
         traffic.collect_models(1, self._version)
