@@ -228,6 +228,6 @@ class Model:
                     yield "resumes from a snapshot", successor
 
     def is_tolerable(self, state, name, lost_records):
-        """docs/replication.md: both standbys hold the forgotten commits, and neither loses its vote."""
-        peers = [state.get_node(peer) for peer in NAMES if peer != name]
-        return all(peer.has_vote and lost_records & state.acknowledged <= set(peer.wal) for peer in peers)
+        """docs/replication.md: both standbys have a vote, and hold the same part of the forgotten WAL."""
+        first, second = (state.get_node(peer) for peer in NAMES if peer != name)
+        return first.has_vote and second.has_vote and lost_records.isdisjoint(set(first.wal) ^ set(second.wal))
