@@ -47,6 +47,7 @@ def write_text_log(path, world, firm_index, texts_path, embedder):
     token_counts = np.array(list(map(estimate_token_count, texts)))
     columns = {
         "embedding": pa.FixedSizeListArray.from_arrays(embeddings.ravel(), embeddings.shape[1]),
+        "embedding_space": [embedder.embedding_space.name] * len(texts),
         "model": np.array(world.models)[model_indices],
         "quality": rows.quality,
         "cost": rows.cost * (0.5 + token_counts / 300),

@@ -1,8 +1,10 @@
 """Numba kernels with the lowest cost per call, a cache that follows imports, and compilation in the background."""
 
+import contextlib
 import functools
 import itertools
 import math
+import os
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -12,6 +14,7 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy as np
 import xxhash
+from numba.core import event
 from numba.extending import is_jitted, register_jitable
 from numpy.typing import DTypeLike
 
@@ -26,8 +29,6 @@ ALIGNMENT = 64
 # `fastmath` stays off: reassociation and fused multiply-add would make results depend on the CPU.
 # `_nrt` is private to Numba. It removes reference counting; journal/kernel-compilation.md has its gain.
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
-# Cached kernels load within this time.
-_LOAD_TIMEOUT_SECONDS = 1.0
 
 _compiler_thread: threading.Thread | None = None
 _compiler_lock = threading.Lock()
@@ -52,6 +53,24 @@ def compile_inline(function: FunctionT) -> FunctionT:
     return register_jitable(forceinline=True, **_OPTIONS)(function)
 
 
+class _CacheMissError(Exception):
+    pass
+
+
+class _CompilationGuard(event.Listener):
+    """Stops the thread that created it from compiling. Numba reports this event only after its cache has missed."""
+
+    def __init__(self) -> None:
+        self._thread = threading.current_thread()
+
+    def on_start(self, event: object) -> None:
+        if threading.current_thread() is self._thread:
+            raise _CacheMissError
+
+    def on_end(self, event: object) -> None:
+        pass
+
+
 class KernelLoader:
     """A call compiles the kernel, or reads it from Numba's cache, and returns its entry point."""
 
@@ -64,6 +83,13 @@ class KernelLoader:
         if self._entry_point is None and not is_compiling():
             self._entry_point = self._dispatcher.compile(tuple(map(_convert_type, self._parameter_types)))
         return self._entry_point or self._call_available_version
+
+    def load_cached(self) -> bool:
+        """Load the kernel unless that needs a compilation, and return whether it is loaded."""
+        guard: Any = event.install_listener
+        with contextlib.suppress(_CacheMissError), guard("numba:compile", _CompilationGuard()):
+            self()
+        return self._entry_point is not None
 
     def interpret(self, *arguments: Any) -> Any:
         """Run the kernel's Python source. Integers wrap around, as in its machine code."""
@@ -83,14 +109,28 @@ def define_kernel(*parameter_types: Any, nogil: bool = False) -> Callable[[Calla
     return functools.partial(KernelLoader, parameter_types, nogil)
 
 
-def compile_in_background(load_kernels: Callable[[], object]) -> None:
-    """Run `load_kernels` in a thread, and wait only as long as cached kernels need. Do not fork until it has ended."""
+def compile_in_background(*steps: Callable[[], object]) -> None:
+    """Call `steps` in a thread. A fork waits for all of them, and the interpreter's exit for the current one."""
+
+    def run_steps() -> None:
+        for step in steps:
+            if threading.main_thread().is_alive():
+                step()
+
     global _compiler_thread
     with _compiler_lock:
         if not is_compiling():
-            _compiler_thread = threading.Thread(target=load_kernels, name="compiler", daemon=True)
+            _compiler_thread = threading.Thread(target=run_steps, name="compiler", daemon=False)
             _compiler_thread.start()
-            _compiler_thread.join(_LOAD_TIMEOUT_SECONDS)
+
+
+def wait_for_compilation() -> None:
+    if is_compiling() and _compiler_thread is not None:
+        _compiler_thread.join()
+
+
+# A child would inherit the compiler's locks without its thread.
+os.register_at_fork(before=wait_for_compilation)
 
 
 def is_compiling() -> bool:

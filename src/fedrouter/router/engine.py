@@ -3,6 +3,7 @@
 import functools
 import logging
 import operator
+import threading
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -61,6 +62,7 @@ class DecisionEngine:
         self._counters = counters
         self.audit_writer = AuditWriter(settings)
         self.embedder: Embedder | None = None
+        self.table_event = threading.Event()  # Set once a table is loaded.
         self._key = derive_key(settings.get_feedback_secret())
         store_key(settings.data_directory, self._key)
         self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
@@ -214,6 +216,7 @@ class DecisionEngine:
         if unknown_models:
             _logger.warning("allowed models are not in the table's pool", extra={"models": unknown_models})
         self._table = table
+        self.table_event.set()
         return table
 
     def _record_decisions(

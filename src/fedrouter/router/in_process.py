@@ -36,7 +36,7 @@ from fedrouter.router.feedback.group_commit import FeedbackQueue
 from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
 from fedrouter.router.messages import Feedback, FeedbackKeywords, FeedbackReceipt, create_feedback
 from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
-from fedrouter.router.serving.warm_up import warm_up_kernels
+from fedrouter.router.serving.warm_up import compile_missing_kernels
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
@@ -137,7 +137,7 @@ class Router:
             member = self._join_node()
         _routers.add(self)
         try:
-            warm_up_kernels()
+            compile_missing_kernels(member.engine.table_event)
             if timeout_seconds > 0:
                 _wait_for_table(member, timeout_seconds)
         except BaseException:

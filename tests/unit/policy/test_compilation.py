@@ -6,7 +6,7 @@ import threading
 
 import numpy as np
 
-from fedrouter.numerics.compilation import compile_in_background, define_kernel, is_compiling
+from fedrouter.numerics.compilation import compile_in_background, define_kernel, is_compiling, wait_for_compilation
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 from tests.support.samples import add_input_costs, create_table_data
@@ -46,20 +46,31 @@ def load_increment(values):
 def test_results_are_the_same_during_and_after_compilation(monkeypatch):
     monkeypatch.setattr("fedrouter.numerics.compilation._compiler_thread", None)
     table, embeddings = RoutingTable(add_input_costs(create_table_data())), create_embeddings(100)
-    may_finish, threads, values = threading.Event(), [], np.array([255], np.uint8)
+    may_finish, values = threading.Event(), np.array([255], np.uint8)
 
     def compute_results():
         batch = table.route_batch(embeddings, explore=True, input_tokens=range(100))
         return batch, table.route(embeddings[0]), table.estimate_models(embeddings[1], 900), table.estimate_models(None)
 
-    compile_in_background(lambda: (threads.append(threading.current_thread()), may_finish.wait()))
+    compile_in_background(may_finish.wait)
     try:
         results, increment = compute_results(), load_increment()
         increment(values)
         assert (is_compiling(), table._kernels, values[0]) == (True, None, 0)
     finally:
         may_finish.set()
-        threads[0].join()
+        wait_for_compilation()
     increment(values)
     assert (compute_results(), values[0]) == (results, 1)
     assert table._kernels is not None
+
+
+def test_load_cached_never_compiles(tmp_path, monkeypatch):
+    def add_one(value):
+        return value + 1
+
+    monkeypatch.setattr("numba.config.CACHE_DIR", str(tmp_path))
+    name, loader = add_one.__qualname__, define_kernel(int)(add_one)
+    assert (loader.load_cached(), list(tmp_path.rglob("*.nbc")), loader()(1)) == (False, [], 2)
+    add_one.__qualname__ = name
+    assert define_kernel(int)(add_one).load_cached()

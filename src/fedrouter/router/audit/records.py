@@ -9,6 +9,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import DECISION_DTYPE, PARAMETER_DTYPE
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION
+from fedrouter.router.byte_kernels import copy_bytes
 from fedrouter.router.context import CONTEXT_DTYPE
 
 # Offsets in 32-bit words.
@@ -17,7 +18,6 @@ _PARAMETER_OFFSET = 4
 _DECISION_OFFSET = _PARAMETER_OFFSET + PARAMETER_DTYPE.itemsize // 4
 _CONTEXT_OFFSET = _DECISION_OFFSET + DECISION_DTYPE.itemsize // 4
 _CONTEXT_SIZE = CONTEXT_DTYPE.itemsize
-_QUERY_OFFSET = _CONTEXT_OFFSET + _CONTEXT_SIZE // 4
 
 
 class DecisionRows(NamedTuple):
@@ -60,12 +60,6 @@ def _compute_checksum(words: Array) -> Any:
     return total
 
 
-@compile_inline
-def _copy_values(source: Array, target: Array) -> None:
-    for index in range(len(source)):
-        target[index] = source[index]
-
-
 @define_kernel((np.uint32, 2), *DECISION_ROWS_TYPES, int, int)
 def load_record_packing(
     records: Array, first_sequence: int, time_ms: int, parameters: Array, contexts: Array, decisions: Array,
@@ -76,13 +70,15 @@ def load_record_packing(
     parameter_size, decision_size = _DECISION_OFFSET - _PARAMETER_OFFSET, _CONTEXT_OFFSET - _DECISION_OFFSET
     for row in range(start, end):
         words, parameter_row = records[np.uint64(row - start)], min(row, len(parameters) - 1)
-        words[1], words[_TIME_OFFSET], words[_TIME_OFFSET + 1] = first_sequence + row, time_ms, time_ms >> 32
+        words[1] = (first_sequence + row) & 0xFFFFFFFF
+        words[_TIME_OFFSET], words[_TIME_OFFSET + 1] = time_ms & 0xFFFFFFFF, time_ms >> 32
         for index in range(parameter_size):
             words[_PARAMETER_OFFSET + index] = parameter_words[np.uint64(parameter_size * parameter_row + index)]
         for index in range(decision_size):
             words[_DECISION_OFFSET + index] = decision_words[np.uint64(decision_size * row + index)]
-        _copy_values(contexts[min(row, len(contexts) - 1), :_CONTEXT_SIZE], words[_CONTEXT_OFFSET:].view(np.uint8))
-        _copy_values(queries[np.uint64(row)], words[_QUERY_OFFSET:].view(np.uint8))
+        content, context = words.view(np.uint8), contexts[min(row, len(contexts) - 1)]
+        position = copy_bytes(content, 4 * _CONTEXT_OFFSET, context, 0, _CONTEXT_SIZE)
+        copy_bytes(content, position, queries[np.uint64(row)], 0, queries.shape[1])
     # A separate pass reads no word while its store is in flight.
     for index in range(end - start):
         records[index, 0] = _compute_checksum(records[index])

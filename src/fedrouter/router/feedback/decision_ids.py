@@ -24,6 +24,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, round_up
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.records import DECISION_ROWS_TYPES, DecisionRows
+from fedrouter.router.byte_kernels import copy_bytes, read_uint16
 from fedrouter.router.context import LABELS_OFFSET, LABELS_SIZE_OFFSET, MAX_CONTEXT_SIZE
 from fedrouter.router.feedback.keys import derive_stream_key
 
@@ -97,22 +98,15 @@ def load_token_packing(
     position = 0
     for row in range(start, end):
         decision, context, query = decisions[row], contexts[min(row, len(contexts) - 1)], queries[row]
-        word, model = position // 8, 0 if decision.status else decision.ranking & 255
+        word, model = position // 8, 0 if decision["status"] else decision["ranking"] & 255
         blocks[word], blocks[word + 1], blocks[word + 2] = time_ms, table_words[0], table_words[1]
-        integers[2 * word + 6] = parameters[min(row, len(parameters) - 1)].input_tokens
-        floats[2 * word + 7], floats[2 * word + 8] = decision.quality, decision.cost
-        integers[2 * word + 9] = decision.flags | len(query) << 16
-        position += _HEADER_SIZE
-        for index in range(len(query)):
-            content[np.uint64(position + index)] = query[index]
-        position += len(query)
-        name_start, name_size = name_offsets[model], name_offsets[model + 1] - name_offsets[model]
-        for index in range(name_size):
-            content[np.uint64(position + index)] = names[np.uint64(name_start + index)]
-        position += name_size
-        for index in range(context[LABELS_SIZE_OFFSET] + 256 * context[LABELS_SIZE_OFFSET + 1]):
-            content[np.uint64(position)] = context[np.uint64(LABELS_OFFSET + index)]
-            position += 1
+        integers[2 * word + 6] = parameters[min(row, len(parameters) - 1)]["input_tokens"]
+        floats[2 * word + 7], floats[2 * word + 8] = decision["quality"], decision["cost"]
+        integers[2 * word + 9] = np.int64(decision["flags"]) | len(query) << 16
+        position = copy_bytes(content, position + _HEADER_SIZE, query, 0, len(query))
+        position = copy_bytes(content, position, names, name_offsets[model], name_offsets[model + 1])
+        labels_end = LABELS_OFFSET + read_uint16(context, LABELS_SIZE_OFFSET)
+        position = copy_bytes(content, position, context, LABELS_OFFSET, labels_end)
         padding_size = -(position + _BLOCK_SIZE) % _TOKEN_ALIGNMENT
         for index in range(padding_size):
             content[np.uint64(position + index)] = 0

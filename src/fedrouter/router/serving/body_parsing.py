@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.router.byte_kernels import copy_bytes, read_uint16
 from fedrouter.router.context import INPUT_TOKENS_OFFSET, LABELS_OFFSET, LABELS_SIZE_OFFSET
 
 # The kernel reads at most this many bytes from the start of a number.
@@ -177,12 +178,6 @@ def _parse_embedding(text: Any, start: int, end: int, digits: Array, embedding: 
 
 
 @compile_inline
-def _copy_bytes(source: Any, start: int, size: int, target: Array, offset: int) -> None:
-    for index in range(size):
-        target[np.uint64(offset + index)] = source[np.uint64(start + index)]
-
-
-@compile_inline
 def _cut_token_count(envelope: Array, size: int) -> tuple[int, int]:
     """Replace a positive `input_tokens` of up to 9 digits by 1. Return its value, or 0, and the envelope's size."""
     start = end = _find_value(envelope, 0, size, _TOKENS_KEY_CHARACTERS)
@@ -194,8 +189,7 @@ def _cut_token_count(envelope: Array, size: int) -> tuple[int, int]:
     if not 1 <= end - start <= 9:
         return 0, size
     envelope[start] = _ZERO + 1
-    _copy_bytes(envelope, end, size - end, envelope, start + 1)
-    return token_count, size - (end - start - 1)
+    return token_count, copy_bytes(envelope, start + 1, envelope, end, size)
 
 
 @compile_inline
@@ -207,7 +201,7 @@ def _find_slot(envelope: Array, size: int, slots: Array, entries: Array) -> int:
     slot = np.int64(digest * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(40)) % SLOT_COUNT
     while slots[slot] != 0:
         entry = slots[slot]
-        if entries[entry] + 256 * entries[entry + 1] == size:
+        if read_uint16(entries, entry) == size:
             difference = 0
             for index in range(size):
                 difference |= entries[np.uint64(entry + 2 + index)] ^ envelope[index]
@@ -240,17 +234,17 @@ def load_body_parsing(
         if cut_end == NOT_PARSED or cut_end >= end or size > MAX_ENVELOPE_SIZE:
             declined_rows[declined_count], declined_count = row, declined_count + 1
             continue
-        _copy_bytes(text, start, cut_start - start, envelope, 0)
-        _copy_bytes(text, cut_end, end - cut_end, envelope, cut_start - start)
+        copy_bytes(envelope, 0, text, start, cut_start)
+        copy_bytes(envelope, cut_start - start, text, cut_end, end)
         token_count, size = _cut_token_count(envelope, size)
         slot = _find_slot(envelope, size, slots, entries)
         if slots[slot] == 0:
             return row, declined_count, slot, size
         offset = slots[slot] + 2 + size
-        _copy_bytes(entries, offset, _PARAMETERS_SIZE, parameters[row], 0)
+        copy_bytes(parameters[row], 0, entries, offset, offset + _PARAMETERS_SIZE)
         for index in range(4 if token_count else 0):
-            parameters[row, INPUT_TOKENS_OFFSET + index] = token_count >> 8 * index
+            parameters[row, INPUT_TOKENS_OFFSET + index] = token_count >> 8 * index & 255
         offset += _PARAMETERS_SIZE
-        labels_size = entries[offset + LABELS_SIZE_OFFSET] + 256 * entries[offset + LABELS_SIZE_OFFSET + 1]
-        _copy_bytes(entries, offset, LABELS_OFFSET + labels_size, contexts[row], 0)
+        context_end = offset + LABELS_OFFSET + read_uint16(entries, offset + LABELS_SIZE_OFFSET)
+        copy_bytes(contexts[row], 0, entries, offset, context_end)
     return body_count, declined_count, 0, 0

@@ -24,6 +24,7 @@ from fedrouter.policy.table.kernels import (
 )
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.records import DecisionRows
+from fedrouter.router.byte_kernels import copy_bytes
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 
 # Indices of fragments. Four endings follow _FIRST_ENDING, one per combination of the flags. Each model has
@@ -95,15 +96,8 @@ def _write_float(output: Array, position: int, value: Any) -> int:
 
 
 @compile_inline
-def _write_bytes(output: Array, position: int, source: Any, start: int, end: int) -> int:
-    for offset in range(end - start):
-        output[np.uint64(position + offset)] = source[np.uint64(start + offset)]
-    return position + end - start
-
-
-@compile_inline
 def _write_fragment(output: Array, position: int, fragments: bytes, offsets: Array, index: int) -> int:
-    return _write_bytes(output, position, fragments, offsets[index], offsets[index + 1])
+    return copy_bytes(output, position, fragments, offsets[index], offsets[index + 1])
 
 
 @compile_inline
@@ -111,14 +105,14 @@ def _write_body_start(body: Array, decision: Any, sequence: int, fragments: byte
     """Write everything before the token of the decision ID."""
     position = 0
     for rank in range(RANKING_LENGTH):
-        model = decision.ranking >> 8 * rank & 255
+        model = int(np.int64(decision["ranking"])) >> 8 * rank & 255
         if model != NO_MODEL:
             position = _write_fragment(body, position, fragments, offsets, _FIRST_MODEL + 3 * model + min(rank, 2))
     position = _write_fragment(body, position, fragments, offsets, _REGION_KEY)
-    position = _write_digits(body, position, decision.region, _count_digits(decision.region))
+    position = _write_digits(body, position, decision["region"], _count_digits(decision["region"]))
     for key in range(_QUALITY_KEY, _COST_KEY + 1):
         position = _write_fragment(body, position, fragments, offsets, key)
-        position = _write_float(body, position, decision.quality if key == _QUALITY_KEY else decision.cost)
+        position = _write_float(body, position, decision["quality"] if key == _QUALITY_KEY else decision["cost"])
     position = _write_fragment(body, position, fragments, offsets, _ID_KEY)
     position = _write_digits(body, position, sequence, _count_digits(sequence))
     body[position] = _POINT
@@ -136,15 +130,18 @@ def load_reply_writing(
     body = output[len(output) - len(fragments) - _MAX_NUMBERS_SIZE :]
     position = failure_count = 0
     for row in range(row_count):
-        if decisions[row].status == STATUS_OK:
+        if decisions[row]["status"] == STATUS_OK:
             start_size = _write_body_start(body, decisions[row], sequence + row, fragments, offsets)
-            token_start, ending = token_ends[row - 1] if row else 0, _FIRST_ENDING + (decisions[row].flags & _FLAG_MASK)
+            token_start, ending = (
+                token_ends[row - 1] if row else 0,
+                _FIRST_ENDING + (decisions[row]["flags"] & _FLAG_MASK),
+            )
             size = start_size + token_ends[row] - token_start + offsets[ending + 1] - offsets[ending]
-            position = _write_bytes(output, position, head, 0, len(head))
+            position = copy_bytes(output, position, head, 0, len(head))
             position = _write_digits(output, position, size, _count_digits(size))
             position = _write_fragment(output, position, fragments, offsets, _HEAD_END)
-            position = _write_bytes(output, position, body, 0, start_size)
-            position = _write_bytes(output, position, tokens, token_start, token_ends[row])
+            position = copy_bytes(output, position, body, 0, start_size)
+            position = copy_bytes(output, position, tokens, token_start, token_ends[row])
             position = _write_fragment(output, position, fragments, offsets, ending)
         else:
             failure_count += 1

@@ -1,14 +1,12 @@
-"""Loads every compiled kernel before the first request. Numba compiles on first use, then caches on disk."""
+"""Gets a node's kernels ready. Numba compiles them once per machine, in about 20 s, and then caches them on disk.
 
-import contextlib
-import functools
-from collections.abc import Iterator
-from typing import Any
+Until they are compiled, a node decides with their Python sources and the NumPy reference, which give the same results.
+"""
 
-from numba.core.caching import Cache
-from numba.core.compiler_lock import global_compiler_lock
-from numba.core.runtime.nrt import rtsys
+import threading
+from collections.abc import Sequence
 
+from fedrouter.numerics.compilation import KernelLoader, compile_in_background
 from fedrouter.policy.table.kernels import load_model_choice
 from fedrouter.policy.table.quantization import load_quantization
 from fedrouter.policy.table.region_products import has_fast_product, load_region_selection
@@ -19,45 +17,24 @@ from fedrouter.router.serving.body_parsing import load_body_parsing
 from fedrouter.router.serving.decision_encoding import load_reply_writing
 from fedrouter.router.state.counters import load_decision_counting
 
+ROUTER_KERNELS = (
+    load_token_packing, load_record_packing, load_quantization, load_region_search, load_model_choice,
+    load_decision_counting, load_region_selection, load_record_check,
+)  # fmt: skip
+SERVER_KERNELS = (load_body_parsing, load_reply_writing, *ROUTER_KERNELS)
 
-@contextlib.contextmanager
-def _defer_compiler_imports() -> Iterator[None]:
-    """Make Numba initialize only its runtime when it reads its cache.
-
-    By default it first imports and registers every implementation that it can compile, with scipy.linalg. Cached
-    machine code needs none of them, and after a cache miss the compiler registers them itself.
-    """
-
-    def load_without_registration(cache: Cache, signature: Any, context: Any) -> Any:
-        context.refresh = functools.partial(rtsys.initialize, context)
-        try:
-            return load_overload(cache, signature, context)
-        finally:
-            del context.refresh
-
-    with global_compiler_lock:
-        load_overload: Any = Cache.load_overload
-        Cache.load_overload = load_without_registration  # type: ignore[method-assign]
-        try:
-            yield
-        finally:
-            Cache.load_overload = load_overload  # type: ignore[method-assign]
+_MAX_COMPILATION_DELAY_SECONDS = 3.0
 
 
-@_defer_compiler_imports()
-def warm_up_kernels(is_http_server: bool = False) -> None:
-    for load_kernel in (
-        load_quantization,
-        load_region_search,
-        load_region_selection,
-        load_model_choice,
-        load_record_packing,
-        load_record_check,
-        load_token_packing,
-        load_decision_counting,
-    ):
-        load_kernel()
+def warm_up_kernels(loaders: Sequence[KernelLoader] = ROUTER_KERNELS) -> bool:
+    """Load the cached kernels, and return whether that is all of them. Call this before forking workers."""
+    if not all(loader.load_cached() for loader in loaders):
+        return False
     has_fast_product()  # Imports ONNX Runtime, which would stall the first batch.
-    if is_http_server:
-        load_body_parsing()
-        load_reply_writing()
+    return True
+
+
+def compile_missing_kernels(table_event: threading.Event, loaders: Sequence[KernelLoader] = ROUTER_KERNELS) -> None:
+    """Compile in a thread. It first waits for `table_event`, because it would slow the loading of the first table."""
+    if not warm_up_kernels(loaders):
+        compile_in_background(lambda: table_event.wait(_MAX_COMPILATION_DELAY_SECONDS), *loaders, has_fast_product)

@@ -71,11 +71,11 @@ def get_model_count(counters: Array, model: str) -> int:
 @define_kernel((np.int64, 1), (np.int64, 1), (DECISION_DTYPE, 1), int)
 def load_decision_counting(row: Array, model_indices: Array, decisions: Array, row_count: int) -> None:
     for decision in decisions[:row_count]:
-        if decision.status == STATUS_OK:
+        if decision["status"] == STATUS_OK:
             row[DECISION_COUNT] += 1
-            row[UNFAMILIAR_COUNT] += decision.flags & FLAG_UNFAMILIAR != 0
-            row[EXPLORATION_COUNT] += decision.flags & FLAG_EXPLORED != 0
-            row[model_indices[decision.ranking & 255]] += 1
+            row[UNFAMILIAR_COUNT] += decision["flags"] & FLAG_UNFAMILIAR != 0
+            row[EXPLORATION_COUNT] += decision["flags"] & FLAG_EXPLORED != 0
+            row[model_indices[decision["ranking"] & 255]] += 1
 
 
 def _hash_name(name: str) -> int:
