@@ -6,6 +6,7 @@ import itertools
 import hypothesis
 import pytest
 
+from fedrouter.router.serving.warm_up import SERVER_KERNELS
 from tests.support.cluster import DEFAULT_MODELS, run_cluster
 
 # No deadline: a test's first example may compile kernels.
@@ -19,6 +20,13 @@ def isolate_state_directory(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def compile_node_kernels():
+    """Without cached kernels, every node that a test starts would run interpreted and compile them again."""
+    for load_kernel in SERVER_KERNELS:
+        load_kernel()
 
 
 @pytest.fixture
