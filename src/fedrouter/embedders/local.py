@@ -17,6 +17,7 @@ from fedrouter.embedders.base import (
     translate_load_errors,
 )
 from fedrouter.embedders.model_files import compute_file_digest, fetch_hub_file
+from fedrouter.embedders.question import FINGERPRINT_WEIGHT, FULL_FINGERPRINT_WORD_COUNT, find_questions
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.cores import count_usable_cores
@@ -34,7 +35,11 @@ class TransformerEmbedder(Embedder):
         super().__init__(spec.embedding_space, self._model.dimension)
 
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
-        normalize_into(self._model.compute_vectors([text[-4000:] for text in texts]), vectors)
+        content, ranges, fingerprints = find_questions(texts, self.embedding_space.dimension)
+        questions = [content[start:end].decode() for start, end in ranges[::2]]
+        normalize_into(self._model.compute_vectors(questions), vectors)
+        norms = np.maximum(np.linalg.norm(fingerprints, axis=1, keepdims=True), FULL_FINGERPRINT_WORD_COUNT**0.5)
+        normalize_into(vectors[: len(texts)] + FINGERPRINT_WEIGHT / norms * fingerprints, vectors)
         return list(map(estimate_token_count, texts))
 
 

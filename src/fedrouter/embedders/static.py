@@ -1,28 +1,171 @@
-"""A static embedding model in Model2Vec's format: a text's vector is the sum of its tokens' vectors."""
+"""A static embedding model in Model2Vec's format: a text's vector is the sum of its tokens' vectors.
 
+All sums are of integers, and every other operation is correctly rounded, so a vector is identical on every CPU and in
+every batch. journal/static-embedder.md has the measurements. A change to a constant needs a new architecture name.
+"""
+
+import hashlib
+import math
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 from safetensors.numpy import load_file
-from tokenizers import Tokenizer
 
-from fedrouter.embedders.base import Embedder, estimate_token_count, normalize_into, translate_load_errors
+from fedrouter.embedders.base import Embedder, estimate_token_count, translate_load_errors
+from fedrouter.embedders.question import (
+    FINGERPRINT_WEIGHT,
+    FULL_FINGERPRINT_WORD_COUNT,
+    MAX_QUESTION_SIZE,
+    find_questions,
+    load_question_kernel,
+)
+from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
 from fedrouter.formats.embedder import EmbedderSpec
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, is_compiling
+
+# The norm of the median token's int8 vector.
+_TOKEN_NORM = 300
+# The context has the weight of about one word, so it counts only beside a question such as "Fix this:".
+_CONTEXT_NORM = 300
+_LENGTH_WEIGHT, _TYPICAL_TOKEN_COUNT = 0.4, 100
+_QUESTION, _CONTEXT, _FINGERPRINT = range(3)
+_FIXED_POINT_SCALE = 2**20
+_ROWS_PER_STEP = 8
 
 
 class StaticEmbedder(Embedder):
-    is_inline = True
-
     def __init__(self, spec: EmbedderSpec, tokenizer_path: Path, weights_path: Path) -> None:
         with translate_load_errors(spec.model):
-            self._tokenizer = Tokenizer.from_file(str(tokenizer_path))
-            self._token_vectors = load_file(weights_path)["embeddings"]
-        super().__init__(spec.embedding_space, self._token_vectors.shape[1])
+            self._tokenizer = StaticTokenizer(tokenizer_path)
+            model_vectors = _read_token_vectors(weights_path, self._tokenizer.vocabulary_size)
+        super().__init__(spec.embedding_space, model_vectors.shape[1])
+        self._token_vectors = _quantize_token_vectors(model_vectors[:, : spec.dimension])
+        self.is_inline = self._tokenizer.has_kernel
 
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
-        excerpts = (text[-4000:].encode(errors="replace").decode() for text in texts)
-        token_ids = (self._tokenizer.encode(text, add_special_tokens=False).ids or [1] for text in excerpts)
-        normalize_into([self._token_vectors[ids].sum(axis=0) for ids in token_ids], vectors)
+        dimension = self.embedding_space.dimension
+        if len(vectors) < len(texts) or vectors.shape[1] != dimension or not vectors.flags.carray:
+            raise ValueError(
+                f"vectors has shape={vectors.shape}, expected at least {len(texts)} contiguous rows of {dimension}"
+            )
+        row = 0
+        while row < len(texts) and (is_compiling() or not self.is_inline):
+            vectors[row] = self.compute_reference_vector(texts[row])
+            row += 1
+        if row < len(texts):
+            content, ranges, fingerprints = find_questions(texts[row:], dimension)
+            token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
+            sums, ids = np.empty((3, dimension), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
+            _load_pooling_kernel()(token_ids, starts, self._token_vectors, fingerprints, sums, ids, vectors[row:])
         return list(map(estimate_token_count, texts))
+
+    def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
+        """Return the vector of `embed_into` from the library's tokens and NumPy, without compiled code."""
+        content, ranges, (fingerprint,) = find_questions([text], self.embedding_space.dimension, is_compiled=False)
+        token_ids = [self._tokenizer.tokenize_text(content[start:end].decode()) for start, end in ranges]
+        sums = np.array([*(self._token_vectors[ids].sum(axis=0) for ids in token_ids), fingerprint], np.int32)
+        vectors = np.empty((1, self.embedding_space.dimension), np.float32)
+        _combine_sums(sums, len(token_ids[0]), vectors, 0)
+        return vectors.ravel()
+
+
+def _read_token_vectors(path: Path, vocabulary_size: int) -> Array:
+    tensors = load_file(path)
+    vectors = tensors["embeddings"][tensors.get("mapping", slice(None))]
+    if "weights" in tensors:
+        vectors = vectors * tensors["weights"].astype(np.float32)[:, None]
+    if vectors.ndim != 2 or len(vectors) != vocabulary_size or not np.isfinite(vectors).all() or not vectors.any():
+        raise ValueError(f"embeddings has shape={vectors.shape}, expected {vocabulary_size} rows of finite values")
+    return vectors
+
+
+def _quantize_token_vectors(model_vectors: Array) -> Array:
+    """Return int8 rows for the model's tokens, pseudorandom ones for unknown words, and a last row of zeros.
+
+    A row's norm follows the square root of the model's. The model nearly ignores punctuation and function words,
+    which say little about a text's topic and much about its task.
+    """
+    token_count, dimension = model_vectors.shape
+    scale = np.float32(2**14 / max(float(model_vectors.max()), -float(model_vectors.min())))
+    integers = (model_vectors * scale).astype(np.int16)
+    norms = np.sqrt(np.maximum(np.einsum("ij,ij->i", integers, integers, dtype=np.int64), 1))
+    scaled = integers * (_TOKEN_NORM / np.sqrt(norms * np.median(norms))).astype(np.float32)[:, None]
+    (rows,) = allocate_arrays((np.int8, (token_count + UNKNOWN_ID_COUNT + 1, dimension)))
+    rows[:token_count] = np.rint(scaled, out=scaled).clip(-127, 127, out=scaled)
+    random_bytes = np.frombuffer(hashlib.shake_128(b"unknown words").digest(UNKNOWN_ID_COUNT * dimension), np.int8)
+    rows[token_count:-1] = np.sign(random_bytes).reshape(-1, dimension) * min(_TOKEN_NORM // math.isqrt(dimension), 127)
+    return rows
+
+
+@compile_inline
+def _compute_norm(sums: Array, part: int, min_square: int) -> float:
+    square = 0
+    for column in range(sums.shape[1]):
+        square += np.int64(sums[part, column]) * sums[part, column]
+    return math.sqrt(square if square > min_square else min_square)
+
+
+@compile_inline
+def _combine_sums(sums: Array, token_count: int, vectors: Array, row: int) -> None:
+    """Set `vectors[row]` from the int32 `sums` [3, dimension] and the question's `token_count`."""
+    # The length is an angle in the last two columns, which have the least variance. Its sine and cosine come from the
+    # tangent of the half angle, because trigonometric functions differ between platforms.
+    tangent = token_count / _TYPICAL_TOKEN_COUNT
+    radius = _LENGTH_WEIGHT * _compute_norm(sums, _QUESTION, _TOKEN_NORM) / (1 + tangent * tangent)
+    sums[_QUESTION, -2] += np.int32(radius * (1 - tangent * tangent))
+    sums[_QUESTION, -1] += np.int32(radius * 2 * tangent)
+    scale = _FIXED_POINT_SCALE / _compute_norm(sums, _QUESTION, _TOKEN_NORM)
+    context_scale = scale * _CONTEXT_NORM / _compute_norm(sums, _CONTEXT, _CONTEXT_NORM * _CONTEXT_NORM)
+    fingerprint_scale = (
+        _FIXED_POINT_SCALE * FINGERPRINT_WEIGHT / _compute_norm(sums, _FINGERPRINT, FULL_FINGERPRINT_WORD_COUNT)
+    )
+    for column in range(sums.shape[1]):
+        sums[_QUESTION, column] = np.int32(
+            scale * sums[_QUESTION, column]
+            + context_scale * sums[_CONTEXT, column]
+            + fingerprint_scale * sums[_FINGERPRINT, column]
+        )
+    scale = 1 / _compute_norm(sums, _QUESTION, 1)
+    for column in range(sums.shape[1]):
+        vectors[row, column] = sums[_QUESTION, column] * scale
+
+
+@define_kernel(
+    (np.uint32, 1),
+    (np.int64, 1),
+    (np.int8, 2),
+    (np.int16, 2),
+    (np.int32, 2),
+    (np.uint32, 1),
+    (np.float32, 2),
+    nogil=True,
+)
+def _load_pooling_kernel(
+    token_ids: Array, starts: Array, token_vectors: Array, fingerprints: Array, sums: Array, ids: Array, vectors: Array
+) -> None:
+    """Fill a row of `vectors` from each pair of ranges of `token_ids`: a question and its context."""
+    dimension = token_vectors.shape[1]
+    for row in range(len(fingerprints)):
+        for column in range(dimension):
+            sums[_QUESTION, column] = sums[_CONTEXT, column] = 0
+            sums[_FINGERPRINT, column] = fingerprints[row, column]
+        for part in range(_FINGERPRINT):
+            end = starts[2 * row + part + 1]
+            for start in range(starts[2 * row + part], end, _ROWS_PER_STEP):
+                for offset in range(_ROWS_PER_STEP):
+                    ids[offset] = token_ids[start + offset] if start + offset < end else len(token_vectors) - 1
+                # Adding eight rows in int16 overlaps their cache misses and spares most accesses to `sums`.
+                a, b, c, d, e, f, g, h = ids[0], ids[1], ids[2], ids[3], ids[4], ids[5], ids[6], ids[7]
+                for column in range(dimension):
+                    sums[part, column] += np.int16(
+                        token_vectors[a, column] + token_vectors[b, column] + token_vectors[c, column]
+                        + token_vectors[d, column] + token_vectors[e, column] + token_vectors[f, column]
+                        + token_vectors[g, column] + token_vectors[h, column]
+                    )  # fmt: skip
+        _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], vectors, row)
+
+
+KERNEL_LOADERS = (load_question_kernel, load_token_kernel, _load_pooling_kernel)

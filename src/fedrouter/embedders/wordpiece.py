@@ -1,0 +1,216 @@
+"""Token IDs for a static model: from the `tokenizers` library, and the same ones from a kernel for BERT's WordPiece.
+
+The kernel has no Unicode rules of its own. It reads a table that is filled from the library as characters occur.
+"""
+
+import unicodedata
+from pathlib import Path
+
+import numpy as np
+from numpy import uint64
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
+
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import compile_inline, define_kernel
+
+# A word outside the vocabulary gets one of this many further IDs. With one ID, all Thai texts would be one query.
+UNKNOWN_ID_COUNT = 2048
+
+# A character's entry: its kind in 3 bits, and above them the up to three code points of its normal form.
+# An isolated character is a word of its own, like punctuation or an ideograph. A space is one with an empty form.
+_UNSEEN, _UNSUPPORTED, _IGNORED, _ISOLATED, _LETTER = range(5)
+_KIND_BITS, _CODE_POINT_BITS = 3, 20
+# A token's entry: the low bits of its hash, and below them its ID. The high bits of the hash select the slot.
+_ID_BITS, _SLOT_BITS = 18, 17
+_HASH_FACTOR, _WORD_SEED, _SUFFIX_SEED = 0x9E3779B97F4A7C15, 0, 1 << 32
+_MAX_WORD_LENGTH, _LENGTH_SLOT_COUNT = 100, 1 << 16
+# The rows of the kernel's scratch array.
+_CODE_POINTS, _WORD_HASHES, _WORD_ENDS = range(3)
+
+
+class StaticTokenizer:
+    """Thread-safe. Special tokens such as "[CLS]" in a text are ordinary text."""
+
+    def __init__(self, path: Path) -> None:
+        tokenizer = Tokenizer.from_file(str(path))
+        self._normalizer, self._splitter, self._model = tokenizer.normalizer, tokenizer.pre_tokenizer, tokenizer.model
+        self._unknown_id = tokenizer.token_to_id(getattr(self._model, "unk_token", None) or "[UNK]")
+        self.vocabulary_size: int = tokenizer.get_vocab_size()
+        self.has_kernel: bool = (
+            isinstance(self._normalizer, normalizers.BertNormalizer)
+            and isinstance(self._splitter, pre_tokenizers.BertPreTokenizer)
+            and isinstance(self._model, models.WordPiece)
+            and (self._model.continuing_subword_prefix, self._model.max_input_chars_per_word)
+            == ("##", _MAX_WORD_LENGTH)
+            and 2 * self.vocabulary_size <= 1 << _SLOT_BITS
+        )
+        if self.has_kernel:
+            self._characters = np.zeros(0x110000, np.uint64)
+            self._tables = self._characters, *_create_token_tables(tokenizer.get_vocab(False)), self.vocabulary_size
+
+    def tokenize_text(self, text: str) -> list[int]:
+        """Return the library's token IDs."""
+        token_ids = []
+        for word in self._split_words(self._normalizer.normalize_str(text) if self._normalizer else text):
+            for token in self._model.tokenize(word):
+                if token.id == self._unknown_id:
+                    token_ids.append(self.vocabulary_size + (_compute_hash(word, _WORD_SEED) >> 40) % UNKNOWN_ID_COUNT)
+                else:
+                    token_ids.append(token.id)
+        return token_ids
+
+    def tokenize_ranges(self, content: bytes, ranges: Array, max_size: int) -> tuple[Array, Array]:
+        """Run the kernel on disjoint `ranges` [n, 2] of offsets in the UTF-8 `content`, at most `max_size` apart.
+
+        Return all token IDs, and the index [n + 1] at which those of each range start.
+        """
+        token_ids, starts = np.empty(len(content), np.uint32), np.zeros(len(ranges) + 1, np.int64)
+        kernel, scratch, index = load_token_kernel(), np.empty((3, max_size + 1), np.uint64), 0
+        while (index := kernel(content, ranges, index, *self._tables, scratch, token_ids, starts)) < len(ranges):
+            text = content[ranges[index, 0] : ranges[index, 1]].decode()
+            if unseen_characters := [character for character in set(text) if not self._characters[ord(character)]]:
+                for character in unseen_characters:
+                    self._characters[ord(character)] = self._create_character_entry(character)
+            else:
+                library_ids = self.tokenize_text(text)
+                starts[index + 1] = starts[index] + len(library_ids)
+                token_ids[starts[index] : starts[index + 1]] = library_ids
+                index += 1
+        return token_ids, starts
+
+    def _split_words(self, text: str) -> list[str]:
+        return [word for word, _ in self._splitter.pre_tokenize_str(text)] if self._splitter else [text]
+
+    def _create_character_entry(self, character: str) -> int:
+        padded_form = self._normalizer.normalize_str(character)
+        form, words = "".join(self._split_words(padded_form)), tuple(self._split_words(f"a{padded_form}a"))
+        kind = {(f"a{form}a",): _LETTER if form else _IGNORED, ("a", *form[:1], "a"): _ISOLATED}.get(words)
+        # Normalization reorders adjacent combining marks, so a remaining one depends on its neighbors.
+        if (
+            kind is None
+            or len(form) > min(3, len(character.encode()))
+            or any(
+                unicodedata.combining(part)
+                or unicodedata.category(part) == "Cn"
+                or ord(part) >> _CODE_POINT_BITS
+                or part == "\0"
+                for part in form
+            )
+        ):
+            return _UNSUPPORTED
+        return kind + sum(ord(part) << (_KIND_BITS + index * _CODE_POINT_BITS) for index, part in enumerate(form))
+
+
+def _compute_hash(word: str, value: int) -> int:
+    for character in word:
+        value = (value ^ ord(character)) * _HASH_FACTOR % 2**64
+    return value
+
+
+def _create_token_tables(vocabulary: dict[str, int]) -> tuple[Array, Array]:
+    """Return a hash table of the tokens with linear probing, and the longest token's length by first code point."""
+    entries, max_lengths = {}, bytearray(_LENGTH_SLOT_COUNT)
+    # Frequent tokens have low IDs, so they get their own slots.
+    for token in sorted(filter(None, vocabulary), key=vocabulary.__getitem__):
+        piece = token.removeprefix("##") or token
+        token_hash = _compute_hash(piece, _WORD_SEED if piece == token else _SUFFIX_SEED)
+        slot, first = token_hash >> (64 - _SLOT_BITS), ord(piece[0]) % _LENGTH_SLOT_COUNT
+        while slot in entries:
+            slot += 1
+        entries[slot] = (token_hash << _ID_BITS) % 2**64 + vocabulary[token]
+        max_lengths[first] = max(max_lengths[first], min(len(piece), _MAX_WORD_LENGTH))
+    table = np.zeros((1 << _SLOT_BITS) + len(entries), np.uint64)
+    table[list(entries)] = np.array(list(entries.values()), np.uint64)
+    return table, np.frombuffer(max_lengths, np.uint8)
+
+
+# Indexes are unsigned, which spares Numba's test for a negative index.
+
+
+@compile_inline
+def _find_token(tokens: Array, token_hash: int) -> int:
+    """Return the token's ID, or -1."""
+    slot = token_hash >> uint64(64 - _SLOT_BITS)
+    while tokens[slot]:
+        difference = tokens[slot] ^ (token_hash << uint64(_ID_BITS))
+        if difference < uint64(1 << _ID_BITS):
+            return int(np.int64(difference))
+        slot += uint64(1)
+    return -1
+
+
+@compile_inline
+def _split_words(content: bytes, index: int, end: int, characters: Array, scratch: Array) -> int:
+    """Fill `scratch` and return the word count, or -1 at an unseen or unsupported character."""
+    word_count = length = word_hash = was_letter = is_in_word = uint64(0)
+    while index < end:
+        code_point = np.int64(content[uint64(index)])
+        index += 1
+        if code_point >= 0x80:
+            code_point &= 0x1F >> ((code_point >= 0xE0) + (code_point >= 0xF0))
+            while index < end and content[uint64(index)] & 0xC0 == 0x80:
+                code_point = code_point << 6 | content[uint64(index)] & 0x3F
+                index += 1
+        entry = np.int64(characters[uint64(code_point)])
+        if entry < _IGNORED:
+            return -1
+        if entry == _IGNORED:
+            continue
+        # The ends of words are unpredictable, so they cause no branch. A space writes values that are overwritten.
+        is_letter, form = uint64(entry & _LETTER != 0), entry >> _KIND_BITS
+        while True:
+            is_continued = is_letter & was_letter
+            word_count += is_in_word - is_continued
+            code_point = form & (1 << _CODE_POINT_BITS) - 1
+            word_hash = ((word_hash & (uint64(0) - is_continued)) ^ uint64(code_point)) * uint64(_HASH_FACTOR)
+            was_letter, is_in_word = is_letter, uint64(code_point != 0)
+            scratch[_CODE_POINTS, length] = code_point
+            length += is_in_word
+            scratch[_WORD_HASHES, word_count], scratch[_WORD_ENDS, word_count] = word_hash, length
+            form >>= _CODE_POINT_BITS
+            if form == 0:
+                break
+    return int(np.int64(word_count + is_in_word))
+
+
+@define_kernel(
+    bytes, (np.int64, 2), int, (np.uint64, 1), (np.uint64, 1), (np.uint8, 1), int, (np.uint64, 2), (np.uint32, 1),
+    (np.int64, 1), nogil=True,
+)  # fmt: skip
+def load_token_kernel(
+    content: bytes, ranges: Array, first_range: int, characters: Array, tokens: Array, max_lengths: Array,
+    vocabulary_size: int, scratch: Array, token_ids: Array, starts: Array,
+) -> int:  # fmt: skip
+    """Return the index of the first range that is too long or has an unseen or unsupported character, or else n."""
+    for index in range(first_range, len(ranges)):
+        if ranges[index, 1] - ranges[index, 0] >= scratch.shape[1]:
+            return index
+        word_count = _split_words(content, ranges[index, 0], ranges[index, 1], characters, scratch)
+        if word_count < 0:
+            return index
+        count = starts[index]
+        for word in range(word_count):
+            word_hash = scratch[_WORD_HASHES, word]
+            token_id = _find_token(tokens, word_hash)
+            if token_id >= 0:
+                token_ids[uint64(count)] = token_id
+                count += 1
+                continue
+            start, end = np.int64(scratch[_WORD_ENDS, word - 1]) if word else 0, np.int64(scratch[_WORD_ENDS, word])
+            first_count, piece_end = count, start
+            while start < end and end - start <= _MAX_WORD_LENGTH:
+                piece_hash = uint64(_SUFFIX_SEED * (count > first_count))
+                max_length = max_lengths[scratch[_CODE_POINTS, start] % uint64(_LENGTH_SLOT_COUNT)]
+                for last in range(start, min(end, start + max_length)):
+                    piece_hash = (piece_hash ^ scratch[_CODE_POINTS, uint64(last)]) * uint64(_HASH_FACTOR)
+                    token_id = _find_token(tokens, piece_hash)
+                    if token_id >= 0:
+                        token_ids[uint64(count)], piece_end = token_id, last + 1
+                if piece_end == start:
+                    break
+                count, start = count + 1, piece_end
+            if start < end:
+                token_ids[first_count] = vocabulary_size + np.int64(word_hash >> uint64(40)) % UNKNOWN_ID_COUNT
+                count = first_count + 1
+        starts[index + 1] = count
+    return len(ranges)
