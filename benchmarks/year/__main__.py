@@ -14,6 +14,7 @@ from benchmarks.year.bandit import score_bandit
 from benchmarks.year.loop import DEFAULT_EXPLORATION_RATE, Run, simulate_rounds
 from benchmarks.year.refitted import score_baselines
 from benchmarks.year.report import compute_figures, summarize_round
+from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT
 from fedrouter.simulation.events import EVENTS
 from fedrouter.simulation.families import FAMILIES
 from fedrouter.simulation.workers import create_worker_pool
@@ -34,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--baselines", action="store_true", help="also score own routers, pooled ridge and bandits")
     parser.add_argument("--no-blend", action="store_true")
     parser.add_argument("--exploration-rate", type=float, default=DEFAULT_EXPLORATION_RATE)
+    parser.add_argument("--expired-rounds", type=int, default=DEFAULT_EXPIRED_ROUND_COUNT)
     parser.add_argument("--workers", type=int)
     parser.add_argument("--output", type=Path, help="append one JSON line per year to this file")
     return parser.parse_args()
@@ -57,7 +59,14 @@ def main() -> None:
             for event in options.events:
                 year = create_year(world, EVENTS[event])
                 with tempfile.TemporaryDirectory() as directory:
-                    run = Run(year, Path(directory), options.rounds, not options.no_blend, options.exploration_rate)
+                    run = Run(
+                        year,
+                        Path(directory),
+                        options.rounds,
+                        not options.no_blend,
+                        options.exploration_rate,
+                        options.expired_rounds,
+                    )
                     series = series_by_event[event] = measure_year(run, executor, options.baselines)
                 figures = compute_figures(year, series, series_by_event.get("unchanged"))
                 case = {"event": event, "family": family, "size": options.size, "seed": seed}

@@ -12,13 +12,14 @@ import pyarrow as pa
 import pyarrow.parquet
 
 import fedrouter
+from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT, ReleaseSettings
 from fedrouter.policy.table.kernels import FLAG_EXPLORED
 from fedrouter.policy.table.routing_table import create_parameters, set_row_parameters
+from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
 from fedrouter.simulation.models import MODEL_NAMES
 from fedrouter.simulation.year import Requests, Year
 
 TEST_REQUEST_COUNT = 1000
-DEFAULT_EXPLORATION_RATE = 0.02
 
 load_table = lru_cache(maxsize=1)(fedrouter.load_table)
 
@@ -32,6 +33,7 @@ class Run:
     round_count: int = 16
     has_blend: bool = True
     exploration_rate: float = DEFAULT_EXPLORATION_RATE
+    expired_round_count: int = DEFAULT_EXPIRED_ROUND_COUNT
 
     def get_log_path(self, firm_index: int, period: int) -> Path:
         return self.directory / f"log-{firm_index}" / f"{period:03d}.parquet"
@@ -69,6 +71,7 @@ def summarize_firm(run: Run, round_number: int, firm_index: int) -> fedrouter.Su
         models=run.year.get_pool(round_number),
         state_directory=run.directory / f"state-{firm_index}",
         table=load_table(run.get_table_path(round_number - 1)) if round_number > 1 else None,
+        settings=ReleaseSettings(expired_round_count=run.expired_round_count),
     )
 
 

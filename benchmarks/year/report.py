@@ -10,6 +10,14 @@ REGRET_SERIES = ("regret", "greedy", "shared", "own", "pooled", "bandit")
 _FOLLOWING_ROUND_COUNT = 2
 
 
+def count_alarms(year: Year, table) -> tuple[int, int]:
+    """Count the changes that `table` is the first to report: those of the changed model's quality, and all others."""
+    alarms = [change for change in table.header.model_changes if change.detected_version == table.version]
+    expected = (table.models[year.changed_model], "quality") if year.event.skill_change else None
+    true_count = sum((change.model, change.metric) == expected for change in alarms)
+    return true_count, len(alarms) - true_count
+
+
 def summarize_round(year: Year, results: dict) -> dict[str, float]:
     """Regrets are in thousandths, and traffic shares and cost errors in percent."""
     row = {name: 1000 * results[name].mean() for name in REGRET_SERIES if name in results}
@@ -24,6 +32,7 @@ def summarize_round(year: Year, results: dict) -> dict[str, float]:
     deciles = np.array_split(results["input_tokens"].argsort(axis=None), 10)
     ratios = [results["expected_cost"].take(rows).mean() / results["true_cost"].take(rows).mean() for rows in deciles]
     row["cost_error"] = 100 * np.abs(np.array(ratios) - 1).max()
+    row["true_alarms"], row["false_alarms"] = count_alarms(year, results["table"])
     row["build_seconds"] = results["build_seconds"]
     return {name: float(value) for name, value in row.items()}
 
@@ -33,6 +42,7 @@ def compute_figures(year: Year, series: dict[str, list[float]], unchanged: dict 
     regret, change_index = np.array(series["regret"]), year.change_period - 1
     figures = {"mean_regret": regret.mean(), "peak_over_first": regret.max() / regret[0]}
     figures["max_cost_error"] = max(series["cost_error"])
+    figures["false_alarm_rounds"] = np.count_nonzero(series["false_alarms"])
     for name in ("own", "pooled", "bandit"):
         if name in series:
             figures[f"over_{name}"] = regret.mean() / np.mean(series[name])

@@ -11,9 +11,10 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
+from fedrouter.cli import client_blend
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
-from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT, ReleaseSettings
 from fedrouter.errors import InvalidInputError, NotFoundError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
@@ -36,6 +37,9 @@ CentroidFloorOption = Annotated[
 CellFloorOption = Annotated[
     int, typer.Option("--min-cell-size", min=MIN_CELL_SIZE, help="Distinct queries per quality or cost sum.")
 ]
+ExpiredRoundsOption = Annotated[
+    int, typer.Option("--expired-rounds", min=0, help="Uploads that repeat a sum after its rows were rotated out.")
+]
 RetryOption = Annotated[float, typer.Option("--retry-seconds", min=0, help="How long to retry one request.")]
 
 
@@ -55,11 +59,14 @@ class _ProgressPrinter:
             print_progress(f"summarized {row_count:,} rows{share}")
 
 
-def _create_settings(min_centroid_size: int, min_cell_size: int, max_age_days: float | None) -> ReleaseSettings:
+def _create_settings(
+    min_centroid_size: int, min_cell_size: int, max_age_days: float | None, expired_round_count: int
+) -> ReleaseSettings:
     return ReleaseSettings(
         min_centroid_size=min_centroid_size,
         min_cell_size=min_cell_size,
         max_age_days=max_age_days,
+        expired_round_count=expired_round_count,
         report_progress=_ProgressPrinter(),
     )
 
@@ -74,23 +81,36 @@ def upload_summary(
         str | None, typer.Option(help="Send only content with this content_digest from `client preview`.")
     ] = None,
     max_age_days: MaxAgeOption = None,
+    expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     retry_seconds: RetryOption = 60,
+    data_directories: client_blend.NodeDirectoriesOption = None,
+    node_urls: client_blend.NodeUrlsOption = None,
+    node_token_file: client_blend.NodeTokenOption = None,
+    prices: client_blend.PricesOption = "",
     as_json: JsonOption = False,
 ) -> None:
     """Summarize the log and upload it to the open round. Running it again is safe."""
     from fedrouter.client.uploader import upload_log
+    from fedrouter.http.transport import CoordinatorConnection
 
+    member = load_credentials(credentials)
+    refresher = client_blend.create_blend_refresher(
+        log, log_config, state_directory, data_directories, node_urls, node_token_file, prices
+    )
     result = upload_log(
         log,
-        load_credentials(credentials),
+        member,
         state_directory,
         log_config=log_config,
-        settings=_create_settings(min_centroid_size, min_cell_size, max_age_days),
+        settings=_create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds),
         approved_digest=approved_digest,
         retry_seconds=retry_seconds,
     )
+    if refresher.list_node_directories() or refresher.send_blend or refresher.prices:
+        with CoordinatorConnection(member, retry_seconds) as connection:
+            refresher.refresh_blend(connection)
     receipt = result.receipt
     outcome = "acknowledged the upload" if result.was_sent else "had already acknowledged this firm's upload"
     fields = {"credited_weight": receipt.credited_weight, "upload_digest": receipt.upload_digest}
@@ -107,6 +127,7 @@ def preview_summary(
     models: Annotated[str | None, typer.Option(help="Comma-separated pool, to preview without a coordinator.")] = None,
     log_config: LogConfigOption = None,
     max_age_days: MaxAgeOption = None,
+    expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     as_json: JsonOption = False,
@@ -114,7 +135,7 @@ def preview_summary(
     """Show exactly what an upload would send. Nothing is sent or recorded."""
     from fedrouter.client.upload.preview import preview_offline, preview_upload
 
-    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days)
+    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     if models is not None:
         names = [name.strip() for name in models.split(",")]
         preview = preview_offline(log, names, state_directory, log_config=log_config, settings=settings)
@@ -154,20 +175,31 @@ def run_client(
     poll_seconds: Annotated[float, typer.Option(min=0.05, help="Longest interval between checks for a round.")] = 10,
     max_rounds: Annotated[int | None, typer.Option(min=1, help="Exit after joining this many rounds.")] = None,
     max_age_days: MaxAgeOption = None,
+    expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
+    data_directories: client_blend.NodeDirectoriesOption = None,
+    node_urls: client_blend.NodeUrlsOption = None,
+    node_token_file: client_blend.NodeTokenOption = None,
+    prices: client_blend.PricesOption = "",
     as_json: JsonOption = False,
 ) -> None:
-    """Upload the log in every round until stopped. HTTPS_PROXY, NO_PROXY and SSL_CERT_FILE are honored."""
+    """Upload the log in every round and refresh the blend for every table, until stopped.
+
+    HTTPS_PROXY, NO_PROXY and SSL_CERT_FILE are honored.
+    """
     from fedrouter.client.upload.participant import join_rounds
     from fedrouter.client.uploader import UploadResult, upload_log
 
     configure_logging()
     member, stop_event = load_credentials(credentials), threading.Event()
-    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days)
+    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     for path in filter(None, (log, log_config)):
         if not path.exists():
             raise InvalidInputError(f"path={str(path)!r} does not exist")
+    refresher = client_blend.create_blend_refresher(
+        log, log_config, state_directory, data_directories, node_urls, node_token_file, prices
+    )
 
     def request_stop(signal_number: int, frame: object) -> None:
         # An upload in progress finishes first. A second signal ends the process at once, which is also safe.
@@ -179,7 +211,8 @@ def run_client(
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
-    print_result({"round_ids": join_rounds(member, upload, stop_event, poll_seconds, max_rounds)}, as_json)
+    round_ids = join_rounds(member, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
+    print_result({"round_ids": round_ids}, as_json)
 
 
 @app.command("erase")

@@ -10,6 +10,8 @@ from pathlib import Path
 from fedrouter.errors import InvalidInputError, check_type
 
 PathLike = str | os.PathLike[str]
+# The client writes the firm's blend under this name, and a routing node reads it from its data directory.
+BLEND_FILE_NAME = "firm.blend"
 
 
 def parse_path(name: str, value: PathLike) -> Path:

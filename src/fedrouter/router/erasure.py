@@ -21,7 +21,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.files import sync_directory, write_file_atomically
+from fedrouter.formats.files import BLEND_FILE_NAME, sync_directory, write_file_atomically
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.blend import load_blend
@@ -31,7 +31,6 @@ from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segmen
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.files import hash_row_identifiers, list_feedback_files
-from fedrouter.router.settings import DEFAULT_BLEND_FILE_NAME
 
 # Embeddings [n, dimension] -> whether each is an erased query.
 QueryFilter = Callable[[NDArray[np.float32]], NDArray[np.bool_]]
@@ -249,8 +248,8 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
 
     The rows also leave the data directory's own blend, which the running node then takes up.
     """
-    if (data_directory / DEFAULT_BLEND_FILE_NAME).exists():
-        erase_blend_rows(data_directory / DEFAULT_BLEND_FILE_NAME, request, dry_run)
+    if (data_directory / BLEND_FILE_NAME).exists():
+        erase_blend_rows(data_directory / BLEND_FILE_NAME, request, dry_run)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
     paths = [path for path in paths if erase_blend_rows(path, request, dry_run=True)]
     for path in () if dry_run else paths:

@@ -12,6 +12,7 @@ import msgspec
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import Name
+from fedrouter.formats.files import BLEND_FILE_NAME
 
 
 class RateWithFeedback(float):
@@ -23,7 +24,6 @@ DEFAULT_EXPLORATION_RATE = RateWithFeedback(0.02)
 DEFAULT_AUDIT_SIZE_MIB = 1024
 # For this long, a node keeps what makes late feedback cheap and complete: indexes, and blends that were in force.
 FEEDBACK_WINDOW_SECONDS = 31 * 86400
-DEFAULT_BLEND_FILE_NAME = "firm.blend"
 
 # What happens to a decision that cannot be recorded: `drop` serves it and leaves a gap, and `block` refuses it.
 AuditFailurePolicy = Literal["drop", "block"]
@@ -83,7 +83,7 @@ class NodeSettings:
             raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")
 
     def get_blend_path(self) -> Path:
-        return self.blend_path or self.data_directory / DEFAULT_BLEND_FILE_NAME
+        return self.blend_path or self.data_directory / BLEND_FILE_NAME
 
     def get_feedback_secret(self) -> bytes:
         return self.feedback_secret or self.credentials.token.encode()

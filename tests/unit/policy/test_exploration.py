@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedrouter import RoutingTable
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange
 from tests.support.routing import create_embeddings
 from tests.support.samples import change_table, create_table_data
 
@@ -29,19 +29,25 @@ def test_model_without_evidence_gets_every_exploring_request_within_the_limits()
     data = change_table(TABLE, quality_margins=[0, 0, 0, NO_EVIDENCE_MARGIN])
     assert compute_shares(data) == {"poor": 1}
     assert "poor" not in compute_shares(data, max_cost=0.0015)
-    assert compute_shares(data, allowed_models=["best", "near"]).keys() == {"best", "near"}
+    assert compute_shares(data, allowed_models=["best", "near"]).keys() <= {"best", "near"}
 
 
 def test_well_known_models_are_monitored_only_where_an_improvement_would_make_them_win():
     shares = compute_shares(TABLE)
-    # The gap is 0.731 - 0.690, and an improvement of 0.8 in log-odds is worth 0.171: (1 - 0.041 / 0.171) ** 2 = 0.58.
     assert shares == pytest.approx({"near": 0.5, "also-near": 0.5}, abs=0.03)
-    assert compute_shares(TABLE, allowed_models=["best", "near"])["near"] == pytest.approx(0.58, abs=0.03)
+    # The gap is 0.731 - 0.690, and an improvement of 0.9 in log-odds is worth 0.193: (1 - 0.041 / 0.193) ** 2 = 0.62.
+    data = change_table(TABLE, recent_sample_counts=200)
+    assert compute_shares(data, allowed_models=["best", "near"])["near"] == pytest.approx(0.62, abs=0.03)
+
+
+def test_model_that_got_worse_is_monitored_for_a_recovery():
+    change = ModelChange(model="poor", metric="quality", since_version=1, detected_version=1, size=-0.5, query_share=1)
+    assert compute_shares(change_table(TABLE, model_changes=(change,)), allowed_models=["best", "poor"])["poor"] > 0.2
 
 
 def test_model_with_recent_traffic_needs_no_monitoring():
     shares = compute_shares(change_table(TABLE, recent_sample_counts=[5000, 10_000, 0, 0]))
-    assert shares["near"] < 0.02 < 0.5 < shares["also-near"]
+    assert shares["near"] < 0.03 < 0.5 < shares["also-near"]
 
 
 def test_uncertain_model_is_explored_despite_a_low_estimate():

@@ -23,7 +23,7 @@ from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
-from fedrouter.formats.files import PathLike
+from fedrouter.formats.files import BLEND_FILE_NAME, PathLike
 from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.http.transport import CoordinatorConnection
 
@@ -104,6 +104,7 @@ def erase_rows(
         ledger.header.append_release("erasure")
         # Saved before any request, so that the erasure holds even if the coordinator is down.
         store.save_ledger(ledger)
+        (store.directory / BLEND_FILE_NAME).unlink(missing_ok=True)
         for directory in cache_directories:
             erase_cached_embeddings(directory, hashes)
         if credentials:

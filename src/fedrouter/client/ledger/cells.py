@@ -53,16 +53,19 @@ class CellCutter:
     def freeze_cells(self, is_cluster_released: NDArray[np.bool_]) -> None:
         ledger, members = self._ledger, self._select_waiting_evaluations()
         evaluations, own_clusters = ledger.evaluations.values, np.arange(len(is_cluster_released))
-        self._cut_cells(members, own_clusters, own_clusters)
-        members = members[(evaluations["cell"][members] == NO_INDEX) & (evaluations["is_routed"][members] > 0)]
-        members = members[~np.isnan(evaluations["offsets"][members, 0])]
-        if self._center_scores is None or not len(members) or not is_cluster_released.any():
+        is_poolable = (evaluations["is_routed"][members] > 0) & ~np.isnan(evaluations["offsets"][members, 0])
+        if self._center_scores is None or not is_poolable.any() or not is_cluster_released.any():
+            self._cut_cells(members, own_clusters, own_clusters)
             return
         proxies = find_proxy_clusters(ledger, is_cluster_released)
-        members = members[proxies[ledger.get_query_clusters(evaluations["query"][members])] != NO_INDEX]
+        clusters = ledger.get_query_clusters(evaluations["query"][members])
+        is_poolable &= proxies[clusters] != NO_INDEX
+        # A cell of a cluster without a centroid would be withheld.
+        self._cut_cells(members[is_cluster_released[clusters] | ~is_poolable], own_clusters, own_clusters)
+        members = members[is_poolable]
         for labels in generate_partitions(ledger.cluster_centers.values, is_cluster_released):
-            self._cut_cells(members, labels[proxies], proxies)
             members = members[evaluations["cell"][members] == NO_INDEX]
+            self._cut_cells(members, labels[proxies], proxies)
 
     def _select_waiting_evaluations(self) -> Array:
         """Return their indices in the order of their periods, and then of the log."""

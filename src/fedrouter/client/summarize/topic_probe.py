@@ -9,7 +9,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import find_nearest_centers, fit_clusters
 
 _SAMPLE_SIZE, _CENTER_COUNT = 384, 16
-_MIN_TOPIC_ROW_COUNT = 3
+_MIN_TOPIC_ROW_COUNT, _ROWS_PER_CENTER = 3, 8
 
 
 class OutlierClusters(NamedTuple):
@@ -35,5 +35,5 @@ def select_points(embeddings: Array, indices: Array, priorities: Array, max_coun
 def cluster_outliers(embeddings: Array, indices: Array, distances: Array) -> OutlierClusters:
     """Cluster the fixed-point `embeddings[indices]` with the largest `distances`."""
     points = select_points(embeddings, indices, distances, _SAMPLE_SIZE)
-    centers, labels = fit_clusters(points, _CENTER_COUNT, iteration_count=2)
+    centers, labels = fit_clusters(points, min(_CENTER_COUNT, 1 + len(points) // _ROWS_PER_CENTER), iteration_count=2)
     return OutlierClusters(centers, np.bincount(labels), float(distances.max()))

@@ -1,6 +1,7 @@
 """Joins each round unattended."""
 
 import logging
+import math
 import random
 import threading
 import time
@@ -16,6 +17,7 @@ logger = logging.getLogger(__name__)
 
 # After an error that a retry alone does not cure, such as an invalid log, the delay doubles up to this.
 _MAX_ERROR_DELAY_SECONDS = 900.0
+_BLEND_RETRY_SECONDS = 120.0
 
 
 def join_rounds(
@@ -24,19 +26,23 @@ def join_rounds(
     stop_event: threading.Event,
     poll_seconds: float,
     max_round_count: int | None = None,
+    refresh_blend: Callable[[CoordinatorConnection], str | None] | None = None,
 ) -> list[int]:
     """Call `upload` once in each round until `stop_event` is set, and return the IDs of the rounds joined.
+
+    `refresh_blend` is called once for each new table.
 
     Outages and bad logs are logged and retried. A revoked credential or an unusable ledger needs a person and raises.
     """
     round_ids: list[int] = []
     failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
+    blend_version, blend_retry_time = None, math.inf
     with CoordinatorConnection(credentials, retry_seconds=0) as connection:
         while not stop_event.is_set():
             round_id = 0
             try:
-                open_round = fetch_status(connection).open_round
-                round_id = open_round.round_id if open_round else 0
+                status = fetch_status(connection)
+                round_id = status.open_round.round_id if status.open_round else 0
                 is_delayed = round_id == failed_round_id and time.monotonic() < retry_time
                 if round_id and round_id not in round_ids[-1:] and not is_delayed:
                     result = upload()
@@ -44,6 +50,8 @@ def join_rounds(
                     error_delay_seconds = poll_seconds
                     fields = {"round_id": result.round_id, "credited_weight": result.receipt.credited_weight}
                     logger.info("upload_acknowledged", extra=fields)
+                if refresh_blend and (status.table_version != blend_version or time.monotonic() > blend_retry_time):
+                    blend_version, blend_retry_time = status.table_version, _try_refresh(refresh_blend, connection)
             except (AuthenticationError, LedgerError):
                 raise
             except RetryLaterError as error:
@@ -59,3 +67,15 @@ def join_rounds(
             # The jitter keeps firms that started together from polling together.
             stop_event.wait(poll_seconds * random.uniform(0.5, 1))
     return round_ids
+
+
+def _try_refresh(
+    refresh_blend: Callable[[CoordinatorConnection], str | None], connection: CoordinatorConnection
+) -> float:
+    """Return the time at which to try again. A failure must not delay an upload, and nodes keep their last blend."""
+    try:
+        logger.info("blend_refreshed", extra={"blend_digest": refresh_blend(connection)})
+    except (FedRouterError, OSError) as error:
+        logger.error("blend_failed", extra={"reason": str(error)})
+        return time.monotonic() + _BLEND_RETRY_SECONDS
+    return math.inf

@@ -1,7 +1,7 @@
 """One locked use of a ledger that has been compared with the coordinator's record of it."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader, Release
@@ -35,6 +35,9 @@ class LedgerSession:
 
     def __init__(self, connection: CoordinatorConnection, store: LedgerStore) -> None:
         self.connection, self.store = connection, store
+        # A restored coordinator learns from this copy which changes it has lost.
+        with suppress(RetryLaterError):
+            connection.update_change_file(store.directory / "changes.json")
         self.status = fetch_status(connection)
         self._checkpoint_path = get_checkpoint_path(connection.credentials)
         self._checkpoint = load_checkpoint(self._checkpoint_path)

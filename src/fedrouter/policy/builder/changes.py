@@ -7,6 +7,7 @@ counts twice, and evidence that has left the uploads has no effect. See journal/
 from collections.abc import Sequence
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 from scipy.special import expit, logsumexp
 
@@ -22,8 +23,8 @@ from fedrouter.policy.builder.residuals import TableResiduals
 _CHANGE_LOG_ODDS = np.log(0.02)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
 _MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
-# The most deviating firms add at most this much evidence, and have no part in the size of a change.
-_MAX_TRIMMED_LOG_BAYES_FACTOR = 3.0
+# The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.
+_MAX_TRIMMED_LOG_BAYES_FACTOR, _MAX_TRIMMED_STEP_SHARE = 3.0, 0.3
 _MAX_CHANGES_PER_MODEL = 8
 
 
@@ -110,7 +111,7 @@ class _ModelHistory:
                 break
             since_version = int(self._periods[period])
         change = self._describe_change(since_version, self._version, np.full(self.shifts.shape[1], step), True)
-        self.changes.append(change)
+        self._record_change(change)
         return step
 
     def compare_with_earlier_periods(self, candidates: list[int]) -> None:
@@ -119,8 +120,9 @@ class _ModelHistory:
         known_periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
         candidates = [period for period in candidates if period not in known_periods]
         pairs = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
-        period, steps, is_recorded = self._select_change(candidates, pairs)
-        if is_recorded:
+        period, steps, is_significant = self._select_change(candidates, pairs)
+        if is_significant:
+            self._record_change(self._describe_change(int(self._periods[period]), self._version, steps))
             self._estimate_changes()
         else:
             self.shifts[:period] -= steps
@@ -131,10 +133,22 @@ class _ModelHistory:
         candidates = [period for period in candidates if self._periods[period] >= first_version]
         spans = [range(period, len(self._periods)) for period in candidates]
         pairs = [self._comparison.compare_with_table(self._model, span, has_table_error=True) for span in spans]
-        return self._select_change(candidates, pairs)[1]
+        period, steps, is_significant = self._select_change(candidates, pairs)
+        if is_significant:
+            change = self._describe_change(int(self._periods[period]), self._version, steps)
+            if self.changes and change.since_version <= self.changes[-1].detected_version:
+                # It corrects the first estimate of the latest change.
+                latest = self.changes.pop()
+                size = latest.size + change.size * (1 + latest.size * (change.metric == "cost"))
+                change = msgspec.structs.replace(latest, size=size)
+            self._record_change(change)
+        return steps
+
+    def _record_change(self, change: ModelChange) -> None:
+        self.changes = sorted([*self.changes, change], key=lambda entry: entry.since_version)[-_MAX_CHANGES_PER_MODEL:]
 
     def _select_change(self, candidates: list[int], pairs: list[ContrastPair]) -> tuple[int, Array, bool]:
-        """Return the first period and the expected steps of the most probable change, and whether it was recorded."""
+        """Return the first period and the expected steps of the most probable change, and whether to record it."""
         scan = self._topics.scan
         log_factors = [
             min(
@@ -146,13 +160,8 @@ class _ModelHistory:
         if max(log_factors, default=0) <= 0:
             return 0, np.zeros(self.shifts.shape[1]), False
         best = int(np.argmax(log_factors))
-        steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * scan.estimate_shifts(pairs[best].trimmed)
-        changes = {change.since_version: change for change in self.changes}
-        if is_recorded := log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
-            since_version = int(self._periods[candidates[best]])
-            changes.setdefault(since_version, self._describe_change(since_version, self._version, steps))
-            self.changes = [changes[key] for key in sorted(changes)[-_MAX_CHANGES_PER_MODEL:]]
-        return candidates[best], steps, is_recorded
+        steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * self._estimate_steps(pairs[best])
+        return candidates[best], steps, log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR
 
     def _estimate_changes(self) -> None:
         """Align the periods between two changes with all later ones, beginning with the latest."""
@@ -163,10 +172,16 @@ class _ModelHistory:
             if change.is_declared:
                 self.shifts[:period] -= np.log1p(change.size)
             elif first_period < period < len(self._periods):
-                contrast = self._comparison.compare_periods(self._model, first_period, period, self.shifts).trimmed
-                steps = self._topics.scan.estimate_shifts(contrast)
+                is_in_table = change.detected_version != self._version
+                arguments = self._model, first_period, period, self.shifts
+                steps = self._estimate_steps(self._comparison.compare_periods(*arguments, is_in_table=is_in_table))
                 self.shifts[:period] -= steps
                 self.changes[index] = self._describe_change(change.since_version, change.detected_version, steps)
+
+    def _estimate_steps(self, pair: ContrastPair) -> Array:
+        full, trimmed = map(self._topics.scan.estimate_shifts, pair)
+        limits = _MAX_TRIMMED_STEP_SHARE * np.abs(trimmed)
+        return np.asarray(np.clip(full, trimmed - limits, trimmed + limits))
 
     def _describe_change(
         self, since_version: int, detected_version: int, steps: Array, is_declared: bool = False

@@ -89,20 +89,24 @@ class PeriodComparison:
         if len(self._rows.counts):
             self._fit_firm_effects()
 
-    def compare_periods(self, model: int, first_period: int, period: int, shifts: Array) -> ContrastPair:
+    def compare_periods(
+        self, model: int, first_period: int, period: int, shifts: Array, *, is_in_table: bool = False
+    ) -> ContrastPair:
         """Compare the periods from `period` on with those from `first_period` up to it.
 
         `shifts` [period_count, topic_count] are the scores by which other changes explain a period's results.
+        `is_in_table` means that the predictions already reflect a change at `period`.
         """
         rows = self._select_rows(model, range(first_period, len(shifts)))
         predicted = self.metric.inverse_link(self.metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
         contrasts = []
         for levels, precisions, errors in self._measure_sides(rows._replace(predicted=predicted), period):
-            # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
-            weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
-            prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.sum(precisions[1] > _MIN_PRECISION) / weights.sum())
-            precisions[0] += prior_precision
-            levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
+            if not is_in_table:
+                # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
+                weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
+                prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.sum(precisions[1] > _MIN_PRECISION) / weights.sum())
+                precisions[0] += prior_precision
+                levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
             contrasts.append(_create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors))
         return ContrastPair(*contrasts)
 

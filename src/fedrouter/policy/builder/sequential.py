@@ -19,11 +19,10 @@ from fedrouter.policy.table.reference import apply_quality_link
 
 # The variance that a score gains in each round, so that old evidence slowly loses its weight.
 _DRIFT_VARIANCE = 0.02**2
-_MIN_NET_COST_SHARE = 0.05
 _MAX_REGION_COUNT = 2048
 
 
-def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: int) -> TableArrays:
+def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: int, token_costs: Array) -> TableArrays:
     """Add the changes `topic_steps` to the previous table, then apply a Kalman update from `first_period` on."""
     arrays, region_count = residuals.table.arrays, len(residuals.topics.region_topics)
     quality_steps, cost_steps = topic_steps[:, :, residuals.topics.region_topics].transpose(0, 2, 1)
@@ -38,14 +37,15 @@ def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: i
     def append_mean(values: Array) -> Array:
         return np.vstack([values, arrays.region_weights @ values]).astype(np.float32)
 
-    costs = arrays.costs + arrays.compute_typical_costs() * np.expm1(append_mean(cost_steps))
+    costs = arrays.compute_typical_costs() * np.exp(append_mean(cost_steps))
     margin_factors = np.where(arrays.quality_margins < NO_EVIDENCE_MARGIN, append_mean(1 - gains), 1)
     return replace(
         arrays,
         quality_scores=arrays.quality_scores + append_mean(quality_steps + gains * (differences - quality_steps)),
         quality_deviations=append_mean(derivatives * np.sqrt((1 - gains) * variances)),
         quality_margins=arrays.quality_margins * margin_factors,
-        costs=np.maximum(costs, _MIN_NET_COST_SHARE * arrays.costs),
+        costs=np.maximum(costs - arrays.typical_input_tokens[:, None] * token_costs, 0),
+        input_token_costs=token_costs,
     )
 
 

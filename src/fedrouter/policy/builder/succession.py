@@ -54,7 +54,9 @@ class Succession:
         if self._analysis and self.is_sequential:
             previous, periods = self._residuals.table, self._residuals.periods
             first_period = int(periods.searchsorted(self._previous_period, "right"))
-            arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
+            arrays = update_scores(
+                self._residuals, self._analysis.table_steps, first_period, fitted.arrays.input_token_costs
+            )
             # The fit has lost nothing of a model whose evidence is all routed and still growing.
             is_adopted = (arrays.unrouted_strengths == 0) & (
                 fitted.arrays.sample_counts[-1] >= arrays.sample_counts[-1]

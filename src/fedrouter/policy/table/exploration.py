@@ -20,10 +20,12 @@ _FULL_WEIGHT_DEVIATION = 0.1
 # A wider margin expresses distrust of the evidence, and no larger error.
 _MAX_MARGIN_DEVIATION = 0.15
 # A model is monitored on the queries that it would win after a silent improvement of this size, in log-odds.
-_MONITORED_IMPROVEMENT = 1.5
+_MONITORED_IMPROVEMENT = 0.9
 # This many evaluations in a period show such an improvement, so they halve a model's priority.
 _SUFFICIENT_SAMPLE_COUNT = 200
-_MAX_PRIORITY = 2.0
+_FULL_PRIORITY = 2.0
+# A loss of this much quality doubles a model's priority and the monitored improvement, because it may be undone.
+_DOUBLING_LOSS = 0.15
 # With more evaluations per period, a cooperative needs a smaller share of them for monitoring.
 _SMALL_COOPERATIVE_SAMPLE_COUNT = 20_000
 # Before any feedback, a period is assumed to bring this share of the first logs.
@@ -31,24 +33,31 @@ _PERIOD_SHARE = 0.1
 
 
 def compute_priorities(table: TableData) -> NDArray[np.float32]:
-    """Return each model's need for monitoring [M], from 0 to _MAX_PRIORITY."""
+    """Return each model's need for monitoring [M]. It exceeds _FULL_PRIORITY only for a model that got worse."""
     counts = table.arrays.recent_sample_counts.astype(np.float64)
     period_count = math.fsum(counts) or _PERIOD_SHARE * math.fsum(table.arrays.sample_counts[-1])
-    intensity = _MAX_PRIORITY / math.sqrt(max(period_count / _SMALL_COOPERATIVE_SAMPLE_COUNT, 1))
-    return (intensity * _SUFFICIENT_SAMPLE_COUNT / (_SUFFICIENT_SAMPLE_COUNT + counts)).astype(np.float32)
+    intensity = _FULL_PRIORITY / math.sqrt(max(period_count / _SMALL_COOPERATIVE_SAMPLE_COUNT, 1))
+    losses = dict.fromkeys((model.name for model in table.header.models), 0.0)
+    for change in table.header.model_changes:
+        if change.metric == "quality" and change.model in losses:
+            losses[change.model] = max(losses[change.model] - change.size, 0)
+    factors = intensity * (1 + np.array(list(losses.values())) / _DOUBLING_LOSS)
+    return np.asarray(factors * _SUFFICIENT_SAMPLE_COUNT / (_SUFFICIENT_SAMPLE_COUNT + counts), np.float32)
 
 
 def compute_weight(utility_gap: Any, quality: Any, margin: Any, deviation: Any, priority: Any) -> Any:
     """Return the weight of a model whose expected utility is `utility_gap` below the chosen model's. All are float64.
 
-    The first term approximates the expected improvement under the estimate's error. The second monitors the model
-    where that costs least, because a change of a model shows on any query.
+    The first term approximates the knowledge gradient, which grows with the cube of the estimate's error. The second
+    monitors the model where that costs least, because a change of a model shows on any query.
     """
     gap = np.maximum(utility_gap, 0.0)
     error = np.maximum(deviation, np.minimum(margin, _MAX_MARGIN_DEVIATION)) + 1e-9
     error_overlap = np.maximum(1 - gap / (2 * error), 0.0)
-    change_overlap = np.maximum(1 - gap / (_MONITORED_IMPROVEMENT * quality * (1 - quality) + 1e-9), 0.0)
-    weight = error / _FULL_WEIGHT_DEVIATION * error_overlap * error_overlap + priority * change_overlap * change_overlap
+    improvement = _MONITORED_IMPROVEMENT * np.maximum(priority / _FULL_PRIORITY, 1.0)
+    change_overlap = np.maximum(1 - gap / (improvement * quality * (1 - quality) + 1e-9), 0.0)
+    scale = error / _FULL_WEIGHT_DEVIATION
+    weight = scale * scale * scale * error_overlap * error_overlap + priority * change_overlap * change_overlap
     return weight + _NEW_MODEL_WEIGHT * (margin >= NO_EVIDENCE_MARGIN)
 
 

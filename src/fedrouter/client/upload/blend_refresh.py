@@ -1,0 +1,55 @@
+"""Samples the log into the firm's blend, and puts that where the firm's routing nodes read it."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedrouter.client.evaluation.blend_sample import create_blend
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import set_default_embedder
+from fedrouter.client.logs.config import load_log_config
+from fedrouter.client.summarize.summarizer import open_source
+from fedrouter.client.upload.session import fetch_status, fetch_table
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
+from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.policy.table.routing_table import RoutingTable
+
+
+@dataclass(frozen=True)
+class BlendRefresher:
+    """Writes the blend into `state_directory` and the nodes' `data_directories`, and passes it to `send_blend`."""
+
+    log: Path
+    log_config: Path | None
+    state_directory: Path
+    data_directories: Sequence[Path]
+    send_blend: Callable[[bytes], None] | None
+    prices: Sequence[ModelSpec]
+
+    def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
+        """Return the digest of the new blend, or None if the federation has no table yet."""
+        status, store = fetch_status(connection), LedgerStore(self.state_directory)
+        if (table := fetch_table(connection, status)) is None:
+            return None
+        # Otherwise, rows that were read before an erasure could be written after it.
+        with store.hold_lock():
+            source = open_source(self.log, self.log_config, store)
+            set_default_embedder(source, status.embedder, connection.fetch_file)
+            blend = create_blend(source, RoutingTable(table), prices=self.prices)
+            content = blend.to_bytes()
+            for directory in (self.state_directory, *self.list_node_directories()):
+                write_file_atomically(directory / BLEND_FILE_NAME, content)
+            if self.send_blend:
+                self.send_blend(content)
+        return blend.digest
+
+    def list_node_directories(self) -> Sequence[Path]:
+        """Return `data_directories`, or else those of the nodes whose feedback directories are part of the log."""
+        feedback_paths = load_log_config(self.log_config).feedback_paths if self.log_config else ()
+        entries = self.log.iterdir() if self.log.is_dir() else ()
+        paths = sorted({path.resolve() for path in (self.log, *entries, *feedback_paths)})
+        parents = [path.parent for path in paths if path.name == "feedback"]
+        return self.data_directories or [
+            parent for parent in parents if any(map(Path.is_dir, (parent / "audit", parent / "tables")))
+        ]

@@ -1,0 +1,162 @@
+"""What a summary holds of routed rows, token counts and rotated logs."""
+
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedrouter import ModelSpec, summarize_log
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import create_summary
+from fedrouter.client.upload.preview import describe_upload
+from fedrouter.errors import InvalidInputError, InvalidSummaryError
+from fedrouter.formats.federation import EmbeddingSpace, PriceChange, parse_model_pool
+from fedrouter.formats.period_sums import SumFlag, has_flag
+from fedrouter.formats.summary import Summary
+from fedrouter.formats.table import ModelChange, TableData
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
+from tests.support.samples import create_table_data
+
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+FIRST_ROWS = create_rows(400, models=MODELS[:2])
+
+
+def create_table(version=100, **header_fields):
+    data = create_table_data(version, MODELS)
+    return RoutingTable(TableData(msgspec.structs.replace(data.header, **header_fields), data.arrays))
+
+
+def create_routed_rows(row_count, version=100, **options):
+    return create_rows(row_count, seed=version, models=["large"], **options).replace_columns(table_version=version)
+
+
+def count_evaluations(summary, flag):
+    return summary.period_sums["count"][has_flag(summary.period_sums, flag)].sum()
+
+
+@pytest.fixture
+def ledger():
+    ledger = Ledger()
+    assert len(summarize_rows(FIRST_ROWS, ledger).period_sums) == 0
+    return ledger
+
+
+def test_fifth_routed_row_of_any_topic_releases_one_pooled_sum(ledger):
+    rows = create_routed_rows(5)
+    assert len(summarize_rows(FIRST_ROWS + rows[:4], ledger, table=create_table()).period_sums) == 0
+    summary = summarize_rows(FIRST_ROWS + rows, ledger, table=create_table())
+
+    (entry,) = describe_upload(summary.to_bytes()).period_sums
+    assert (entry.model, entry.count, entry.period, entry.flags) == ("large", 5, 100, ["routed", "pooled"])
+    assert (entry.quality_sum, entry.cost_sum) == pytest.approx((rows.quality.sum(), rows.cost.sum()))
+    assert (16 * entry.quality_offset_sum / 5).is_integer() and entry.net_cost_sum is None
+    assert not summary.counts[:, 2].any()
+
+
+def test_routed_rows_of_a_new_topic_wait_for_their_own_centroid(ledger):
+    rows = create_routed_rows(60, topics=[4])
+    assert len(summarize_rows(FIRST_ROWS + rows[:15], ledger, table=create_table()).period_sums) == 0
+    assert summarize_rows(FIRST_ROWS + rows, ledger, table=create_table()).counts[:, 2].sum() >= 40
+
+
+def test_totals_are_the_same_with_and_without_a_table():
+    rows = FIRST_ROWS + create_routed_rows(60)
+    assert_same_content(summarize_rows(rows, table=create_table()), summarize_rows(rows))
+
+
+def test_version_1_summary_holds_only_the_totals(ledger):
+    arguments = "firm", parse_model_pool(MODELS), EmbeddingSpace(), ReleaseSettings()
+    summary, statistics = create_summary(ledger, FIRST_ROWS + create_routed_rows(60), *arguments, format_version=1)
+
+    assert summary.to_bytes()[8:10] == b"\1\0" and summary.counts[:, 2].any()
+    assert statistics.waiting_evaluation_count > 0
+    assert statistics.released_evaluation_count == summary.counts.sum()
+
+
+def test_net_cost_is_at_the_registered_prices_and_needs_every_token_count():
+    rows = create_rows(30, topics=[0], models=["small"])
+    rows = rows.replace_columns(input_tokens=[-1, *[1000] * 29], cost=0.01, timestamp=5)
+    model = ModelSpec("small", input_price=2.0, price_changes=(PriceChange(1, 2.0),))
+    summary = summarize_rows(rows, models=[model])
+
+    (entry,) = summary.period_sums
+    assert (entry["count"], summary.counts.sum()) == (25, 30)
+    assert (entry["cost"], entry["net_cost"]) == pytest.approx((25 * 0.005, 25 * 0.003))
+    assert len(summarize_rows(rows).period_sums) == 0
+
+
+def test_old_periods_merge_but_not_across_a_change(ledger):
+    rows = sum((create_routed_rows(200, version) for version in range(100, 112)), FIRST_ROWS)
+    change = ModelChange(
+        model="large", metric="quality", since_version=103, detected_version=104, size=1, query_share=1
+    )
+    summary = summarize_rows(rows, ledger, table=create_table(111, model_changes=(change,)))
+
+    assert np.unique(summary.period_sums["period"]).tolist() == [1, 103, *range(106, 112)]
+
+
+def test_rotated_sums_stay_outside_the_totals_for_a_limited_number_of_rounds():
+    ledger, rows = Ledger(), create_routed_rows(400)
+    first_count = summarize_rows(FIRST_ROWS, ledger).counts.sum()
+    summaries = [summarize_rows(rows, ledger, table=create_table(), expired_round_count=2) for _ in range(3)]
+
+    assert [count_evaluations(summary, SumFlag.EXPIRED) for summary in summaries] == [first_count, first_count, 0]
+    assert not any(summary.counts[:, :2].any() for summary in summaries)
+    assert summaries[-1].sizes.sum() <= len(rows)
+
+
+def test_rows_that_are_deleted_selectively_do_not_expire(ledger):
+    rows = FIRST_ROWS[FIRST_ROWS.client != "client-0"] + create_routed_rows(100, topics=[1])
+    summary = summarize_rows(rows, ledger, table=create_table())
+
+    assert count_evaluations(summary, SumFlag.EXPIRED) == 0 and summary.sizes.sum() <= len(rows)
+
+
+def test_erasure_removes_expired_sums(tmp_path):
+    options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path, "table": create_table()}
+    summarize_log(FIRST_ROWS, **options)
+    assert count_evaluations(summarize_log(create_routed_rows(400), **options), SumFlag.EXPIRED) > 0
+    erase_rows(tmp_path, {"query_id": FIRST_ROWS.query_id.tolist()})
+
+    assert count_evaluations(summarize_log(create_routed_rows(400), **options), SumFlag.EXPIRED) == 0
+
+
+def test_table_of_another_type_is_refused():
+    with pytest.raises(InvalidInputError, match="table has type=str"):
+        summarize_rows(FIRST_ROWS, table="latest.table")
+
+
+def test_version_2_ledger_repeats_its_stored_summary(tmp_path):
+    shutil.copytree(FIXTURE_DIRECTORY / "ledger-v2", tmp_path, dirs_exist_ok=True)
+    expected = Summary.from_bytes((FIXTURE_DIRECTORY / "summary-v2.summary").read_bytes())
+    pool = [ModelSpec(name, input_price=1.0) for name in MODELS]
+    summary = summarize_log(tmp_path / "log.parquet", firm_id="firm", models=pool, state_directory=tmp_path / "state")
+
+    assert_same_content(summary, expected)
+    assert describe_upload(summary.to_bytes()).period_sums == describe_upload(expected.to_bytes()).period_sums
+    assert all(count_evaluations(expected, flag) for flag in SumFlag)
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [("count", 4), ("centroid", 99), ("model", 3), ("flags", 8), ("period", -1), ("quality", np.nan), ("cost", -1)]
+    + [(name, np.inf) for name in ("net_cost", "quality_offset", "cost_offset")],
+)
+def test_invalid_entry_is_refused(field, value):
+    summary = Summary.from_bytes((FIXTURE_DIRECTORY / "summary-v2.summary").read_bytes())
+    entries = summary.period_sums.copy()
+    entries[field][0] = value
+    with pytest.raises(InvalidSummaryError, match=f"period_sums.{field}"):
+        Summary.from_bytes(replace(summary, period_sums=entries).to_bytes())
+
+
+def test_entry_that_leaves_a_small_remainder_of_its_total_is_refused():
+    summary = Summary.from_bytes((FIXTURE_DIRECTORY / "summary-v2.summary").read_bytes())
+    with pytest.raises(InvalidSummaryError, match=r"totals less period_sums: counts.*=1,"):
+        replace(summary, counts=summary.counts + (summary.counts > 0)).validate()
