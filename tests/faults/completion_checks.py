@@ -1,5 +1,7 @@
 """Checks of what a gateway forwards: whole answers of the model that it names, or a visible failure."""
 
+import math
+
 from tests.faults.completions import get_contents, is_interrupted, is_refused
 from tests.faults.decision_checks import HARMLESS_KINDS
 from tests.faults.history import Completion, Fault
@@ -9,8 +11,14 @@ _STREAM_PRESERVING_KINDS = {*HARMLESS_KINDS, "restart", "pause", "pause_child"}
 
 
 def check_completions_come_from_the_named_model(history):
-    """The texts are those of this model for this query, in order. Only a model that did fail is listed as failed."""
+    """The texts are those of this model for this query, in order. Only a model that did fail is failed or skipped."""
+    first_failure_times = {}
+    for completion in sorted(history.get_events(Completion), key=lambda event: event.start_time):
+        for model in (*completion.failed_models, *[completion.model] * is_interrupted(completion.query_index)):
+            first_failure_times.setdefault(model, completion.start_time)
     for completion in history.get_events(Completion):
+        if any(first_failure_times.get(model, math.inf) > completion.end_time for model in completion.skipped_models):
+            yield f"{completion} lists a skipped model that had not failed"
         expected = get_contents(completion.model, completion.query_index)
         if completion.contents != (expected[: len(completion.contents)] if completion.ending == "closed" else expected):
             yield f"{completion} should have contents={expected}"

@@ -122,6 +122,7 @@ class CompletionRecorder:
             contents=contents,
             ending="closed" if is_closed else ending,
             failed_models=reply.failed_models,
+            skipped_models=reply.skipped_models,
             has_equal_headers=all(headers.get(f"x-fedrouter-{name}") == value for name, value in values.items()),
         )
         if is_closed:

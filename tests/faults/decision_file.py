@@ -36,6 +36,7 @@ class Reply(msgspec.Struct, gc=False):
     unfamiliar_indices: tuple[int, ...] = ()
     exploration_indices: tuple[int, ...] = ()
     failed_models: tuple[str, ...] = ()
+    skipped_models: tuple[str, ...] = ()
 
 
 class DecisionFile:
@@ -66,7 +67,7 @@ class DecisionFile:
         else:
             self.latest_decision = reply.decision_id, query_index
             fallback_index = get_index(reply.fallback_models[0]) if reply.fallback_models else NO_MODEL_INDEX
-            failed_models = getattr(reply, "failed_models", ())
+            failed_models = {*getattr(reply, "failed_models", ()), *getattr(reply, "skipped_models", ())}
             failed_mask = sum(1 << get_index(model) for model in failed_models) if failed_models else 0
             self._rows.append(
                 (

@@ -19,6 +19,8 @@ from tests.faults.history import (
     DECISION_DTYPE,
     ERASED_QUERY_INDEX,
     FAILOVER_CLIENT_PREFIX,
+    GATEWAY_INPUT_TOKENS,
+    GATEWAY_REGION,
     ORDERED_CLIENT_PREFIX,
     ROUTE_OPTIONS,
     AuditGap,
@@ -141,7 +143,11 @@ class ExampleHistory(History):
 
     def add_decision(self, node_name, version, time, end_time=None, is_audited=True, options=(), **changes):
         """`options` are keywords of `route` that the request did not have."""
-        decision = self.tables[version].route(self.queries[3], **ROUTE_OPTIONS[1] | dict(options))
+        options = {
+            "input_tokens": GATEWAY_INPUT_TOKENS if changes.get("region") == GATEWAY_REGION else None,
+            **dict(options),
+        }
+        decision = self.tables[version].route(self.queries[3], **ROUTE_OPTIONS[1] | options)
         self.next_sequence += 1
         fields = {
             "stream": STREAM,

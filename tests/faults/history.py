@@ -24,6 +24,8 @@ from fedrouter.formats.summary import Summary
 STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.
 BATCH_REGION, GATEWAY_REGION = -2, -3
+# Every prompt for a gateway has 4 bytes for each of this many tokens.
+GATEWAY_INPUT_TOKENS = 50
 NO_MODEL_INDEX = 255
 # The `query_index` of an audit record whose query is the zero vector, and of one with a query that nobody sent.
 ERASED_QUERY_INDEX, UNKNOWN_QUERY_INDEX = 0xFFFE, 0xFFFF
@@ -52,7 +54,7 @@ _DECISION_FIELDS = [
 # `may_explore` marks a query that was drawn for exploration, also if that did not change the choice.
 AUDIT_DTYPE = np.dtype([*_DECISION_FIELDS, ("may_explore", "?")])
 # One routing request, with its HTTP status, its index into ROUTE_OPTIONS and the index of its first fallback model.
-# Bit i of `failed_mask` is set if a gateway lists model i under `failed_models`.
+# Bit i of `failed_mask` is set if a gateway lists model i under `failed_models` or `skipped_models`.
 DECISION_DTYPE = np.dtype(
     [
         *_DECISION_FIELDS,
@@ -192,7 +194,7 @@ class Feedback(Event):
 
 
 class Completion(Event):
-    """What the caller of a gateway got with status 200. `model` and `failed_models` are those of `fedrouter`.
+    """What the caller of a gateway got with status 200. The models are those of `fedrouter`.
 
     `ending` is "done" for a whole reply, "error" for an error event, "none" for a whole HTTP reply with neither, and
     "closed" if the connection failed inside the reply. Except for "closed", only the first of equal events is recorded.
@@ -204,6 +206,7 @@ class Completion(Event):
     contents: tuple[str, ...]
     ending: Literal["done", "error", "none", "closed"]
     failed_models: tuple[str, ...] = ()
+    skipped_models: tuple[str, ...] = ()
     has_equal_headers: bool = True
 
 

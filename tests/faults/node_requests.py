@@ -16,7 +16,7 @@ import numpy as np
 
 from tests.faults.completions import is_streamed, parse_completion
 from tests.faults.decision_file import Reply
-from tests.faults.history import ROUTE_OPTIONS
+from tests.faults.history import GATEWAY_INPUT_TOKENS, ROUTE_OPTIONS
 
 BATCH_ROW_COUNT = 16
 # Long enough for a table swap to fall inside a batch now and then.
@@ -53,7 +53,7 @@ def decode_reply(node, body):
 def create_query(node, queries, query_index, options, marker=""):
     """Return the path and the JSON fields of a request for one decision."""
     if get_node_kind(node) == "gateway":
-        messages = [{"role": "user", "content": f"{marker} {query_index}"}]
+        messages = [{"role": "user", "content": f"{marker} {query_index}".rjust(4 * GATEWAY_INPUT_TOKENS)}]
         fields = {"model": "auto", "messages": messages, "stream": is_streamed(query_index), "fedrouter": options}
         return "/v1/chat/completions", fields
     query = queries[query_index]

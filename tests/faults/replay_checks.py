@@ -11,10 +11,11 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.policy.table import reference
 from fedrouter.policy.table.blend import apply_blend, load_blend
 from fedrouter.policy.table.reference_decisions import decide_rows
-from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
+from fedrouter.policy.table.routing_table import RoutingTable, create_parameters, set_row_parameters
 from tests.faults.decision_checks import decode_tables, get_answered_decisions
 from tests.faults.history import (
     BATCH_REGION,
+    GATEWAY_INPUT_TOKENS,
     GATEWAY_REGION,
     NO_MODEL_INDEX,
     ROUTE_OPTIONS,
@@ -77,20 +78,23 @@ def check_decisions_replay(history):
         return apply_blend(table, _decode_blend(history.contents[blends[blend_id]])) if blend_id else table
 
     @cache
-    def get_expected_decisions(version, blend_id, excluded_mask):
-        return compute_expected_decisions(history, blend_table(version, blend_id), excluded_mask)
+    def get_expected_decisions(version, blend_id, excluded_mask, input_tokens):
+        return compute_expected_decisions(history, blend_table(version, blend_id), excluded_mask, input_tokens)
 
     def replay_decisions(decisions, blocked_masks):
         excluded_masks, is_gateway = decisions["failed_mask"] | blocked_masks, decisions["region"] == GATEWAY_REGION
-        keys = decisions["table_version"], decisions["blend_id"], excluded_masks, is_gateway
+        keys = decisions["table_version"], decisions["blend_id"], excluded_masks, is_gateway * GATEWAY_INPUT_TOKENS
         order, is_equal = np.lexsort(keys[::-1]), np.zeros(len(decisions), bool)
         boundaries = np.flatnonzero(np.any([np.diff(key[order]) for key in keys], axis=0)) + 1
         for rows in np.split(order, boundaries) if len(order) else ():
-            version, blend_id, excluded_mask, has_context_limit = (int(key[rows[0]]) for key in keys)
+            version, blend_id, excluded_mask, input_tokens = (int(key[rows[0]]) for key in keys)
             if version in tables and blend_id in (0, *blends):
-                for index, model in enumerate(tables[version][0].header.models if has_context_limit else ()):
+                for index, model in enumerate(tables[version][0].header.models if input_tokens else ()):
                     excluded_mask |= (model.context_tokens == 1) << index
-                group, expected = decisions[rows], get_expected_decisions(version, blend_id, excluded_mask)
+                group, expected = (
+                    decisions[rows],
+                    get_expected_decisions(version, blend_id, excluded_mask, input_tokens),
+                )
                 indices = group["is_exploration"].astype(int), group["option_index"], group["query_index"]
                 is_equal[rows] = compare_decisions(group, {name: values[indices] for name, values in expected.items()})
         return is_equal
@@ -123,25 +127,31 @@ def _get_blocked_masks(history, blocks, decisions):
     return required_masks, possible_masks
 
 
-def draw_explored_models(table, queries, options):
+def draw_explored_models(table, queries, options, input_tokens):
     fields = RoutingTable(table).parse_parameters(**{"min_quality": None, "max_cost": None} | options, explore=True)
-    return decide_rows(table, queries, create_parameters(*fields))[1]["ranking"].astype(np.int8)
+    parameters = set_row_parameters(create_parameters(*fields), len(queries), input_tokens or None, explore=True)
+    return decide_rows(table, queries, parameters)[1]["ranking"].astype(np.int8)
 
 
-def compute_expected_decisions(history, table, excluded_mask=0):
+def compute_expected_decisions(history, table, excluded_mask, input_tokens):
     """Return {field of DECISION_DTYPE: values [is_exploration, option index, query index]}.
 
     An exploration takes the model that the reference draws for the query, if that is not the usual choice. The usual
     choice is then the first fallback. A model without evidence is no fallback of one with evidence.
     """
-    estimates, names = reference.compute_estimates(table, history.queries), [m.name for m in table.header.models]
+    estimates, names = (
+        reference.compute_estimates(table, history.queries, input_tokens),
+        [m.name for m in table.header.models],
+    )
     model_indices = np.array([*map(history.setup.models.index, names), NO_MODEL_INDEX])
     models = {name for name in names if not excluded_mask >> history.setup.models.index(name) & 1}
     option_list = [
         entry | {"allowed_models": models & set(entry.get("allowed_models", names))} for entry in ROUTE_OPTIONS
     ]
     choices = np.stack([reference.choose_models(table, estimates, **options) for options in option_list])
-    explorations = np.stack([draw_explored_models(table, history.queries, options) for options in option_list])
+    explorations = np.stack(
+        [draw_explored_models(table, history.queries, options, input_tokens) for options in option_list]
+    )
     fallbacks = np.full_like(choices, -1)
     for (option_index, options), (index, name) in itertools.product(enumerate(option_list), enumerate(names)):
         other_options = options | {"allowed_models": options["allowed_models"] - {name}}

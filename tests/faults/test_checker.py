@@ -181,7 +181,10 @@ VIOLATIONS = {
         lambda h: (h.block_best_model(), h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 50)),
         lambda h: (h.block_best_model(), h.add_decision_without_best_model(61)),
         lambda h: h.add_decision_without_best_model(50),
-        lambda h: (h.shrink_best_context(), h.add_decision("node-0", 30, 50, region=GATEWAY_REGION)),
+        lambda h: (
+            h.shrink_best_context(),
+            h.add_decision("node-0", 30, 50, options={"input_tokens": None}, region=GATEWAY_REGION),
+        ),
     ],
     "check_nodes_use_their_blend": [
         lambda h: (h.add_blend(30), h.add_decision("node-2", 20, 35)),
@@ -201,6 +204,7 @@ VIOLATIONS = {
         lambda h: h.add_completion(1, "closed", contents=get_contents("b", 3)[:1]),
         lambda h: h.add_completion(1, "done", has_equal_headers=False),
         lambda h: h.add_completion(1, "done", failed_models=("c",)),
+        lambda h: h.add_completion(1, "done", skipped_models=("c",)),
     ],
     "check_incomplete_streams_are_reported": [
         lambda h: h.add_completion(7, "none"),

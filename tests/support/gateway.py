@@ -8,6 +8,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import httpx
+import numpy as np
 import openai
 
 from fedrouter.client.uploader import upload_log
@@ -15,6 +16,7 @@ from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.integrations.shared_memory import get_map_path
 from tests.support.cluster import run_cluster, wait_until
 
 LITELLM_KEY = "sk-local-test-key-5d1c9a7e30b84f62"
@@ -52,10 +54,13 @@ class Federation:
 
 
 @contextlib.contextmanager
-def run_federation(directory, models, embedding_space, firm_count=4):
-    settings = {"router_count": 0, "embedding_space": embedding_space.name, "dimension": embedding_space.dimension}
+def run_federation(directory, models, embedder, firm_count=4):
+    """`embedder` is a value of `--embedder`, or the EmbeddingSpace of one that the members configure."""
+    settings = {"embedder": embedder}
+    if not isinstance(embedder, str):
+        settings = {"embedding_space": embedder.name, "dimension": embedder.dimension}
     with (
-        run_cluster(directory / "cluster", models, **settings) as cluster,
+        run_cluster(directory / "cluster", models, router_count=0, **settings) as cluster,
         AdminClient(load_credentials(cluster.admin_credentials)) as admin,
     ):
         yield Federation(directory, admin, firm_count)
@@ -93,6 +98,19 @@ def run_gateway(directory, federation, config_text, *arguments, environment=None
             yield gateway
 
 
+def clear_shared_memory(data_directory):
+    """Close every circuit and forget every conversation, so that tests can share one gateway or Router."""
+    for name in ("circuits", "conversations"):
+        with contextlib.suppress(FileNotFoundError), get_map_path(data_directory, name).open("r+b") as file:
+            # Touching only the used pages keeps the file sparse.
+            indices = np.frombuffer(file.read(), np.uint64).nonzero()
+            np.memmap(file, np.uint64)[indices] = 0
+
+
+def read_feedback_rows(data_directory):
+    return [json.loads(line) for path in data_directory.glob("feedback/*") for line in path.read_text().splitlines()]
+
+
 def create_completion(gateway, content="Draft a lease", *, routing=None, **arguments):
     arguments = {"model": "auto", "messages": [{"role": "user", "content": content}], **arguments}
     return gateway.client.chat.completions.create(extra_body={"fedrouter": routing}, **arguments)
@@ -111,8 +129,9 @@ from fedrouter import Router
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.integrations.litellm_plugin import RoutingPlugin
 
-router = Router({credentials_path!r}, "data", floor_directory="floor")
-embedder = create_embedder(EmbedderSettings(**{embedder!r}))
+router = Router({credentials_path!r}, "data", floor_directory="floor", exploration_rate=0)
+embedder_settings = {embedder!r}
+embedder = embedder_settings and create_embedder(EmbedderSettings(**embedder_settings))
 plugin = RoutingPlugin(router, embedder, {{name: f"openai/{{name}}" for name in {models!r}}}, cost_weight={cost_weight})
 """
 

@@ -1,9 +1,10 @@
-"""An OpenAI-compatible upstream whose reply for each model is set by the test."""
+"""An upstream with the chat, Responses and Messages APIs, whose reply for each model is set by the test."""
 
 import asyncio
 import contextlib
 import json
 import threading
+import uuid
 
 from aiohttp import web
 
@@ -49,10 +50,91 @@ def reply_with_error(status, code="mock_error", headers=None):
     return handle_request
 
 
-async def reply_with_completion(request, fields):
-    choice = {"index": 0, "message": {"role": "assistant", "content": "one two"}, "finish_reason": "stop"}
-    reply = {"id": "c", "object": "chat.completion", "created": 1, "model": fields["model"], "choices": [choice]}
-    return web.json_response({**reply, "usage": USAGE}, headers={"x-request-id": "request-1", "set-cookie": "a=b"})
+def repeat_filler(start, filler, interval_seconds=0.01):
+    async def handle_request(request, fields):
+        await (response := web.StreamResponse()).prepare(request)
+        await response.write(start)
+        while True:
+            await response.write(filler)
+            await asyncio.sleep(interval_seconds)
+
+    return handle_request
+
+
+def reply_with_json(document):
+    async def handle_request(request, fields):
+        return web.json_response(document)
+
+    return handle_request
+
+
+def encode_typed_event(event_type, **fields):
+    return f"event: {event_type}\ndata: {json.dumps({'type': event_type, **fields})}\n\n".encode()
+
+
+def create_chat_answer(model, tool_call_id=None):
+    """Like the next two functions, return a whole reply and the events of its stream."""
+    message = {"role": "assistant", "content": "one two"}
+    events = [encode_chunk(model, "one"), encode_chunk(model, " two", "stop"), encode_chunk(model, usage=USAGE)]
+    if tool_call_id:
+        function = {"name": "search", "arguments": "{}"}
+        message["tool_calls"] = [{"index": 0, "id": tool_call_id, "type": "function", "function": function}]
+        events.insert(1, encode_chunk(model, choices=[{"index": 0, "delta": {"tool_calls": message["tool_calls"]}}]))
+    choice = {"index": 0, "message": message, "finish_reason": "stop"}
+    reply = {"id": "c", "object": "chat.completion", "created": 1, "model": model, "choices": [choice], "usage": USAGE}
+    return reply, [*events, DONE_EVENT]
+
+
+def create_responses_answer(model, tool_call_id=None):
+    part, indices = (
+        {"type": "output_text", "text": "one two", "annotations": []},
+        {"output_index": 0, "content_index": 0},
+    )
+    message = {"type": "message", "id": "msg_1", "role": "assistant", "status": "completed", "content": [part]}
+    call = {"type": "function_call", "call_id": tool_call_id, "name": "search", "arguments": "{}"}
+    start = {"id": f"resp_{uuid.uuid4().hex}", "object": "response", "model": model, "error": None, "output": []}
+    usage = {"input_tokens": 3, "input_tokens_details": {"cached_tokens": 1}, "output_tokens": 2, "total_tokens": 5}
+    reply = start | {"created_at": 1, "status": "completed", "output": [message, *[call] * bool(tool_call_id)]}
+    return reply | {"usage": usage}, [
+        encode_typed_event("response.created", response=start),
+        encode_typed_event("response.output_item.added", output_index=0, item=message | {"content": []}),
+        encode_typed_event("response.content_part.added", part=part | {"text": ""}, **indices),
+        encode_typed_event("response.output_text.delta", delta="one two", item_id="msg_1", **indices),
+        encode_typed_event("response.completed", response=reply | {"usage": usage}),
+    ]
+
+
+def create_messages_answer(model, tool_call_id=None):
+    calls = [{"type": "tool_use", "id": tool_call_id, "name": "search", "input": {}}] * bool(tool_call_id)
+    usage = {"input_tokens": 2, "cache_read_input_tokens": 1, "output_tokens": 2}
+    start = {"id": "msg_1", "type": "message", "role": "assistant", "model": model, "content": []}
+    reply = start | {
+        "content": [{"type": "text", "text": "one two"}, *calls],
+        "stop_reason": "end_turn",
+        "usage": usage,
+    }
+    return reply, [
+        encode_typed_event("message_start", message=start | {"usage": usage | {"output_tokens": 1}}),
+        encode_typed_event("ping"),
+        encode_typed_event("content_block_start", index=0, content_block={"type": "text", "text": ""}),
+        encode_typed_event("content_block_delta", index=0, delta={"type": "text_delta", "text": "one two"}),
+        *(encode_typed_event("content_block_start", index=1, content_block=call) for call in calls),
+        encode_typed_event("message_delta", delta={"stop_reason": "end_turn"}, usage={"output_tokens": 2}),
+        encode_typed_event("message_stop"),
+    ]
+
+
+def reply_with_answer(tool_call_id=None):
+    """Answer "one two" in the API of the request, with 3 input tokens of which 1 is cached, and 2 output tokens."""
+    functions = {"responses": create_responses_answer, "messages": create_messages_answer}
+
+    async def handle_request(request, fields):
+        reply, events = functions.get(request.url.name, create_chat_answer)(fields["model"], tool_call_id)
+        if fields.get("stream"):
+            return await reply_with_events(*events)(request, fields)
+        return web.json_response(reply, headers={"x-request-id": "request-1", "set-cookie": "a=b"})
+
+    return handle_request
 
 
 class MockUpstream:
@@ -74,15 +156,8 @@ class MockUpstream:
         self.requests.append((request.headers, body))
         fields = json.loads(body)
         model = fields["model"]
-        events = (
-            encode_chunk(model, "one"),
-            encode_chunk(model, " two", "stop"),
-            encode_chunk(model, usage=USAGE),
-            DONE_EVENT,
-        )
-        default_handler = reply_with_events(*events) if fields.get("stream") else reply_with_completion
         try:
-            return await self.handlers.get(model, default_handler)(request, fields)
+            return await self.handlers.get(model, reply_with_answer())(request, fields)
         except asyncio.CancelledError:
             self.cancelled_models.append(model)
             raise

@@ -1,25 +1,26 @@
-"""`fedrouter gateway`: run the OpenAI-compatible gateway, or simulated models to try it with."""
+"""`fedrouter gateway`: run the gateway, report its spend, or run simulated models to try it with."""
 
 import contextlib
 import os
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 from msgspec.structs import replace
 
-from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
+from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_result
 from fedrouter.cli.router import HostOption, PortOption, TlsCertificateOption, TlsKeyOption, TokenFileOption
 from fedrouter.errors import ConflictError
-from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.files import write_file_atomically
 from fedrouter.logging_setup import configure_logging
 
-app = typer.Typer(help="Run the OpenAI-compatible gateway.", no_args_is_help=True)
+app = typer.Typer(help="Run the gateway for OpenAI and Anthropic clients, and report its spend.", no_args_is_help=True)
 
 
 @app.command("serve")
 def serve_gateway(
-    config: Annotated[Path, typer.Option(help="TOML file with [embedder] and one [upstreams.NAME] per model.")],
+    config: Annotated[Path, typer.Option(help="TOML file with one [upstreams.NAME] per model.")],
     credentials: CredentialsOption,
     data_directory: Annotated[Path, typer.Option(help="Holds tables, the audit log and feedback.")],
     floor_directory: Annotated[Path | None, typer.Option(help="Overrides floor_directory of [node].")] = None,
@@ -31,7 +32,7 @@ def serve_gateway(
     tls_key: TlsKeyOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Answer chat completions with the model that the table chooses, until SIGTERM."""
+    """Answer each request with the model that the table chooses, until SIGTERM."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fedrouter.http.server.listeners import create_tls_context
     from fedrouter.integrations.gateway.server import GatewayServer
@@ -43,12 +44,34 @@ def serve_gateway(
     if floor_directory is not None:
         settings = replace(settings, node=replace(settings.node, floor_directory=floor_directory))
     server = GatewayServer(
-        settings, load_credentials(credentials), data_directory,
+        settings, credentials, data_directory,
         host=host, port=port, worker_count=workers, token_path=token_file, tls_context=tls_context,
     )  # fmt: skip
-    embedding_space = server.embedder.embedding_space.name
+    embedding_space = server.embedder and server.embedder.embedding_space.name
     print_result({"url": server.url, "token_file": server.token_path, "embedding_space": embedding_space}, as_json)
     server.run()
+
+
+@app.command("report")
+def report_spend(
+    data_directory: Annotated[Path, typer.Option(help="That of the gateway, or of the LiteLLM plug-in's Router.")],
+    month: Annotated[str | None, typer.Option(help="YYYY-MM, in UTC. The default is the current month.")] = None,
+    baseline_model: Annotated[str | None, typer.Option(help="Estimate the saving against this model.")] = None,
+    csv_path: Annotated[Path | None, typer.Option("--csv", help="Write one row per model, client and matter.")] = None,
+    html_path: Annotated[Path | None, typer.Option("--html", help="Write the report as a page.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print a month's spend by model, client and matter."""
+    from fedrouter.integrations.usage.budget import get_month
+    from fedrouter.integrations.usage.report import create_report
+
+    report = create_report(data_directory, month or get_month(time.time()), baseline_model)
+    if csv_path is not None:
+        write_file_atomically(csv_path, report.format_csv().encode("utf-8-sig"))  # Excel needs the byte order mark.
+    if html_path is not None:
+        write_file_atomically(html_path, report.render_page().encode())
+    sections = ["\n".join(report.describe_total()), *map(format_value, report.format_tables().values())]
+    print_result(report, as_json, "\n\n".join(sections))
 
 
 @app.command("simulate-models")

@@ -10,17 +10,18 @@ from typing import Any
 import msgspec
 import xxhash
 
-from fedrouter.embedders import EmbedderSettings, extract_query_text
+from fedrouter.embedders import EmbedderSettings, estimate_token_count, extract_query_text
 from fedrouter.errors import NotFoundError
 from fedrouter.http.server.application import Endpoint, HttpLimits, ServerState
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.listeners import Listener
 from fedrouter.http.server.messages import RequestHead, encode_json_reply, encode_reply
 from fedrouter.http.server.worker import serve_http
-from fedrouter.integrations.context_size import estimate_token_count
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
 from fedrouter.integrations.gateway.errors import encode_openai_error_reply
 from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
+from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.request_profile import create_profile
 from fedrouter.router.serving.request_decoding import decode_json
 from fedrouter.simulation.world import Queries, World
 
@@ -104,7 +105,7 @@ def _create_embeddings(world: World, body: bytes) -> bytes:
         vector = get_text_query(world, text.strip())[2].embeddings[0].astype("<f4")
         embedding = base64.b64encode(vector.data).decode() if fields.encoding_format == "base64" else vector.tolist()
         entries.append({"object": "embedding", "index": index, "embedding": embedding})
-    usage = dict.fromkeys(("prompt_tokens", "total_tokens"), estimate_token_count(texts))
+    usage = dict.fromkeys(("prompt_tokens", "total_tokens"), sum(map(estimate_token_count, texts)))
     reply = {"object": "list", "model": fields.model, "data": entries, "usage": usage}
     return encode_json_reply(reply)
 
@@ -124,11 +125,12 @@ def _complete_chat(world: World, body: bytes) -> bytes:
         "expected_cost": float(query.cost[0, model_index]),
     }
     tokens = ["Simulated", " answer", " of", f" {fields.model}", " on", " topic", f" {query.topics[0]}", "."]
-    prompt_token_count = estimate_token_count(fields.messages)
+    prompt_token_count = create_profile(CHAT_API, {"messages": fields.messages}).input_tokens
     usage = {
         "prompt_tokens": prompt_token_count,
         "completion_tokens": len(tokens),
         "total_tokens": prompt_token_count + len(tokens),
+        "cost": outcome["cost"],
     }
     header = {"id": f"chatcmpl-{stream:x}", "created": int(time.time()), "model": fields.model}
     if not fields.stream:

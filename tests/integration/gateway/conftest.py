@@ -4,9 +4,12 @@ import pytest
 
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.simulation.world import create_world
-from tests.support.gateway import format_toml, run_federation, run_gateway
+from tests.support.gateway import clear_shared_memory, format_toml, run_federation, run_gateway
 from tests.support.logs import serve_embeddings
 from tests.support.mock_upstream import run_mock_upstream
+
+# With these, every decision is for the cheapest eligible model.
+SETTINGS = {"cost_weight": 1e6, "node": {"exploration_rate": 0}}
 
 
 @pytest.fixture(scope="session")
@@ -38,14 +41,21 @@ def upstream(services):
 
 
 @pytest.fixture(scope="session")
-def gateway(services, tmp_path_factory):
+def shared_gateway(services, tmp_path_factory):
     """Serves `services.models`, which are in ascending order of price. The cheapest has a context of 16K tokens."""
     upstreams = {model: {"base_url": services.upstream.url} for model in services.models}
     upstreams[services.models[0]] |= {"context_tokens": 16_000, "api_key_variable": "MOCK_KEY"}
-    config_text = format_toml({"cost_weight": 1e6, "embedder": services.embedder, "upstreams": upstreams})
+    upstreams[services.models[0]] |= {"unsupported": ["audio", "logprobs"], "input_price": 100, "output_price": 1000}
+    config_text = format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams})
     directory, environment = tmp_path_factory.mktemp("gateway"), {"MOCK_KEY": "provider-key"}
     with run_gateway(directory, services.federation, config_text, environment=environment) as gateway:
         yield gateway
+
+
+@pytest.fixture
+def gateway(shared_gateway):
+    clear_shared_memory(shared_gateway.data_directory)
+    return shared_gateway
 
 
 @pytest.fixture
@@ -53,9 +63,7 @@ def start_gateway(services, tmp_path):
     """A function that returns the context of a gateway with its own `upstreams` and other settings."""
 
     def create_context(upstreams, *arguments, is_ready=True, **settings):
-        config_text = format_toml(
-            {"cost_weight": 1e6, "embedder": services.embedder, "upstreams": upstreams} | settings
-        )
+        config_text = format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams} | settings)
         return run_gateway(tmp_path, services.federation, config_text, *arguments, is_ready=is_ready)
 
     return create_context

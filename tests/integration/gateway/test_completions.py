@@ -15,14 +15,15 @@ import pytest
 from aiohttp import web
 
 from tests.support.cluster import run_command, wait_until
-from tests.support.gateway import create_completion
+from tests.support.gateway import create_completion, read_feedback_rows
 from tests.support.mock_upstream import (
     DONE_EVENT,
     USAGE,
+    create_chat_answer,
     encode_chunk,
-    reply_with_completion,
     reply_with_error,
     reply_with_events,
+    reply_with_json,
 )
 
 MESSAGES = [{"role": "user", "content": "Draft a lease"}]
@@ -79,6 +80,14 @@ def test_routing_parameters_apply_per_request(gateway, upstream, services):
         ({"fedrouter": {"max_cost": 0}}, 422, "no_allowed_model"),
         ({"fedrouter": {"allowed_model": ["model-05"]}}, 400, "invalid_input"),
         ({"allowed_models": ["model-05"]}, 400, "invalid_input"),
+        ({"allowedModels": ["model-05"]}, 400, "invalid_input"),
+        ({"FedRouter": {"allowed_models": ["model-05"]}}, 400, "invalid_input"),
+        ({"metadata": {"allowed_models": "model-05"}}, 400, "invalid_input"),
+        ({"metadata": {"fedrouter": '{"allowed_models": ["model-05"]}'}}, 400, "invalid_input"),
+        ({"fedrouter": {"max_cost": 1}, "metadata": {"fedrouter": {"max_cost": 2}}}, 400, "invalid_input"),
+        ({"fedrouter": {"max_cost": 1}, "models": ["other/model"]}, 400, "invalid_input"),
+        ({"fedrouter": {"matter": "line\nbreak"}}, 400, "invalid_input"),
+        ({"fedrouter": {"input_tokens": -1}}, 400, "invalid_input"),
         ({"fedrouter": {"cost_weight": -1}}, 400, "invalid_input"),
         ({"fedrouter": {"min_table_version": 2**52}}, 503, "table_too_old"),
         ({"model": "gpt"}, 404, "model_not_found"),
@@ -94,12 +103,37 @@ def test_refused_request_reaches_no_upstream(gateway, upstream, fields, status, 
     assert upstream.requests == []
 
 
-def test_models_token_and_responses_api(gateway, upstream, services):
+@pytest.mark.parametrize("container", ["metadata", "litellm_metadata", "extra_body"])
+def test_nested_restriction_is_applied_and_not_forwarded(gateway, upstream, services, container):
+    fields = {container: {"fedrouter": {"allowed_models": services.models[2:], "client": "Acme"}, "kept": "1"}}
+    gateway.client.chat.completions.create(model="auto", messages=MESSAGES, extra_body=fields)
+    expected_body = {"model": services.models[2], "messages": MESSAGES, container: {"kept": "1"}}
+    assert [json.loads(body) for _, body in upstream.requests] == [expected_body]
+
+
+@pytest.mark.parametrize(
+    "arguments", [{"extra_headers": {"X-FedRouter-Allowed-Models": "a"}}, {"extra_query": {"allowed_models": "a"}}]
+)
+def test_restriction_outside_the_body_is_refused(gateway, upstream, arguments):
+    with pytest.raises(openai.BadRequestError, match="belong in the object"):
+        create_completion(gateway, **arguments)
+    assert upstream.requests == []
+
+
+def test_max_cost_counts_the_whole_prompt(gateway, upstream, services):
+    model = services.models[3]
+    routing = {"max_cost": 1.2 * create_completion(gateway, model=model).fedrouter["expected_cost"]}
+    assert create_completion(gateway, model=model, routing=routing).model == model
+    with pytest.raises(openai.UnprocessableEntityError, match="max_cost"):
+        messages = [{"role": "system", "content": "word " * 30_000}, *MESSAGES]
+        create_completion(gateway, model=model, routing=routing, messages=messages)
+    assert len(upstream.requests) == 2
+
+
+def test_models_and_token(gateway, upstream, services):
     assert [model.id for model in gateway.client.models.list()] == ["auto", *services.models]
     assert gateway.client.models.retrieve("auto").id == "auto"
-    with pytest.raises(openai.NotFoundError, match="use POST /v1/chat/completions"):
-        gateway.client.responses.create(model="auto", input="Draft a lease")
-    for path in ("/v1/chat/completions", "/v1/feedback", "/v1/models"):
+    for path in ("/v1/chat/completions", "/v1/responses", "/v1/messages", "/v1/feedback", "/v1/models"):
         assert gateway.http.post(path, headers={"authorization": "Bearer wrong"}).status_code == 401
     assert httpx.get(f"{gateway.url}/healthz", trust_env=False).status_code == 200
 
@@ -150,18 +184,19 @@ async def reply_with_redirect(request, fields):
 @pytest.mark.parametrize(
     "handler",
     [
-        *map(reply_with_error, (200, 401, 413, 429, 503)),
-        reply_with_error(400, "context_length_exceeded"),
-        reply_with_error(400, "unsupported_parameter"),
+        *map(reply_with_error, (200, 400, 401, 403, 413, 422, 429, 503, 529)),
+        *map(reply_with_json, ({}, [], {"status": "ok"}, {"choices": []}, {"choices": [None]})),
+        reply_with_events(encode_chunk("mock", ""), DONE_EVENT),
+        reply_with_events(encode_chunk("mock", ""), b'data: {"error": {"message": "overloaded"}}\n\n', DONE_EVENT),
         reply_with_events(b": comment\n\n", b"data: {", "abort"),
         reply_with_events(b'data: {"error": {"message": "overloaded"}}\n\n'),
         reply_with_html,
         reply_with_redirect,
     ],
 )
-def test_failure_before_first_byte_falls_back(gateway, upstream, services, handler, is_stream):
+def test_failure_before_first_content_falls_back(gateway, upstream, services, handler, is_stream):
     upstream.handlers[services.models[0]] = handler
-    result = create_completion(gateway, stream=is_stream)
+    result = create_completion(gateway, stream=is_stream, stream_options={"include_usage": True})
     decision = (list(result) if is_stream else [result])[0].fedrouter
     assert (decision["model"], decision["failed_models"]) == (services.models[1], [services.models[0]])
     assert upstream.requested_models == list(services.models[:2])
@@ -175,25 +210,26 @@ def test_decision_id_names_the_fallback_in_feedback_and_audit(gateway, upstream,
         assert gateway.http.post("/v1/feedback", json=feedback).json()["model"] == services.models[1]
     assert gateway.http.post("/v1/feedback", json=feedback | {"quality": 1}).status_code == 409
     assert gateway.http.post("/v1/feedback", json=feedback | {"decision_id": "0" * 20 + "-0"}).status_code == 404
-    rows = [json.loads(line) for path in gateway.data_directory.glob("feedback/*") for line in path.read_text().split()]
-    assert [(row["model"], row["matter"]) for row in rows if row["query_id"] == decision_id] == [
+    rows = read_feedback_rows(gateway.data_directory)
+    assert [(row["model"], row["matter"]) for row in rows if decision_id.split(".")[0] == row["query_id"]] == [
         (services.models[1], "m-1")
     ]
     arguments = "--credentials", services.federation.credentials_path, "--data-directory", gateway.data_directory
     assert json.loads(run_command("audit", "explain", decision_id, *arguments, "--json").stdout)["model"] == "model-05"
 
 
-def test_fallback_stays_within_allowed_models(gateway, upstream, services):
+@pytest.mark.parametrize("status", [498, 499, 503, 520, 524, 529])
+def test_fallback_stays_within_allowed_models(gateway, upstream, services, status):
     headers = {"retry-after": "7", "retry-after-ms": "7000", "x-should-retry": "true"}
-    upstream.handlers[services.models[0]] = reply_with_error(503, headers=headers)
-    with pytest.raises(openai.InternalServerError) as caught:
+    upstream.handlers[services.models[0]] = reply_with_error(status, headers=headers)
+    with pytest.raises(openai.APIStatusError) as caught:
         create_completion(gateway, routing={"allowed_models": services.models[:1]})
-    assert (caught.value.status_code, caught.value.code, caught.value.param) == (503, "mock_error", "messages")
+    assert (caught.value.status_code, caught.value.code, caught.value.param) == (status, "mock_error", "messages")
     assert {name: caught.value.response.headers[name] for name in headers} == headers
     assert upstream.requested_models == [services.models[0]]
 
 
-@pytest.mark.parametrize(("status", "attempt_count"), [(400, 1), (422, 1), (429, 3), (500, 3)])
+@pytest.mark.parametrize(("status", "attempt_count"), [(400, 4), (422, 4), (429, 3), (500, 3)])
 def test_attempts_are_limited(gateway, upstream, services, status, attempt_count):
     upstream.handlers = dict.fromkeys(services.models, reply_with_error(status))
     with pytest.raises(openai.APIStatusError) as caught:
@@ -212,7 +248,8 @@ def test_error_page_of_a_proxy_keeps_its_content_type(gateway, upstream, service
 
 
 def test_client_does_not_repeat_a_call_that_may_be_billed(gateway, upstream, services):
-    upstream.handlers[services.models[0]] = reply_with_completion  # Plain JSON would give zero chunks silently.
+    # Plain JSON would give zero chunks silently.
+    upstream.handlers[services.models[0]] = reply_with_json(create_chat_answer("mock")[0])
     with pytest.raises(openai.InternalServerError, match="has no event"):
         client = gateway.client.with_options(max_retries=2)
         client.chat.completions.create(model=services.models[0], messages=MESSAGES, stream=True)

@@ -6,7 +6,13 @@ import openai
 import pytest
 
 from fedrouter import Router
-from tests.support.gateway import create_completion, create_model_list, run_litellm_proxy, write_litellm_config
+from tests.support.gateway import (
+    clear_shared_memory,
+    create_completion,
+    create_model_list,
+    run_litellm_proxy,
+    write_litellm_config,
+)
 from tests.support.logs import MARKER
 from tests.support.mock_upstream import reply_with_error, reply_with_events
 
@@ -15,7 +21,7 @@ MESSAGES = [{"role": "user", "content": MARKER}]
 
 
 @pytest.fixture(scope="module")
-def proxy(services, tmp_path_factory):
+def shared_proxy(services, tmp_path_factory):
     directory = tmp_path_factory.mktemp("litellm")
     write_litellm_config(
         directory, create_model_list(services.models, services.upstream.url), embedder=services.embedder,
@@ -24,6 +30,12 @@ def proxy(services, tmp_path_factory):
     )  # fmt: skip
     with run_litellm_proxy(os.environ["LITELLM_PROGRAM"], directory) as proxy:
         yield proxy
+
+
+@pytest.fixture
+def proxy(shared_proxy):
+    clear_shared_memory(shared_proxy.log_path.parent / "data")
+    return shared_proxy
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
@@ -59,6 +71,16 @@ def test_refusal_applies_to_chat_and_responses(proxy, upstream, fields):
     assert upstream.requests == []
 
 
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_refusal_leads_to_another_model(proxy, upstream, services, is_stream):
+    upstream.handlers = dict.fromkeys(services.models[:3], reply_with_error(400))
+    assert list(
+        create_completion(proxy, stream=is_stream, routing={"client": "Acme", "allowed_models": services.models})
+    )
+    assert upstream.requested_models == list(services.models)
+    assert not any(b"Acme" in body for _, body in upstream.requests)
+
+
 def test_default_cost_weight_applies(proxy, upstream, services):
     assert create_completion(proxy).choices[0].message.content == "one two"
     assert upstream.requested_models == [services.models[0]]
@@ -74,17 +96,14 @@ def test_attachment_in_the_anthropic_api_is_not_counted_as_text(proxy, upstream,
     attachment = {"type": block_type, "source": {"type": "base64", "media_type": media_type, "data": "A" * 1_000_000}}
     messages = [{"role": "user", "content": [attachment, {"type": "text", "text": "Summarize this"}]}]
     routing = {"allowed_models": services.models[1:3]}
-    # LiteLLM converts the request for the Responses API, which the mock does not implement.
-    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
-    with pytest.raises(openai.BadRequestError, match="rejected"):
-        body = {"model": "auto", "messages": messages, "max_tokens": 10, "fedrouter": routing}
-        proxy.client.post("/messages", body=body, cast_to=object)
+    body = {"model": "auto", "messages": messages, "max_tokens": 10, "fedrouter": routing}
+    proxy.client.post("/messages", body=body, cast_to=object)
     assert upstream.requested_models == [services.models[1]]
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
 def test_only_an_unrestricted_request_falls_back_to_another_group(proxy, upstream, services, is_stream):
-    # LiteLLM neither retries this status nor starts a cooldown, which would affect the other tests.
+    # This status starts no cooldown in LiteLLM, which would affect the other tests.
     upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
     with pytest.raises(openai.BadRequestError):
         create_completion(proxy, stream=is_stream, routing={"allowed_models": services.models})

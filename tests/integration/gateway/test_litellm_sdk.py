@@ -13,10 +13,11 @@ import litellm
 from fedrouter import Router
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.integrations.litellm_plugin import RoutingPlugin, get_decision
-from tests.support.gateway import create_model_list
+from tests.support.gateway import clear_shared_memory, create_model_list, read_feedback_rows
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import reply_with_error
+from tests.support.mock_upstream import reply_with_answer, reply_with_error
 
+MESSAGES = [{"role": "user", "content": "Draft a lease"}]
 pytestmark = pytest.mark.filterwarnings("ignore:.*ReadOnly.*:UserWarning")
 
 
@@ -31,13 +32,15 @@ def runner():
 @pytest.fixture(scope="module")
 def node(services, tmp_path_factory):
     directory = tmp_path_factory.mktemp("node")
-    with Router(services.federation.credentials_path, directory / "data", floor_directory=directory / "floor") as node:
+    keywords = {"floor_directory": directory / "floor", "exploration_rate": 0}
+    with Router(services.federation.credentials_path, directory / "data", **keywords) as node:
         yield node
 
 
 @pytest.fixture
-def create_caller(services, upstream, node, runner):
-    """A function that returns a caller of a new LiteLLM Router. The caller returns the reply and the decision."""
+def create_router(services, upstream, node, runner):
+    """A function that returns a new LiteLLM Router and its plug-in."""
+    clear_shared_memory(node.data_directory)
     embedder = create_embedder(EmbedderSettings(**services.embedder))
     models = {model: f"openai/{model}" for model in services.models}
 
@@ -45,7 +48,19 @@ def create_caller(services, upstream, node, runner):
         context_tokens = {services.models[0]: 16_000}
         plugin = RoutingPlugin(node, embedder, models, cost_weight=1e6, context_tokens=context_tokens)
         model_list = create_model_list(services.models, upstream.url)
-        router = litellm.Router(model_list=model_list, plugins=[plugin], **{"num_retries": 2} | settings)
+        return litellm.Router(model_list=model_list, plugins=[plugin], **{"num_retries": 2} | settings), plugin
+
+    yield create_function
+    runner.run(embedder.close_async())
+    litellm.logging_callback_manager.drop_callbacks(list(litellm.callbacks))
+
+
+@pytest.fixture
+def create_caller(create_router, runner):
+    """A function that returns a caller of a new LiteLLM Router. The caller returns the reply and the decision."""
+
+    def create_function(*arguments, **settings):
+        router, _ = create_router(*arguments, **settings)
 
         async def call_router(content="Draft a lease", model="auto", metadata=None, stream=False, **routing):
             metadata = {"fedrouter": routing} if metadata is None else metadata
@@ -55,8 +70,7 @@ def create_caller(services, upstream, node, runner):
 
         return lambda *arguments, **keywords: runner.run(call_router(*arguments, **keywords))
 
-    yield create_function
-    runner.run(embedder.close_async())
+    return create_function
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
@@ -167,3 +181,102 @@ def test_refused_request_reaches_no_upstream(create_caller, upstream, metadata, 
     with pytest.raises(litellm.BadRequestError) as caught:
         call_router(MARKER, group, metadata.copy())
     assert upstream.requests == [] and MARKER not in str(caught.value)
+
+
+CALL_ARGUMENTS = {
+    "acompletion": {"messages": MESSAGES},
+    "aresponses": {"input": "Draft a lease"},
+    "aanthropic_messages": {"messages": MESSAGES, "max_tokens": 20},
+}
+OPTION_FORMS = {
+    "keyword": lambda entry: entry,
+    "metadata": lambda entry: {"metadata": entry},
+    "litellm_metadata": lambda entry: {"litellm_metadata": entry},
+    "both_metadata": lambda entry: {"metadata": entry, "litellm_metadata": {"team": "tax"}},
+    "extra_body": lambda entry: {"extra_body": entry},
+    "extra_body_metadata": lambda entry: {"extra_body": {"metadata": entry}},
+}
+
+
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+@pytest.mark.parametrize("form", OPTION_FORMS)
+def test_every_call_form_applies_a_restriction_or_is_refused(create_router, runner, upstream, services, method, form):
+    def call_router(model):
+        entry = {"fedrouter": {"allowed_models": [services.models[2]], "client": "Acme"}}
+        return runner.run(getattr(router, method)(model=model, **CALL_ARGUMENTS[method], **OPTION_FORMS[form](entry)))
+
+    router, _ = create_router()
+    call_router("auto")
+    for model in ("backup", router.registry().all()[0]["model_info"]["id"]):
+        with pytest.raises(litellm.BadRequestError, match="allowed_models"):
+            call_router(model)
+    assert upstream.requested_models == [services.models[2]] and b"Acme" not in upstream.requests[0][1]
+
+
+def test_restriction_holds_with_two_plugins_and_replaced_callbacks(create_caller, upstream, services):
+    callers = create_caller(), create_caller()
+    litellm.callbacks = []
+    for call_router in callers * 2:
+        call_router(allowed_models=services.models[3:])
+    assert upstream.requested_models == [services.models[3]] * 4
+
+
+def test_call_that_bypasses_the_router_is_refused(create_router, runner, upstream):
+    create_router()
+    arguments = {"api_base": upstream.url, "api_key": "key", "fedrouter": {"max_cost": 1}}
+    with pytest.raises(litellm.BadRequestError, match="did not choose"):
+        runner.run(litellm.acompletion("openai/backup", MESSAGES, **arguments))
+    assert upstream.requests == []
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_refusal_leads_to_another_model_and_is_learned(create_caller, upstream, services, is_stream):
+    upstream.handlers = dict(zip(services.models, map(reply_with_error, (400, 422, 400)), strict=False))
+    call_router = create_caller(num_retries=0)
+    decisions = [call_router(stream=is_stream)[1] for _ in range(4)]
+    assert upstream.requested_models == [*services.models * 3, services.models[3]]
+    assert decisions[-1].skipped_models == services.models[:3]
+
+
+def test_request_that_every_model_refuses_keeps_its_status(create_caller, upstream, services):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
+    with pytest.raises(litellm.BadRequestError, match="rejected") as caught:
+        create_caller()()
+    assert caught.value.status_code == 400 and upstream.requested_models == list(services.models)
+
+
+def test_retry_after_is_shared_by_all_routers_of_a_node(create_caller, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_error(429, headers={"retry-after": "600"})
+    for _ in range(2):
+        create_caller(disable_cooldowns=True)()
+    assert upstream.requested_models == [*services.models[:2], services.models[1]]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_tool_exchange_stays_on_its_model(create_router, runner, upstream, services, is_stream):
+    async def call_router(messages, **routing):
+        reply = await router.acompletion(model="auto", messages=messages, stream=is_stream, fedrouter=routing)
+        return [chunk async for chunk in reply] if is_stream else reply
+
+    router, _ = create_router()
+    upstream.handlers[services.models[3]] = reply_with_answer("call_0123456789")
+    runner.run(call_router(MESSAGES, allowed_models=services.models[3:]))
+    result = {"role": "tool", "tool_call_id": "call_0123456789", "content": "found"}
+    runner.run(call_router([*MESSAGES, {"role": "assistant", "content": "one two"}, result]))
+    assert upstream.requested_models == [services.models[3]] * 2
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+def test_feedback_needs_only_a_grade(create_router, runner, node, services, method, is_stream):
+    async def call_and_grade():
+        metadata = {"fedrouter": {"matter": matter}}
+        arguments = CALL_ARGUMENTS[method] | {"metadata" if method == "acompletion" else "litellm_metadata": metadata}
+        reply = await getattr(router, method)(model="auto", stream=is_stream, **arguments)
+        assert [chunk async for chunk in reply] if is_stream else reply
+        return await plugin.record_feedback(get_decision(metadata).decision_id, 0.5)
+
+    (router, plugin), matter = create_router(), f"{method}-{is_stream}"
+    assert runner.run(call_and_grade()).model == services.models[0]
+    (row,) = [row for row in read_feedback_rows(node.data_directory) if row["matter"] == matter]
+    assert (row["quality"], row["input_tokens"], row["output_tokens"]) == (0.5, 3, 2)

@@ -17,9 +17,16 @@ from aiohttp import web
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
 from tests.support.cluster import run_command, wait_until
 from tests.support.connect_proxy import run_connect_proxy
-from tests.support.gateway import create_completion, format_toml
+from tests.support.gateway import clear_shared_memory, create_completion, format_toml
 from tests.support.logs import MARKER, serve_embeddings
-from tests.support.mock_upstream import DONE_EVENT, encode_chunk, reply_with_error, reply_with_events, run_mock_upstream
+from tests.support.mock_upstream import (
+    DONE_EVENT,
+    encode_chunk,
+    reply_with_error,
+    reply_with_events,
+    reply_with_json,
+    run_mock_upstream,
+)
 
 
 def send_raw_request(gateway, content):
@@ -43,8 +50,8 @@ def test_marker_is_in_no_log_or_data_file(start_gateway, upstream, services):
             embedder=services.embedder | {"base_url": embeddings.url},
         ) as gateway,
     ):
-        for expected_message in ("http_status=400", "http_status=503", "the answer is incomplete"):
-            with pytest.raises(openai.APIError, match=expected_message) as caught:
+        for _ in range(3):
+            with pytest.raises(openai.APIError, match="the answer is incomplete") as caught:
                 list(create_completion(gateway, MARKER, stream=True))
             assert MARKER not in str(caught.value)
         decision_id = create_completion(gateway, MARKER, model=models[3]).fedrouter["decision_id"]
@@ -72,9 +79,10 @@ def test_marker_is_in_no_log_or_data_file(start_gateway, upstream, services):
         assert b" 100 " in send_raw_request(
             gateway, f"{head}content-length: 2\r\nexpect: 100-continue\r\n\r\n".encode()
         )
-    assert all(MARKER.encode() in body for _, body in upstream.requests) and len(upstream.requests) == 4
+    assert all(MARKER.encode() in body for _, body in upstream.requests) and len(upstream.requests) == 10
     log_text = gateway.log_path.read_text()
-    assert log_text.count("upstream failed") == 2 and "request failed" not in log_text
+    assert (log_text.count("upstream failed"), log_text.count("embedder failed")) == (6, 2)
+    assert "request handler failed" not in log_text
     paths = [gateway.log_path, *gateway.data_directory.rglob("*"), *services.federation.directory.rglob("*")]
     assert [path for path in paths if path.is_file() and MARKER.encode() in path.read_bytes()] == []
 
@@ -112,19 +120,40 @@ def test_other_embedder_with_same_dimension_is_refused(start_gateway, upstream, 
     assert upstream.requests == []
 
 
-def test_faulty_embedder_is_a_server_error(start_gateway, upstream, services):
-    async def reply_with_vector(request, fields):
-        return web.json_response({"data": [{"index": 0, "embedding": vectors.pop(0)}]})
+def test_requests_are_answered_while_the_embedder_fails(start_gateway, upstream, services):
+    def reply_with_vector(vector):
+        return reply_with_json({"data": [{"index": 0, "embedding": vector}]})
 
-    vectors, upstream.handlers["mock"] = [[1.0] * 11, [0.0] * 12], reply_with_vector
+    upstreams = {model: {"base_url": upstream.url} for model in services.models}
+    with start_gateway(upstreams, embedder=services.embedder | {"base_url": upstream.url}) as gateway:
+        for handler in (reply_with_vector([1.0] * 11), reply_with_vector([0.0] * 12), reply_with_error(503)):
+            clear_shared_memory(gateway.data_directory)
+            upstream.handlers["mock"] = handler
+            decision = create_completion(gateway).fedrouter
+            assert (decision["model"], decision["is_embedded"]) == (services.models[0], False)
+        for model in services.models[1:]:
+            assert create_completion(gateway, model=model).model == model
+        assert gateway.http.get("/readyz").json()["is_embedder_failing"]
+        assert "fedrouter_gateway_embedder_failures_total 6.0" in gateway.http.get("/metrics").text
+        upstream.handlers["mock"] = reply_with_vector([1.0] * 12)
+        wait_until(lambda: create_completion(gateway).fedrouter["is_embedded"])
+        assert not gateway.http.get("/readyz").json()["is_embedder_failing"]
+    arguments = "--credentials", services.federation.credentials_path, "--data-directory", gateway.data_directory
+    run_command("audit", "replay", *arguments)
+
+
+def test_refused_requests_reuse_the_embedder_connection(start_gateway, upstream, services):
+    async def reply_with_vector(request, fields):
+        transports.add(request.transport)
+        return web.json_response({"data": [{"index": 0, "embedding": [1.0] * 12}]})
+
+    transports, upstream.handlers["mock"] = set(), reply_with_vector
     embedder = services.embedder | {"base_url": upstream.url}
     with start_gateway({services.models[0]: {"base_url": upstream.url}}, embedder=embedder) as gateway:
-        for expected_message in ("dimension=11, expected >= 12", "zero or non-finite"):
-            with pytest.raises(openai.InternalServerError, match=expected_message) as caught:
-                create_completion(gateway)
-            assert (caught.value.status_code, caught.value.code) == (502, "embedder_error")
-        assert "fedrouter_gateway_embedder_failures_total 2.0" in gateway.http.get("/metrics").text
-    assert upstream.requested_models == ["mock", "mock"]
+        for routing in ({"allowed_models": []}, {"max_cost": 0}, {"min_table_version": 2**52}) * 10:
+            with pytest.raises(openai.APIStatusError):
+                create_completion(gateway, routing=routing)
+    assert len(transports) == 1
 
 
 def test_metrics_sum_all_workers(start_gateway, upstream, services):
@@ -135,6 +164,7 @@ def test_metrics_sum_all_workers(start_gateway, upstream, services):
         wait_until(lambda: "fedrouter_router_worker_starts_total 2.0" in gateway.http.get("/metrics").text)
         with httpx.Client(trust_env=False, timeout=60) as second_client:
             for client in (gateway.http, second_client) * 3:
+                clear_shared_memory(gateway.data_directory)
                 assert client.post(url, json=request, headers=gateway.http.headers).is_success
             assert second_client.post(url).status_code == 401
             lines = second_client.get(f"{gateway.url}/metrics").text.splitlines()

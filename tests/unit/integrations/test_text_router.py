@@ -7,6 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.integrations.messages import RoutingSettings
+from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
@@ -26,7 +29,7 @@ MESSAGES = [{"role": "user", "content": "word " * 600}]
     ],
 )
 def test_decision_uses_the_pool_of_its_table(tmp_path, old_models, new_models, failed_models, expected_model):
-    async def publish_new_table(pending_embedding):
+    async def publish_new_table(messages):
         publisher.publish_table(2, models=new_models)
         wait_until(lambda: router.table.version == 2)
         return create_embeddings(1)[0]
@@ -34,8 +37,10 @@ def test_decision_uses_the_pool_of_its_table(tmp_path, old_models, new_models, f
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         table = publisher.publish_table(1, models=old_models)
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
-            embedder = SimpleNamespace(embedding_space=table.embedding_space, finish_query=publish_new_table)
-            text_router = TextRouter(router, embedder, cost_weight=10)
-            query = asyncio.run(text_router.prepare_query(None, MESSAGES, {"a": None, "b": None}, RouteOptions()))
-            decision = text_router.route_query(query, failed_models)
+            embedder = SimpleNamespace(embedding_space=table.embedding_space, is_inline=False)
+            embedder.embed_request = publish_new_table
+            text_router = TextRouter(router, embedder, dict.fromkeys("ab", ModelSettings()), RoutingSettings())
+            routing = asyncio.run(text_router.prepare_request(CHAT_API, {"messages": MESSAGES}, RouteOptions()))
+            routing.refusals_by_model = dict.fromkeys(failed_models, False)
+            decision = routing.start_attempt().decision
     assert (decision.table_version, decision.model) == (2, expected_model)

@@ -1,116 +1,224 @@
-"""`POST /v1/chat/completions`: route, call an upstream, fall back, and forward the reply."""
+"""Answers a request in any of the three APIs: route, call an upstream, fall back, and forward the reply."""
 
-import contextlib
+import asyncio
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
-from fedrouter.embedders.base import PendingVectors
-from fedrouter.errors import FedRouterError, NoEligibleModelError, NotFoundError
+from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.http.client import TransferError, encode_headers
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, convert_exception, encode_head, encode_reply
-from fedrouter.integrations.gateway.chat_request import ChatRequest, decode_chat_request, decode_messages
 from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import EventReader, encode_event, has_done_event
+from fedrouter.integrations.gateway.event_stream import EVENT_END, encode_event
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
+from fedrouter.integrations.gateway.requests import ModelRequest, decode_request
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
-from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
-from fedrouter.integrations.text_router import FIELD_NAME, DecisionReport, PreparedQuery, TextRouter
+from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
+from fedrouter.integrations.messages import DecisionReport
+from fedrouter.integrations.rules.answers import Answer, EventKind
+from fedrouter.integrations.rules.apis import CHAT_API, Api
+from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
+from fedrouter.integrations.text_router import Attempt, RoutedRequest, TextRouter
+from fedrouter.integrations.usage.store import UsageRecord
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
 _STREAM_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
-# After [DONE], the upstream connection is reused if its reply ends within this time.
-_DISCARD_TIMEOUT_SECONDS = 0.25
+_WATCH_INTERVAL_SECONDS = 0.1
+_DECISION_PREFIX = f',"{FIELD_NAME}":'.encode()
 
 _logger = logging.getLogger(__name__)
 
 
+class FinishedExchange(msgspec.Struct, frozen=True):
+    """A request and its complete answer."""
+
+    request: ModelRequest
+    answer: Answer
+    usage: UsageRecord
+    decision: DecisionReport
+
+
+class _Exchange(msgspec.Struct, frozen=True):
+    """A request in progress, and the failures of its calls."""
+
+    request: ModelRequest
+    routing: RoutedRequest
+    failures: list[tuple[UpstreamError, DecisionReport]]
+
+
+class _Call(msgspec.Struct, eq=False):
+    """`hedge` tries other models while this call has stalled. Whichever has content first is forwarded."""
+
+    exchange: _Exchange
+    attempt: Attempt
+    upstream: UpstreamCall
+    is_waiting: bool = True
+    hedge: "asyncio.Task[_Call | None] | None" = None
+
+
 class CompletionService:
+    """The event loop calls each of `listeners` after the reply of a finished exchange has been written."""
+
     def __init__(
         self, router: TextRouter, upstreams: Mapping[str, Upstream], metrics: GatewayMetrics, max_attempts: int
     ) -> None:
         self._router, self._upstreams, self._metrics, self._max_attempts = router, upstreams, metrics, max_attempts
-        self._context_tokens_by_model = {name: upstream.settings.context_tokens for name, upstream in upstreams.items()}
+        self.listeners: list[Callable[[FinishedExchange], None]] = []
+        self._calls: set[_Call] = set()
+        self._loop = asyncio.get_running_loop()
+        self._watch_calls()
 
-    def start_completion(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        """Call the embedder first, so that the rest of the request is decoded and checked while it runs."""
-        start_time, messages = time.monotonic(), decode_messages(body)
-        pending = self._router.start_embedding(messages)
-        connection.reply_from_task(self._complete_chat(connection, head, body, messages, pending, start_time))
-
-    async def _complete_chat(
-        self, connection: HttpConnection, head: RequestHead, body: bytes, messages: object, pending: PendingVectors,
-        start_time: float,
-    ) -> bytes:  # fmt: skip
-        """Write the reply, or return it."""
-        chat, failed_models = decode_chat_request(body), list[str]()
-        try:
-            query = await self._router.prepare_query(
-                pending, messages, self._get_candidates(chat.model), chat.options, chat.extra_token_count
-            )
-            decision = self._route_query(query, failed_models)
-        except FedRouterError as error:
-            if error.code.startswith("embedder_"):
-                self._metrics.count_embedder_failure()
-                _logger.warning("embedder failed", extra={"cause": str(error)})
-            raise
-        self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
-        while True:
-            try:
-                await self._forward_request(connection, head, chat, decision)
-                return b""
-            except UpstreamError as error:
-                _log_failure("upstream failed", decision, str(error))
-                failed_models.append(decision.model)
-                if error.allows_fallback and len(failed_models) < self._max_attempts:
-                    with contextlib.suppress(NoEligibleModelError):
-                        decision = self._route_query(query, failed_models)
-                        continue
-                header_lines = error.header_lines + encode_headers(decision.create_headers())
-                return encode_reply(error.status, error.body, error.content_type, header_lines)
-
-    def _get_candidates(self, model: str) -> Mapping[str, int | None]:
-        if model == AUTO_MODEL:
-            return self._context_tokens_by_model
-        if model not in self._upstreams:
-            raise NotFoundError(
-                f"model is unknown, expected one of {[AUTO_MODEL, *self._upstreams]}", "model_not_found"
-            )
-        return {model: self._context_tokens_by_model[model]}
-
-    def _route_query(self, query: PreparedQuery, failed_models: list[str]) -> DecisionReport:
-        now = time.monotonic()
-        unreachable_models = [name for name, upstream in self._upstreams.items() if upstream.cooldown_end_time > now]
-        return self._router.route_query(query, failed_models, unreachable_models)
-
-    async def _forward_request(
-        self, connection: HttpConnection, head: RequestHead, chat: ChatRequest, decision: DecisionReport
+    def start_completion(
+        self, header_lines: bytes, api: Api, connection: HttpConnection, head: RequestHead, body: bytes
     ) -> None:
-        """Raise UpstreamError only before the first byte is sent to the caller."""
-        start_time, outcome = time.monotonic(), Outcome.CANCELLED
-        upstream = self._upstreams[decision.model]
-        http_reply = upstream.send_request(chat.document)
-        try:
-            decision_lines = encode_headers(decision.create_headers())
-            encoded_decision = msgspec.Raw(msgspec.json.encode(decision))
-            reply = await upstream.read_reply(http_reply, chat.is_stream)
-            reply.document[FIELD_NAME] = encoded_decision
-            content, header_lines = msgspec.json.encode(reply.document), reply.header_lines + decision_lines
-            if reply.event_reader is None:
-                connection.write(encode_reply(200, content, headers=header_lines))
-                outcome = Outcome.SUCCESS
+        start_time, request = time.monotonic(), decode_request(api, header_lines, body)
+        connection.reply_from_task(self._answer_request(connection, head, request, start_time))
+
+    async def _answer_request(
+        self, connection: HttpConnection, head: RequestHead, request: ModelRequest, start_time: float
+    ) -> bytes:
+        """Write the reply, or return it."""
+        options = request.options
+        if request.model != AUTO_MODEL:
+            if request.model not in self._upstreams:
+                names = [AUTO_MODEL, *self._upstreams]
+                raise NotFoundError(f"model is unknown, expected one of {names}", "model_not_found")
+            options = narrow_models(options, (request.model,))
+        routing = await self._router.prepare_request(request.api, request.fields, options)
+        exchange, attempt = _Exchange(request, routing, []), routing.start_attempt()
+        self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
+        if not attempt.decision.is_embedded:
+            self._metrics.count_embedder_failure()
+        if (call := await self._find_answer(exchange, attempt)) is None:
+            return _encode_failure(exchange.failures)
+        header_lines = call.upstream.header_lines + encode_headers(call.attempt.decision.create_headers())
+        if request.is_stream:
+            await self._forward_stream(call, _StreamWriter(connection, header_lines, head.is_keep_alive))
+        else:
+            routing.record_turn(call.attempt, call.upstream.answer.identifiers)
+            self._finish_answer(call, Outcome.SUCCESS)
+            content = _insert_decision(call.upstream.body, call.attempt.decision)
+            connection.write(encode_reply(200, content, headers=header_lines))
+        return b""
+
+    async def _find_answer(self, exchange: _Exchange, attempt: Attempt | None) -> _Call | None:
+        """Return the first call that has content, starting with `attempt`."""
+        while attempt is not None:
+            call = _Call(exchange, attempt, UpstreamCall(self._upstreams[attempt.decision.model], exchange.request))
+            self._calls.add(call)
+            try:
+                await call.upstream.read_start()
+            except UpstreamError as error:
+                self._end_call(call, Outcome.FAILURE)
+                _log_failure("upstream failed", attempt.decision, str(error))
+                exchange.routing.record_failure(attempt, error.status, error.retry_after_seconds)
+                exchange.failures.append((error.with_traceback(None), attempt.decision))
+            except BaseException:
+                self._end_call(call, Outcome.CANCELLED)
+                self._cancel_hedge(call)
+                raise
             else:
-                stream = _StreamWriter(connection, header_lines, head.is_keep_alive)
-                outcome = await _forward_events(stream, encode_event(content), reply.event_reader, decision)
-        except UpstreamError:
-            outcome = Outcome.FAILURE
+                self._router.stalls.record_answer(attempt.call, time.monotonic())
+                if _get_hedge_answer(call) is None:
+                    self._cancel_hedge(call)
+                    return call
+                self._end_call(call, Outcome.CANCELLED)  # The hedge has already closed it.
+            if call.hedge is not None:
+                try:
+                    return await call.hedge
+                except asyncio.CancelledError:
+                    self._cancel_hedge(call)
+                    raise
+            attempt = self._start_fallback(exchange)
+        return None
+
+    def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
+        """A refusal is quick and free of charge, so it does not count toward `max_attempts`."""
+        if list(exchange.routing.refusals_by_model.values()).count(False) >= self._max_attempts:
+            return None
+        try:
+            return exchange.routing.start_attempt()
+        except FedRouterError:
+            return None
+
+    def _watch_calls(self) -> None:
+        """Enforce the deadlines, and hedge the stalled calls of models whose circuit is open."""
+        self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls)
+        self._router.record_stalls()
+        now, failing_models = time.monotonic(), self._router.get_failing_models()
+        for call in self._calls:
+            call.upstream.enforce_deadline(now)
+            if call.is_waiting and call.attempt.call.has_stalled and call.attempt.decision.model in failing_models:
+                call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
+
+    async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
+        call = await self._find_answer(stalled_call.exchange, self._start_fallback(stalled_call.exchange))
+        if call is not None:
+            stalled_call.upstream.close()
+        return call
+
+    def _cancel_hedge(self, call: _Call) -> None:
+        call.is_waiting = False
+        if call.hedge is not None and not call.hedge.cancel() and (other_call := _get_hedge_answer(call)):
+            self._end_call(other_call, Outcome.CANCELLED)
+
+    async def _forward_stream(self, call: _Call, stream: "_StreamWriter") -> None:
+        upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
+        events, identifiers = upstream.events, upstream.answer.identifiers
+        recorded_count = None
+        try:
+            events[0] = _insert_decision(events[0], decision)
+            while True:
+                if recorded_count != len(identifiers):
+                    call.exchange.routing.record_turn(call.attempt, identifiers[recorded_count:])
+                    recorded_count = len(identifiers)
+                if upstream.ending is not None:
+                    break
+                if events:
+                    stream.write(EVENT_END.join(events) + EVENT_END)
+                    events.clear()
+                    await stream.connection.drain()
+                await upstream.read_events()
+            content = EVENT_END.join(events) + EVENT_END
+        except asyncio.CancelledError:
+            self._finish_answer(call, Outcome.CANCELLED)
             raise
-        finally:
-            http_reply.close()  # This cancels an answer that is still being generated.
-            self._metrics.count_upstream_call(decision.model, outcome, time.monotonic() - start_time)
+        except Exception as error:  # The reply has begun, so every error must become an event.
+            cause = str(error if isinstance(error, TransferError) else convert_exception(error))
+            # The clients take a stream that merely ends for a complete answer.
+            message = f"the stream of model={decision.model} ended before its last event, so the answer is incomplete"
+            name_line = b"" if call.exchange.request.api is CHAT_API else b"event: error\n"
+            content = name_line + encode_event(encode_error(502, "upstream_interrupted", message))
+        if upstream.ending is EventKind.LAST:
+            self._finish_answer(call, Outcome.SUCCESS)
+        else:
+            _log_failure("upstream stream ended early", decision, cause)
+            call.exchange.routing.record_failure(call.attempt, 502)
+            self._finish_answer(call, Outcome.INTERRUPTED)
+        stream.write(content, is_last=True)
+
+    def _finish_answer(self, call: _Call, outcome: Outcome) -> None:
+        """Call this before the reply ends, so that feedback finds the usage."""
+        self._end_call(call, outcome)
+        routing, answer = call.exchange.routing, call.upstream.answer
+        usage = routing.record_usage(call.attempt, answer)
+        if outcome is Outcome.SUCCESS:
+            routing.record_success(call.attempt)
+            for listener in self.listeners:
+                exchange = FinishedExchange(call.exchange.request, answer, usage, call.attempt.decision)
+                self._loop.call_soon(listener, exchange)
+
+    def _end_call(self, call: _Call, outcome: Outcome) -> None:
+        self._calls.discard(call)
+        self._router.stalls.discard_call(call.attempt.call)
+        call.upstream.close()
+        duration_seconds = time.monotonic() - call.attempt.call.start_time
+        self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)
 
 
 class _StreamWriter:
@@ -131,27 +239,28 @@ class _StreamWriter:
         self._head = b""
 
 
-async def _forward_events(
-    stream: _StreamWriter, first_event: bytes, reader: EventReader, decision: DecisionReport
-) -> Outcome:
-    events, cause = first_event + reader.unread_events, "the reply ended"
-    try:
-        while events:
-            if has_done_event(events):
-                stream.write(events, is_last=True)
-                reader.reply.discard_rest(_DISCARD_TIMEOUT_SECONDS)
-                return Outcome.SUCCESS
-            stream.write(events)
-            await stream.connection.drain()
-            events = await reader.read_events()
-    except Exception as error:  # The reply has begun, so every error must become an event.
-        cause = str(error if isinstance(error, TransferError) else convert_exception(error))
-    # The `openai` client takes a stream that merely ends for a complete answer.
-    _log_failure("upstream stream ended early", decision, cause)
-    message = f"the stream of model={decision.model} ended without [DONE], so the answer is incomplete"
-    stream.write(encode_event(encode_error(502, "upstream_interrupted", message)), is_last=True)
-    return Outcome.INTERRUPTED
+def _get_hedge_answer(call: _Call) -> _Call | None:
+    hedge = call.hedge
+    return hedge.result() if hedge is not None and hedge.done() and not hedge.cancelled() else None
+
+
+def _insert_decision(content: bytes, decision: DecisionReport) -> bytes:
+    """`content` ends with a JSON object that has at least one field."""
+    return b"%b%b%b}" % (content[: content.rindex(b"}")], _DECISION_PREFIX, msgspec.json.encode(decision))
+
+
+def _encode_failure(failures: list[tuple[UpstreamError, DecisionReport]]) -> bytes:
+    """Reply with the last provider's fault, which a client may retry, unless most models refused the request."""
+    faults = [failure for failure in failures if not is_refusal(failure[0].status)]
+    refusals = [failure for failure in failures if is_refusal(failure[0].status)]
+    # Status 404 says only that an upstream lacks the API or the model, and nothing about the request.
+    error, decision = (
+        min(refusals, key=lambda failure: failure[0].status == 404) if len(refusals) > len(faults) else faults[-1]
+    )
+    header_lines = error.header_lines + encode_headers(decision.create_headers())
+    return encode_reply(error.status, error.body, error.content_type, header_lines)
 
 
 def _log_failure(event: str, decision: DecisionReport, cause: str) -> None:
-    _logger.warning(event, extra={"model": decision.model, "decision_id": decision.decision_id, "cause": cause})
+    decision_id = get_short_decision_id(decision.decision_id)
+    _logger.warning(event, extra={"model": decision.model, "decision_id": decision_id, "cause": cause})

@@ -1,4 +1,4 @@
-"""Error replies in the form of the OpenAI API."""
+"""Error replies in a form that the clients of both OpenAI and Anthropic read."""
 
 import msgspec
 
@@ -17,6 +17,7 @@ class OpenAiErrorDetail(msgspec.Struct):
 
 class OpenAiErrorReply(msgspec.Struct):
     error: OpenAiErrorDetail
+    type: str = "error"
 
 
 def encode_error(status: int, code: str, message: str) -> bytes:

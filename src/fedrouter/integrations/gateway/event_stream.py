@@ -1,14 +1,14 @@
-"""Finds the boundaries of server-sent events. Events travel in blocks of one or more."""
+"""Splits a stream into server-sent events. Here an event lacks its blank line, and its lines end with a line feed."""
 
 import re
 
-from fedrouter.http.client import HttpReply, TransferError
+from fedrouter.http.client import TransferError
 
 MAX_EVENT_SIZE = 64 << 20
 DONE_DATA = b"[DONE]"
+EVENT_END = b"\n\n"
 
-_EVENT_END = re.compile(rb"\n\r?\n")
-_DATA_FIELD = re.compile(rb"^data: ?([^\r\n]*)", re.MULTILINE)
+_DATA_FIELD = re.compile(rb"^data: ?(.*)", re.MULTILINE)
 
 
 class EventBuffer:
@@ -17,66 +17,31 @@ class EventBuffer:
     def __init__(self) -> None:
         self._buffer = bytearray()
 
-    def take_complete_events(self, chunk: bytes) -> bytes:
-        """Return the events that `chunk` completes, each with its blank line."""
-        if not self._buffer and chunk.endswith(b"\n\n"):
-            return chunk
-        search_start = max(0, len(self._buffer) - 2)
-        self._buffer += chunk
-        end = 0
-        for separator in (b"\n\n", b"\n\r\n"):
-            if (index := self._buffer.rfind(separator, search_start)) >= 0:
-                end = search_start = index + len(separator)
-                search_start -= 1
-        events = bytes(self._buffer[:end])
-        del self._buffer[:end]
-        if len(self._buffer) > MAX_EVENT_SIZE:
-            raise TransferError(f"an upstream event exceeds {MAX_EVENT_SIZE} bytes")
+    def take_events(self, chunk: bytes) -> list[bytes]:
+        """Return the events that `chunk` completes."""
+        if self._buffer:
+            boundary = self._buffer[-2:] + chunk
+            self._buffer += chunk
+            if len(self._buffer) > MAX_EVENT_SIZE:
+                raise TransferError(f"an upstream event exceeds {MAX_EVENT_SIZE} bytes")
+            if EVENT_END not in boundary and b"\n\r\n" not in boundary:
+                return []
+            chunk = bytes(self._buffer)
+        events = (chunk.replace(b"\r\n", b"\n") if b"\r" in chunk else chunk).split(EVENT_END)
+        self._buffer[:] = events.pop()
         return events
 
-    def take_final_event(self) -> bytes:
+    def take_final_events(self) -> list[bytes]:
         """At the end of the stream, return a final `[DONE]` that lacks its blank line."""
-        is_done = _DATA_FIELD.findall(self._buffer) == [DONE_DATA]
-        self._buffer.clear()
-        return encode_event(DONE_DATA) if is_done else b""
+        event, self._buffer = bytes(self._buffer).rstrip(), bytearray()
+        return [event] if get_event_data(event) == DONE_DATA else []
 
 
-class EventReader:
-    """Reads the events of one reply. Its methods raise TransferError."""
-
-    def __init__(self, reply: HttpReply) -> None:
-        self.reply = reply
-        self.unread_events = b""
-        self._buffer = EventBuffer()
-
-    async def read_events(self) -> bytes:
-        """Return at least one event, or b"" at the end of the reply."""
-        while chunk := await self.reply.read_chunk():
-            if events := self._buffer.take_complete_events(chunk):
-                return events
-        return self._buffer.take_final_event()
-
-    async def read_first_data(self) -> bytes:
-        """Return the data of the first event that has any, or b"". Events that came with it are `unread_events`."""
-        while events := await self.read_events():
-            data, self.unread_events = split_first_event(events)
-            if data:
-                return data
-        return b""
-
-
-def split_first_event(events: bytes) -> tuple[bytes, bytes]:
-    """Return the data of the first event that has any, and the events after it. Comments have no data."""
-    start = 0
-    for match in _EVENT_END.finditer(events):
-        if data := b"\n".join(_DATA_FIELD.findall(events[start : match.start()])):
-            return data, events[match.end() :]
-        start = match.end()
-    return b"", b""
-
-
-def has_done_event(events: bytes) -> bool:
-    return DONE_DATA in events and (events.endswith(b"\ndata: [DONE]\n\n") or DONE_DATA in _DATA_FIELD.findall(events))
+def get_event_data(event: bytes) -> bytes:
+    """A comment has no data."""
+    if event.startswith(b"data: ") and b"\n" not in event:
+        return event[6:]
+    return b"\n".join(_DATA_FIELD.findall(event))
 
 
 def encode_event(data: bytes) -> bytes:

@@ -6,9 +6,10 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 from prometheus_client import generate_latest
-from prometheus_client.core import CounterMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from fedrouter.integrations.text_router import TextRouter
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.serving.metrics import render_metrics
@@ -23,8 +24,8 @@ class Outcome(enum.IntEnum):
     """How a call to an upstream ended. The value is the offset of its counter."""
 
     SUCCESS = 0
-    FAILURE = 1  # Before the first byte.
-    INTERRUPTED = 2  # The stream ended without [DONE].
+    FAILURE = 1  # Before the first content.
+    INTERRUPTED = 2  # The stream ended with an error, or before its last event.
     CANCELLED = 3  # The caller disconnected.
 
 
@@ -60,18 +61,26 @@ class GatewayMetrics(Collector):
     def count_embedder_failure(self) -> None:
         self._values[_EMBEDDER_FAILURE_INDEX] += 1
 
-    def render_text(self, table: RoutingTable | None) -> bytes:
+    def render_text(self, router: TextRouter, table: RoutingTable | None) -> bytes:
+        self._router = router
         return render_metrics(self._node_rows, self._state, table) + generate_latest(self)
 
     def collect(self) -> Iterator[Metric]:
         totals = self._rows.sum(axis=0).tolist()
         calls = CounterMetricFamily(_PREFIX + "upstream_calls", "Ended upstream calls.", labels=["model", "outcome"])
         seconds = CounterMetricFamily(_PREFIX + "upstream_seconds", "Duration of those calls.", labels=["model"])
+        circuits = GaugeMetricFamily(_PREFIX + "upstream_failing", "1 while its circuit is open.", labels=["model"])
+        failing_models = self._router.get_failing_models()
         for model, offset in self._offsets.items():
             seconds.add_metric([model], totals[offset + _DURATION_OFFSET] / 1e6)
             for outcome in Outcome:
                 calls.add_metric([model, outcome.name.lower()], totals[offset + outcome])
-        yield from (calls, seconds)
+            circuits.add_metric([model], model in failing_models)
+        yield from (calls, seconds, circuits)
+        yield GaugeMetricFamily(
+            _PREFIX + "budget_cost_weight", "The lowest cost_weight that keeps the budget.",
+            self._router.usage.budget_cost_weight,
+        )  # fmt: skip
         yield CounterMetricFamily(
-            _PREFIX + "embedder_failures", "Requests that failed at the embedder.", totals[_EMBEDDER_FAILURE_INDEX]
+            _PREFIX + "embedder_failures", "Requests routed without an embedding.", totals[_EMBEDDER_FAILURE_INDEX]
         )

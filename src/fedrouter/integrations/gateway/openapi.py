@@ -1,12 +1,13 @@
 """The OpenAPI description of the gateway. The operations that a routing node has too come from its description."""
 
 from functools import cache
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 
 from fedrouter.integrations.gateway.errors import OpenAiErrorReply
-from fedrouter.integrations.text_router import DecisionReport
+from fedrouter.integrations.messages import DecisionReport
+from fedrouter.integrations.rules.apis import APIS
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving import openapi
@@ -28,16 +29,15 @@ class ModelList(msgspec.Struct):
     object: Literal["list"] = "list"
 
 
-class ChatCompletionRequest(msgspec.Struct):
-    """A request of the OpenAI API. Every other field is forwarded unchanged."""
+class CompletionRequest(msgspec.Struct):
+    """A request of the provider's API. Every other field, such as `messages` or `input`, is forwarded unchanged."""
 
     model: str
-    messages: list[dict[str, Any]]
     stream: bool | None = None
     fedrouter: RouteOptions | None = None
 
 
-class ChatCompletion(msgspec.Struct):
+class Completion(msgspec.Struct):
     """The upstream's reply, or the first chunk of its stream, with one more field."""
 
     fedrouter: DecisionReport
@@ -46,18 +46,19 @@ class ChatCompletion(msgspec.Struct):
 @cache
 def create_openapi_document() -> Schema:
     node_document = openapi.create_openapi_document()
-    message_types = (ChatCompletionRequest, ChatCompletion, ModelList, Feedback, FeedbackReceipt, OpenAiErrorReply)
+    message_types = (CompletionRequest, Completion, ModelList, Feedback, FeedbackReceipt, OpenAiErrorReply)
     _, schemas = msgspec.json.schema_components(message_types, ref_template=_REFERENCE_TEMPLATE)
     schemas["ErrorReply"] = schemas.pop(OpenAiErrorReply.__name__)
-    chat = _describe_operation("create_chat_completion", "Choose a model and forward the request.", ChatCompletion)
-    chat["requestBody"] = {"required": True, "content": _describe_content(ChatCompletionRequest.__name__)}
-    chat["responses"]["200"]["content"]["text/event-stream"] = {}
+    schemas["Feedback"]["required"].remove("cost")
+    completion = _describe_operation("", "Choose a model and forward the request.", Completion)
+    completion["requestBody"] = {"required": True, "content": _describe_content(CompletionRequest.__name__)}
+    completion["responses"]["200"]["content"]["text/event-stream"] = {}
     model = _describe_operation("get_model", "Describe one model.", Model)
     model["parameters"] = [{"name": "model", "in": "path", "required": True, "schema": {"type": "string"}}]
     return node_document | {
         "info": {"title": "fedrouter gateway", "version": "1"},
         "paths": {
-            "/v1/chat/completions": {"post": chat},
+            **{f"/v1{api.path}": {"post": completion | {"operationId": f"call_{api.name}"}} for api in APIS},
             "/v1/models": {"get": _describe_operation("list_models", "List the values of `model`.", ModelList)},
             "/v1/models/{model}": {"get": model},
             **{path: node_document["paths"][path] for path in _SHARED_PATHS},

@@ -10,7 +10,7 @@ import uvloop
 from yarl import URL
 
 from fedrouter.embedders import create_embedder
-from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.files import create_private_directory
 from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.http.server.listeners import Listener, bind_listeners, load_token
@@ -40,22 +40,22 @@ class GatewayServer:
     """The constructor checks the settings and listens. Connections wait in the backlog until `run` is called."""
 
     def __init__(
-        self, config: GatewayConfig, credentials: Credentials, data_directory: Path, *, host: str, port: int,
+        self, config: GatewayConfig, credentials_path: Path, data_directory: Path, *, host: str, port: int,
         worker_count: int, token_path: Path | None, tls_context: ssl.SSLContext | None,
     ) -> None:  # fmt: skip
-        self._config, self._credentials, self._tls_context = config, credentials, tls_context
+        self._config, self._credentials_path, self._tls_context = config, credentials_path, tls_context
         self._upstreams = {name: Upstream(name, settings) for name, settings in config.upstreams.items()}
         self._data_directory = create_private_directory(data_directory)
         self._node_keywords: dict[str, Any] = msgspec.structs.asdict(config.node)
         self._node_keywords["allowed_models"] = tuple(config.upstreams)
         # A Router has threads, so each worker creates its own after the fork. This checks its settings beforehand.
         self._settings = NodeSettings(
-            credentials=credentials, data_directory=self._data_directory, **self._node_keywords
+            credentials=load_credentials(credentials_path), data_directory=self._data_directory, **self._node_keywords
         )
         TableLoader(self._settings)
         # This keeps the active version while no worker lives, so that a replacement serves at once.
         self._state = SharedState(self._settings)
-        self.embedder = create_embedder(config.embedder)
+        self.embedder = None if config.embedder is None else create_embedder(config.embedder)
         self.token_path = token_path or self._data_directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
         self._metrics = GatewayMetrics(worker_count, list(config.upstreams))
@@ -74,17 +74,19 @@ class GatewayServer:
         self._close_listeners()
         counters = self._metrics.start_worker(index, self._settings)
         keywords: dict[str, Any] = self._node_keywords | {"timeout_seconds": 0, "counters": counters}
-        with Router(self._credentials, self._data_directory, **keywords) as router:
+        with Router(self._credentials_path, self._data_directory, feedback_secret=self._token, **keywords) as router:
             uvloop.run(self._serve_requests(router, listener, heartbeat))
 
     async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
         heartbeat.start_in_event_loop()
-        text_router = TextRouter(router, self.embedder, self._config.cost_weight)
+        text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
-        api = GatewayApi(router, text_router, completions, self._metrics, self._upstreams, self._token)
+        api = GatewayApi(text_router, completions, self._metrics, self._token)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
         await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS)
-        await self.embedder.close_async()
+        text_router.usage.close()
+        if self.embedder is not None:
+            await self.embedder.close_async()
 
     def _close_listeners(self) -> None:
         for listener in self._listeners:

@@ -9,9 +9,11 @@ from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import ModelName
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.settings_files import load_settings_file
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, MAX_COST_WEIGHT
+from fedrouter.integrations.messages import RoutingSettings
+from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
+    DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
     AuditFailurePolicy,
     get_default_name,
@@ -20,13 +22,12 @@ from fedrouter.router.settings import (
 AUTO_MODEL = "auto"
 
 
-class UpstreamSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class UpstreamSettings(ModelSettings, frozen=True, kw_only=True):
     """One `[upstreams.NAME]` table, where NAME is the model's name in the pool."""
 
     base_url: str
     model: str | None = None
     api_key_variable: str | None = None
-    context_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
     timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 600.0
     ca_certificate: Path | None = None
     proxy: str | None = None
@@ -38,7 +39,7 @@ class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
 
     name: str = msgspec.field(default_factory=get_default_name)
     floor_directory: Path | None = None
-    exploration_rate: float = 0.0
+    exploration_rate: float = DEFAULT_EXPLORATION_RATE
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
@@ -46,11 +47,10 @@ class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     feedback_retention_days: int | None = None
 
 
-class GatewayConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
-    embedder: EmbedderSettings
+    embedder: EmbedderSettings | None = None
     upstreams: Annotated[dict[ModelName, UpstreamSettings], msgspec.Meta(min_length=1)]
-    cost_weight: Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_WEIGHT)] = DEFAULT_COST_WEIGHT
     max_attempts: Annotated[int, msgspec.Meta(ge=1, le=64)] = 3
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
 
@@ -60,4 +60,4 @@ class GatewayConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
 
 
 def load_gateway_config(path: PathLike) -> GatewayConfig:
-    return load_settings_file(path, GatewayConfig, "gateway config", "expected [embedder] and [upstreams.NAME]")
+    return load_settings_file(path, GatewayConfig, "gateway config", "expected one [upstreams.NAME] per model")

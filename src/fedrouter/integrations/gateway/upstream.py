@@ -1,126 +1,211 @@
-"""One call to an OpenAI-compatible upstream, up to the point where its reply can be forwarded."""
+"""One model's provider, and one call to it."""
 
 import functools
+import math
 import time
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 from yarl import URL
 
-from fedrouter.embedders.length_errors import is_length_error
-from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
+from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url, parse_retry_after
 from fedrouter.errors import InvalidInputError
 from fedrouter.http.client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
 from fedrouter.http.transport import create_client_tls_context
 from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import EventReader
+from fedrouter.integrations.gateway.event_stream import DONE_DATA, EventBuffer, get_event_data
+from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
 from fedrouter.integrations.gateway.settings import UpstreamSettings
+from fedrouter.integrations.rules.answers import Answer, EventKind
+from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API
+from fedrouter.integrations.rules.capabilities import is_refusal
 
-# For this long after a failed connection, other models are preferred, so that few requests wait for the timeout.
-COOLDOWN_SECONDS = 5.0
-
-JsonObject = dict[str, msgspec.Raw]
-decode_json_object = msgspec.json.Decoder(JsonObject).decode
-
-# Statuses that concern one upstream, so another may succeed.
-_UPSTREAM_FAULT_STATUSES = frozenset({401, 402, 403, 404, 408, 409, 429})
-# Errors of that kind that come with status 400. journal/provider-errors.md has their sources.
-_UPSTREAM_FAULT_PHRASES = (
-    b"unsupported_parameter",  # OpenAI: this model does not take a parameter, such as `max_tokens`.
-    b"unsupported_value",
-    b"max_tokens is too large",
-    b"model_not_found",  # Groq
-    b"credit balance is too low",  # Anthropic
-    b"API_KEY_INVALID",  # Gemini
-)
+# A failed connection opens the circuit at once and for this long, so that few requests wait for its timeout.
+_RECONNECT_SECONDS = 5.0
+# Of the events before the first content, later ones than these are keep-alives.
+_MAX_ANNOUNCEMENT_COUNT = 16
+# After the last event, the connection is reused if the reply ends within this time.
+_DISCARD_TIMEOUT_SECONDS = 0.25
 _JSON_TYPE = b"application/json"
-_FORWARDED_HEADERS = (b"x-request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
+_FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
+_decode_json = msgspec.json.Decoder().decode
 
 
 class UpstreamError(Exception):
-    """The upstream failed before its first byte was forwarded. The attributes are the reply for the caller.
+    """The upstream failed before its first content. The attributes are the reply for the caller.
 
     Only `cause` may be logged, because an upstream's error body can quote the request.
     """
 
     def __init__(
-        self, cause: str, status: int, body: bytes, header_lines: bytes, allows_fallback: bool = True,
-        content_type: bytes = _JSON_TYPE,
+        self, cause: str, status: int, body: bytes, header_lines: bytes, content_type: bytes = _JSON_TYPE,
+        retry_after_seconds: float = 0.0,
     ) -> None:  # fmt: skip
         super().__init__(cause)
         self.status, self.body, self.content_type, self.header_lines = status, body, content_type, header_lines
-        self.allows_fallback = allows_fallback
-
-
-class UpstreamReply(NamedTuple):
-    """A whole completion, or the first chunk of a stream and the reader of the rest."""
-
-    header_lines: bytes
-    document: JsonObject
-    event_reader: EventReader | None
+        self.retry_after_seconds = retry_after_seconds
 
 
 class Upstream:
     def __init__(self, name: str, settings: UpstreamSettings) -> None:
         self.name, self.settings = name, settings
-        self.cooldown_end_time = 0.0
+        # Whether it takes the parameter that makes a chat stream report its usage. None until a call has shown it.
+        self.accepts_stream_options = False if "stream_options" in settings.unsupported else None
         try:
             proxy = None if settings.proxy is None else parse_http_url(settings.proxy, "proxy")
-            url = create_service_url(settings.base_url, "/chat/completions", settings.allow_plain_http, bool(proxy))
-            self._client = _create_client(url, settings.ca_certificate, proxy)
-            self._header_lines = encode_headers(create_request_headers(settings.api_key_variable))
+            headers, self._endpoints = create_request_headers(settings.api_key_variable), {}
+            for api in APIS:
+                url = create_service_url(settings.base_url, api.path, settings.allow_plain_http, bool(proxy))
+                lines = encode_headers(headers)
+                if api is MESSAGES_API and "authorization" in headers:
+                    lines += encode_headers({"x-api-key": headers["authorization"].removeprefix("Bearer ")})
+                self._endpoints[api.name] = _create_client(url, settings.ca_certificate, proxy), lines
         except InvalidInputError as error:
             raise InvalidInputError(f"[upstreams.{name}]: {error}") from error
         self._model = msgspec.Raw(msgspec.json.encode(settings.model or name))
 
-    def send_request(self, document: JsonObject) -> HttpReply:
-        body = msgspec.json.encode({**document, "model": self._model})
-        return self._client.post(self._header_lines, body, self.settings.timeout_seconds)
+    def send_request(self, request: ModelRequest, asks_for_usage: bool) -> HttpReply:
+        document = {**request.document, "model": self._model}
+        if asks_for_usage:
+            document["stream_options"] = {**(request.fields.get("stream_options") or {}), "include_usage": True}
+        client, lines = self._endpoints[request.api.name]
+        return client.post(lines + request.header_lines, msgspec.json.encode(document), self.settings.timeout_seconds)
 
-    async def read_reply(self, reply: HttpReply, is_stream: bool) -> UpstreamReply:
-        """Raise UpstreamError if there is nothing to forward."""
+
+class UpstreamCall:
+    """The constructor sends the request. The owner calls `enforce_deadline` periodically, and `close` at the end.
+
+    After `read_start`, `body` is a whole reply, or `events` holds the start of a stream. `ending` is the kind of the
+    stream's last event once that has been read.
+    """
+
+    body = header_lines = b""
+    ending: EventKind | None = None
+    _has_content = _has_expired = False
+
+    def __init__(self, upstream: Upstream, request: ModelRequest) -> None:
+        self._upstream, self._request = upstream, request
+        self.answer = Answer(request.api)
+        self.events: list[bytes] = []
+        self._hides_usage = (
+            request.is_stream
+            and request.api is CHAT_API
+            and upstream.accepts_stream_options is not False
+            and not (request.fields.get("stream_options") or {}).get("include_usage")
+        )
+        self._reply = upstream.send_request(request, self._hides_usage)
+        self._deadline = time.monotonic() + upstream.settings.timeout_seconds
+
+    async def read_start(self) -> None:
+        """Wait for the first content, or raise UpstreamError."""
         try:
-            await reply.read_head()
-            return await self._read_content(reply, is_stream)
+            await self._reply.read_head()
+            if self._hides_usage and self._upstream.accepts_stream_options is None:
+                await self._negotiate_stream_options()
+            self.header_lines = format_header_lines(self._reply.headers, _FORWARDED_HEADERS)
+            if self._reply.status != 200:
+                raise await self._read_error()
+            if self._request.is_stream:
+                await self._read_first_events()
+            else:
+                self.body = await self._reply.read_body()
+                self._check_reply(_decode_json(self.body))
         except ConnectError as error:
-            self.cooldown_end_time = time.monotonic() + COOLDOWN_SECONDS
-            raise self._create_error(502, "upstream_unreachable", str(error), False) from None
+            body = self._encode_error(502, "upstream_unreachable", str(error))
+            raise UpstreamError(str(error), 502, body, b"", retry_after_seconds=_RECONNECT_SECONDS) from None
         except TransferError as error:
-            raise self._create_error(504 if error.is_timeout else 502, "upstream_interrupted", str(error)) from None
+            if error.is_timeout or self._has_expired:
+                raise self._create_error(504, "upstream_interrupted", "no content within timeout_seconds") from None
+            raise self._create_error(502, "upstream_interrupted", str(error)) from None
         except (msgspec.DecodeError, UnicodeError, RecursionError):
-            raise self._create_error(502, "upstream_invalid_reply", "the reply is not a JSON object") from None
+            raise self._create_error(502, "upstream_invalid_reply", "the reply is not JSON") from None
 
-    async def _read_content(self, reply: HttpReply, is_stream: bool) -> UpstreamReply:
-        status, headers = reply.status, reply.headers
-        lines = b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in _FORWARDED_HEADERS if name in headers])
-        if status >= 400:
-            body = await reply.read_body()
-            # A proxy in front of the upstream replies with HTML or plain text.
-            content_type = headers.get(b"content-type", _JSON_TYPE)
-            raise UpstreamError(f"status={status}", status, body, lines, can_fall_back(status, body), content_type)
-        if status != 200:
+    async def read_events(self) -> None:
+        """Add the events that arrive next to `events`. Only content moves the deadline. Raise TransferError."""
+        if self._deadline == math.inf:
+            self._deadline = time.monotonic() + self._upstream.settings.timeout_seconds
+        chunk = await self._reply.read_chunk()
+        events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
+        if not chunk and not events:
+            raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
+        for event in events:
+            kind = self._classify_event(event)
+            if kind is EventKind.CONTENT:
+                # The time that the caller takes to read this event does not count.
+                self._has_content, self._deadline = True, math.inf
+            elif kind is EventKind.LAST or kind is EventKind.ERROR:
+                self.events.append(event)
+                self.ending = kind
+                return
+            elif (kind is EventKind.USAGE and self._hides_usage) or not (
+                self._has_content or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and get_event_data(event)[:1] == b"{")
+            ):
+                continue
+            self.events.append(event)
+
+    def enforce_deadline(self, now: float) -> None:
+        if now > self._deadline:
+            self._has_expired = True
+            self.close()
+
+    def close(self) -> None:
+        """This cancels an answer that is still being generated, and makes a waiting reader fail."""
+        if self.ending is EventKind.LAST:
+            self._reply.discard_rest(_DISCARD_TIMEOUT_SECONDS)
+        self._reply.close()
+
+    async def _negotiate_stream_options(self) -> None:
+        """After a refusal, repeat the request as the caller wrote it."""
+        if is_refusal(self._reply.status):
+            self._reply.close()
+            self._hides_usage = False
+            self._reply = self._upstream.send_request(self._request, asks_for_usage=False)
+            await self._reply.read_head()
+        if self._reply.status == 200:
+            self._upstream.accepts_stream_options = self._hides_usage
+
+    async def _read_error(self) -> UpstreamError:
+        status, headers = self._reply.status, self._reply.headers
+        if not 400 <= status < 600:
             # Following a redirect would send the text to an address that the firm did not configure.
-            raise self._create_error(502, "upstream_invalid_reply", f"status={status}", False)
-        event_reader = EventReader(reply) if is_stream else None
-        data = await (reply.read_body() if event_reader is None else event_reader.read_first_data())
-        if is_stream and not data:
-            raise self._create_error(502, "upstream_invalid_reply", "the reply to stream=true has no event")
-        document = decode_json_object(data)
-        # As in the `openai` client, an empty or null value is no error.
-        if "error" in document and msgspec.json.decode(document["error"]):
-            raise UpstreamError("error object with status=200", 502, data, lines)
-        return UpstreamReply(lines, document, event_reader)
+            cause = f"status={status}"
+            return UpstreamError(cause, 502, self._encode_error(502, "upstream_invalid_reply", cause), b"")
+        retry_after_seconds = parse_retry_after(headers.get(b"retry-after", b"").decode("latin-1"))
+        # A proxy in front of the upstream replies with HTML or plain text.
+        return UpstreamError(
+            f"status={status}", status, await self._reply.read_body(), self.header_lines,
+            headers.get(b"content-type", _JSON_TYPE), retry_after_seconds,
+        )  # fmt: skip
 
-    def _create_error(self, status: int, code: str, cause: str, may_be_billed: bool = True) -> UpstreamError:
-        body = encode_error(status, code, f"upstream of model={self.name} failed: {cause}")
-        return UpstreamError(cause, status, body, b"x-should-retry: false\r\n" if may_be_billed else b"")
+    async def _read_first_events(self) -> None:
+        self._buffer = EventBuffer()
+        while not self._has_content and self.ending is None:
+            await self.read_events()
+        if not self._has_content and self.ending is EventKind.ERROR:
+            raise UpstreamError("error event", 502, get_event_data(self.events[-1]), self.header_lines)
+        if not self._has_content and get_event_data(self.events[-1]) == DONE_DATA:
+            raise self._create_error(502, "upstream_invalid_reply", "the stream has no event with content")
 
+    def _check_reply(self, document: object) -> None:
+        if self.answer.read_reply(document):
+            return
+        if isinstance(document, dict) and document.get("error"):
+            raise UpstreamError("error object with status=200", 502, self.body, self.header_lines)
+        raise self._create_error(502, "upstream_invalid_reply", f'the reply has no "{self._request.api.answer_field}"')
 
-def can_fall_back(status: int, body: bytes) -> bool:
-    """Return whether another model may accept the request. A refusal by a content filter is final."""
-    is_upstream_fault = status >= 500 or status in _UPSTREAM_FAULT_STATUSES
-    return is_upstream_fault or is_length_error(status, body) or any(map(body.__contains__, _UPSTREAM_FAULT_PHRASES))
+    def _classify_event(self, event: bytes) -> EventKind:
+        data = get_event_data(event)
+        try:
+            return self.answer.read_event(_decode_json(data))
+        except (ValueError, RecursionError):
+            return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
+
+    def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
+        """The provider may have billed the call, so the caller's client must not repeat it."""
+        return UpstreamError(cause, status, self._encode_error(status, code, cause), b"x-should-retry: false\r\n")
+
+    def _encode_error(self, status: int, code: str, cause: str) -> bytes:
+        return encode_error(status, code, f"upstream of model={self._upstream.name} failed: {cause}")
 
 
 @functools.cache

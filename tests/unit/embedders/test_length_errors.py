@@ -3,7 +3,6 @@
 import pytest
 
 from fedrouter.embedders.length_errors import is_length_error
-from fedrouter.integrations.gateway.upstream import can_fall_back
 
 LENGTH_ERRORS = {
     "openai-code": (400, '"code": "context_length_exceeded"'),
@@ -31,31 +30,8 @@ LENGTH_ERRORS = {
     "tei": (422, "`inputs` must have less than 512 tokens. Given: 600"),
     "proxy": (413, ""),
 }
-UPSTREAM_FAULTS = [
-    '"param": "max_tokens", "code": "unsupported_parameter"',
-    '"param": "temperature", "code": "unsupported_value"',
-    "max_tokens is too large: 32768. This model supports at most 16384 completion tokens",
-    '"code": "model_not_found"',
-    "Your credit balance is too low to access the Anthropic API.",
-    '"reason": "API_KEY_INVALID"',
-]
-REQUEST_FAULTS = [
-    '"code": "content_policy_violation"',
-    '"param": "user", "code": "string_above_max_length"',
-    '"param": "messages[0].role", "code": "invalid_value"',
-]
 
 
 @pytest.mark.parametrize(("status", "message"), LENGTH_ERRORS.values(), ids=LENGTH_ERRORS)
 def test_length_error_is_recognized(status, message):
-    assert is_length_error(status, message.encode()) and can_fall_back(status, message.encode())
-
-
-@pytest.mark.parametrize("message", UPSTREAM_FAULTS)
-def test_status_400_about_one_upstream_allows_a_fallback(message):
-    assert can_fall_back(400, message.encode()) and not is_length_error(400, message.encode())
-
-
-@pytest.mark.parametrize("message", REQUEST_FAULTS)
-def test_status_400_about_the_request_is_final(message):
-    assert not can_fall_back(400, message.encode())
+    assert is_length_error(status, message.encode())

@@ -1,0 +1,88 @@
+"""Decodes only those fields of a request that routing needs."""
+
+from typing import Annotated, Any
+from urllib.parse import parse_qs
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.http.server.messages import RequestHead
+from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS
+from fedrouter.integrations.rules.restrictions import (
+    CONTAINER_FIELDS,
+    FIELD_NAME,
+    has_restriction,
+    read_options,
+    refuse_misplaced_parameters,
+    remove_options,
+)
+from fedrouter.router.options import RouteOptions
+from fedrouter.router.serving.request_decoding import decode_json
+
+_JsonObject = dict[str, msgspec.Raw]
+_FIELD_TYPES: dict[str, Any] = dict.fromkeys((*INSPECTED_FIELDS, *CONTAINER_FIELDS, FIELD_NAME), Any) | {
+    "model": str | None,
+    "stream": bool | None,
+    "stream_options": dict[str, Any] | None,
+    "background": bool | None,
+    "messages": Annotated[list[dict[str, Any]], msgspec.Meta(min_length=1)],
+    "input": str | list[dict[str, Any]],
+}
+_UNSET_VALUES = msgspec.Raw(b"null"), msgspec.Raw(b"false")
+# With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
+_UPSTREAM_FALLBACK_FIELDS = frozenset(("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks"))
+_FORWARDED_HEADERS = (b"anthropic-version", b"anthropic-beta", b"openai-beta")
+
+
+class ModelRequest(msgspec.Struct, frozen=True):
+    """`document` is what an upstream gets: the caller's bytes of each field. In `fields`, some values are decoded."""
+
+    api: Api
+    document: dict[str, Any]
+    fields: dict[str, Any]
+    header_lines: bytes
+    model: str
+    is_stream: bool
+    options: RouteOptions
+
+    def __repr__(self) -> str:
+        return f"ModelRequest(api={self.api.name})"
+
+
+def select_header_lines(head: RequestHead) -> bytes:
+    """Return the caller's headers that select a version of the API. Routing parameters in the head are refused."""
+    names = (*head.headers, *parse_qs(head.query.decode("latin-1")))
+    refuse_misplaced_parameters(name.decode("latin-1") if isinstance(name, bytes) else name for name in names)
+    return format_header_lines(head.headers, _FORWARDED_HEADERS)
+
+
+def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> bytes:
+    return b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in names if name in headers])
+
+
+def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
+    document: dict[str, Any] = decode_json(body, _JsonObject)
+    all_fields = {
+        name: _decode_field(name, content) if name in _FIELD_TYPES or content in _UNSET_VALUES else content
+        for name, content in document.items()
+    }
+    options, fields = read_options(all_fields), remove_options(all_fields)
+    document = {name: document[name] if value is all_fields[name] else value for name, value in fields.items()}
+    if not fields.get("model"):
+        raise InvalidInputError('the request needs "model"')
+    if api is not RESPONSES_API and api.messages_field not in fields:
+        raise InvalidInputError(f'the request needs "{api.messages_field}"')
+    if fields.get("background"):
+        raise InvalidInputError("background=true is not supported, because the gateway cannot retrieve a response")
+    if not _UPSTREAM_FALLBACK_FIELDS.isdisjoint(fields) and has_restriction(options):
+        names = sorted(_UPSTREAM_FALLBACK_FIELDS.intersection(fields))
+        raise InvalidInputError(f"{names} would let an upstream choose a model outside the request's restrictions")
+    return ModelRequest(api, document, fields, header_lines, fields["model"], bool(fields.get("stream")), options)
+
+
+def _decode_field(name: str, content: msgspec.Raw) -> Any:
+    try:
+        return decode_json(content, _FIELD_TYPES.get(name, Any))
+    except InvalidInputError as error:
+        raise InvalidInputError(f'field "{name}": {error}') from None

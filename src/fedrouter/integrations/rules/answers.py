@@ -1,0 +1,137 @@
+"""Reads a model's answer, whole or event by event, in any of the three APIs."""
+
+import enum
+from typing import Any
+
+from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API, RESPONSES_API, Api
+
+_MAX_TOKEN_COUNT = 2**31 - 1
+_MAX_COST = 1e6
+_EMPTY_EVENT_TYPES = frozenset(
+    ("ping", "keepalive", "message_start", "response.created", "response.queued", "response.in_progress")
+)
+_LAST_EVENT_TYPES = frozenset(("message_stop", "response.completed", "response.incomplete"))
+_ERROR_EVENT_TYPES = frozenset(("error", "response.failed"))
+
+
+class EventKind(enum.Enum):
+    EMPTY = enum.auto()  # A keep-alive, or an announcement of the answer.
+    CONTENT = enum.auto()
+    USAGE = enum.auto()  # The chunk that `stream_options.include_usage` adds to a chat stream.
+    LAST = enum.auto()
+    ERROR = enum.auto()
+
+
+class Answer:
+    """What has been read of one answer. A count or a cost is None until the provider reports it.
+
+    `input_tokens` includes `cached_tokens` and `cache_write_tokens`. `identifiers` are those of its tool calls and of
+    a stored response, by which a later request refers to it.
+    """
+
+    def __init__(self, api: Api) -> None:
+        self.api = api
+        self.text_parts: list[str] = []
+        self.identifiers: list[object] = []
+        self.input_tokens: int | None = None
+        self.output_tokens: int | None = None
+        self.cached_tokens = self.cache_write_tokens = 0
+        self.cost: float | None = None
+
+    def read_reply(self, document: object) -> bool:
+        """Read a whole reply, and return whether it is an answer."""
+        # As in the `openai` client, an empty or null `error` is no error.
+        if not isinstance(document, dict) or document.get("error"):
+            return False
+        entries = document.get(self.api.answer_field)
+        # The other two APIs have an empty array if the model stops, or reaches its limit, before any output.
+        if not isinstance(entries, list) or not (entries or document.get("stop_reason") or document.get("status")):
+            return False
+        if self.api is CHAT_API:
+            entries = [choice.get("message") for choice in _get_objects(entries)]
+            if not any(entries):
+                return False
+        elif self.api is RESPONSES_API:
+            self.identifiers.append(document.get("id"))
+        self.text_parts.clear()
+        for entry in _get_objects(entries):
+            self._read_entry(entry)
+        self._read_usage(document.get("usage"))
+        return True
+
+    def read_event(self, document: object) -> EventKind:
+        if not isinstance(document, dict):
+            return EventKind.EMPTY
+        if document.get("error"):
+            return EventKind.ERROR
+        if usage := document.get("usage"):
+            self._read_usage(usage)
+        if self.api is not CHAT_API:
+            return self._read_typed_event(document)
+        kind = EventKind.USAGE if usage else EventKind.EMPTY
+        for choice in _get_objects(document.get("choices")):
+            delta = choice.get("delta")
+            if isinstance(delta, dict) and (
+                self._read_entry(delta) or any(value for name, value in delta.items() if name != "role")
+            ):
+                kind = EventKind.CONTENT
+            if choice.get("finish_reason"):
+                kind = EventKind.CONTENT
+        return kind
+
+    def _read_typed_event(self, document: dict[str, Any]) -> EventKind:
+        event_type = document.get("type")
+        if not isinstance(event_type, str):
+            return EventKind.EMPTY
+        if event_type in _ERROR_EVENT_TYPES:
+            return EventKind.ERROR
+        if event_type in _LAST_EVENT_TYPES:
+            self.read_reply(document.get("response"))
+            return EventKind.LAST
+        if isinstance(entry := document.get("delta") or document.get("content_block"), dict):
+            self._read_entry(entry)
+        elif isinstance(message := document.get("message"), dict):
+            self._read_usage(message.get("usage"))
+            self.output_tokens = None  # This count is a placeholder until `message_delta`.
+        return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
+
+    def _read_entry(self, entry: dict[str, Any]) -> bool:
+        """Read a message, an output item, a content block or a delta of one. Return whether it has text."""
+        if "tool_calls" in entry:
+            self.identifiers += [call["id"] for call in _get_objects(entry["tool_calls"]) if call.get("id")]
+        elif "call_id" in entry or entry.get("type") == "tool_use":
+            self.identifiers.append(entry.get("call_id") or entry.get("id"))
+        content = entry.get("content") or entry.get("text")
+        if isinstance(content, str):
+            self.text_parts.append(content)
+        elif content and entry.get("type") != "reasoning":
+            self.text_parts += [text for part in _get_objects(content) if isinstance(text := part.get("text"), str)]
+        return bool(content)
+
+    def _read_usage(self, usage: object) -> None:
+        if not isinstance(usage, dict):
+            return
+        input_name, output_name = ("prompt", "completion") if "prompt_tokens" in usage else ("input", "output")
+        if (input_tokens := _get_count(usage, f"{input_name}_tokens")) is not None:
+            if self.api is MESSAGES_API:
+                cached_tokens = _get_count(usage, "cache_read_input_tokens") or 0
+                self.cache_write_tokens = _get_count(usage, "cache_creation_input_tokens") or self.cache_write_tokens
+                input_tokens += cached_tokens + self.cache_write_tokens
+            else:
+                cached_tokens = _get_count(usage.get(f"{input_name}_tokens_details"), "cached_tokens") or 0
+            # The counts of a stream are cumulative, but a later event may omit some of them.
+            self.input_tokens = max(input_tokens, self.input_tokens or 0)
+            self.cached_tokens = min(max(cached_tokens, self.cached_tokens), self.input_tokens)
+        if (output_tokens := _get_count(usage, f"{output_name}_tokens")) is not None:
+            self.output_tokens = output_tokens
+        if isinstance(cost := usage.get("cost"), int | float) and 0 < cost <= _MAX_COST:
+            self.cost = float(cost)
+
+
+def _get_objects(value: object) -> list[dict[str, Any]]:
+    return [entry for entry in value if isinstance(entry, dict)] if isinstance(value, list) else []
+
+
+def _get_count(fields: object, name: str) -> int | None:
+    count = fields.get(name) if isinstance(fields, dict) else None
+    return count if isinstance(count, int) and 0 <= count <= _MAX_TOKEN_COUNT else None

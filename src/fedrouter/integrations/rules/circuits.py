@@ -1,0 +1,78 @@
+"""Circuit breakers: a model that keeps failing loses its traffic, and regains it through probes.
+
+One scope holds the failures of providers. Each kind of request has another, for the models that refuse that kind.
+journal/failing-providers.md has the measurements behind the constants.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from fedrouter.integrations.rules.shared_map import SharedMap, compute_key
+
+# This many consecutive failures open a circuit.
+FAILURE_THRESHOLD = 3
+MAX_RETRY_AFTER_SECONDS = 3600.0
+_COUNT_BITS = 8
+_MAX_FAILURE_COUNT = 2**_COUNT_BITS - 1
+# A circuit that has been neither opened nor probed for this time counts as closed.
+_MAX_OPEN_SECONDS = 2 * MAX_RETRY_AFTER_SECONDS
+
+
+class Scope(NamedTuple):
+    """The interval between probes doubles from `min_interval_seconds` to `max_interval_seconds`."""
+
+    key: int
+    min_interval_seconds: float
+    max_interval_seconds: float
+
+    def compute_interval(self, failure_count: int) -> float:
+        return min(self.min_interval_seconds * 2.0 ** (failure_count - FAILURE_THRESHOLD), self.max_interval_seconds)
+
+
+PROVIDER_SCOPE = Scope(compute_key("providers"), 1.0, 8.0)
+EMBEDDER_SCOPE = PROVIDER_SCOPE._replace(key=compute_key("embedder"))
+
+
+class Circuits:
+    def __init__(self, entries: SharedMap) -> None:
+        self._entries = entries
+
+    def get_open_circuits(self, scope: Scope, models: Iterable[str], now: float) -> dict[str, float]:
+        """Return, for each model whose circuit is open, the time from which it may be probed."""
+        # One lookup serves the usual case, in which the scope has had no open circuit lately.
+        marker = self._entries.get_entry(scope.key)
+        if marker is None or now > marker[1] + _MAX_OPEN_SECONDS:
+            return {}
+        states = ((model, self._get_state(scope, model)) for model in models)
+        return {model: probe_time for model, (count, probe_time) in states if count >= FAILURE_THRESHOLD}
+
+    def start_probe(self, scope: Scope, model: str, now: float) -> None:
+        """Count a call through an open circuit as failed in advance, so that one request per interval is a probe."""
+        count, probe_time = self._get_state(scope, model)
+        if now >= probe_time:
+            self._set_state(scope, model, count + 1, now + scope.compute_interval(count + 1), now)
+
+    def record_failure(self, scope: Scope, model: str, now: float, retry_after_seconds: float = 0.0) -> None:
+        """A positive `retry_after_seconds` opens the circuit at once."""
+        count, probe_time = self._get_state(scope, model)
+        if count < FAILURE_THRESHOLD:
+            count = FAILURE_THRESHOLD if retry_after_seconds > 0 else count + 1
+            probe_time = now + scope.min_interval_seconds
+        probe_time = max(probe_time, now + min(retry_after_seconds, MAX_RETRY_AFTER_SECONDS))
+        self._set_state(scope, model, count, probe_time, now)
+
+    def record_success(self, scope: Scope, model: str, now: float, is_probe: bool) -> None:
+        """Only a probe closes an open circuit, because any other call began before the failures."""
+        count = self._get_state(scope, model)[0]
+        if count and (is_probe or count < FAILURE_THRESHOLD):
+            self._set_state(scope, model, 0, 0.0, now)
+
+    def _get_state(self, scope: Scope, model: str) -> tuple[int, float]:
+        entry = self._entries.get_entry(compute_key(model, scope.key))
+        return (0, 0.0) if entry is None else (entry[0] & _MAX_FAILURE_COUNT, (entry[0] >> _COUNT_BITS) / 1000)
+
+    def _set_state(self, scope: Scope, model: str, count: int, probe_time: float, now: float) -> None:
+        value = int(probe_time * 1000) << _COUNT_BITS | min(count, _MAX_FAILURE_COUNT)
+        self._entries.set_value(compute_key(model, scope.key), value, now)
+        if count >= FAILURE_THRESHOLD:
+            self._entries.set_value(scope.key, 0, now)

@@ -1,0 +1,169 @@
+"""What routing needs to know about a request beside its question: its size, its features and its conversation."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from fedrouter.integrations.rules.apis import Api
+from fedrouter.integrations.rules.shared_map import compute_key
+
+# English averages about 4 bytes of UTF-8 per token.
+BYTES_PER_TOKEN = 4
+# An attachment is encoded inline, but its token count is unrelated to its size in bytes.
+TOKENS_PER_ATTACHMENT = 1000
+
+_FEATURES_BY_ATTACHMENT_TYPE = {
+    **dict.fromkeys(("image_url", "input_image", "image", "computer_screenshot"), "image"),
+    **dict.fromkeys(("input_audio", "audio_url"), "audio"),
+    **dict.fromkeys(("file", "input_file", "document"), "file"),
+    "video_url": "video",
+}
+_SYSTEM_FIELDS = ("system", "instructions")
+_OUTPUT_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "max_output_tokens")
+_FORMAT_FIELDS = ("response_format", "text", "output_config", "output_format")
+_TOOL_FIELDS = ("tools", "functions")
+# These refer to turns that only the provider holds.
+_PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
+# The value of any other field may be passed undecoded.
+INSPECTED_FIELDS = frozenset((*_SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS))
+
+# A client moves `cache_control` to the latest message in each turn, and may turn a string into a list of parts for it.
+_STRUCTURE_KEYS = frozenset(("role", "type", "cache_control"))
+# Shorter IDs, such as "call_0", are counters that many conversations share.
+_MIN_UNIQUE_ID_LENGTH = 9
+
+
+class RequestProfile(msgspec.Struct, frozen=True, gc=False):
+    """It holds no text of the messages.
+
+    `features` names the API, the parameters, the roles and the kinds of content. `earlier_keys` identify the
+    conversation's previous request, most specific first, and the next request will have `key` among them.
+    `has_stored_turns` means that the request refers to earlier turns that only the provider holds.
+    """
+
+    input_tokens: int
+    max_output_tokens: int
+    features: frozenset[str]
+    key: int
+    earlier_keys: tuple[int, ...]
+    is_tool_result: bool
+    has_stored_turns: bool
+
+
+class _ContentReader:
+    """Collects the texts and the features of messages."""
+
+    __slots__ = ("extra_size", "features", "texts")
+
+    def __init__(self, api: Api) -> None:
+        self.texts: list[str] = []
+        self.features = {api.name}
+        self.extra_size = 0  # In bytes, of what is part of the prompt but not of `texts`.
+
+    def read_value(self, value: object) -> None:
+        pending_values = [value]
+        while pending_values:
+            value = pending_values.pop()
+            if isinstance(value, str):
+                self.texts.append(value)
+            elif isinstance(value, list):
+                pending_values += value
+            elif isinstance(value, dict):
+                if isinstance(kind := value.get("role") or value.get("type"), str):
+                    self.features.add(_FEATURES_BY_ATTACHMENT_TYPE.get(kind, kind))
+                    if kind in _FEATURES_BY_ATTACHMENT_TYPE and not _is_text_document(value):
+                        self.extra_size += TOKENS_PER_ATTACHMENT * BYTES_PER_TOKEN
+                        continue
+                for key in value:
+                    if key not in _STRUCTURE_KEYS:
+                        pending_values.append(value[key])
+
+    def take_content(self) -> bytes:
+        content, self.texts = "".join(self.texts).encode(errors="replace"), []
+        return content
+
+
+def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
+    reader, max_output_tokens, stored_ids = _ContentReader(api), 0, {}
+    for name, value in fields.items():
+        if value is None or value is False:
+            continue
+        reader.features.add(name)
+        if name in _SYSTEM_FIELDS:
+            reader.read_value(value)
+        elif name in _OUTPUT_LIMIT_FIELDS and isinstance(value, int | float) and value > 0:
+            max_output_tokens = int(min(value, 2**31))
+        elif name in _PROVIDER_STATE_FIELDS:
+            stored_ids[name] = str(value.get("id") if isinstance(value, dict) else value)
+        elif name in _TOOL_FIELDS or name in _FORMAT_FIELDS:
+            reader.extra_size += len(msgspec.json.encode(value, enc_hook=str))
+            reader.features.add("tools" if name in _TOOL_FIELDS else _get_format_type(value))
+
+    messages = fields.get(api.messages_field)
+    messages = messages if isinstance(messages, list) else [messages]
+    answer_start, answer_end = _find_last_answer(messages)
+    # `read_value` reads a list from its end.
+    reader.read_value(messages[:answer_start][::-1])
+    earlier_content = reader.take_content()
+    reader.read_value(messages[answer_start:][::-1])
+    content = earlier_content + reader.take_content()
+
+    result_ids, earlier_keys = [], []
+    if answer_end or stored_ids:
+        result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
+        earlier_keys = compute_identifier_keys([*stored_ids.values(), *result_ids])
+        earlier_keys += [compute_key(earlier_content)] if answer_end else []
+    return RequestProfile(
+        max(1, (len(content) + reader.extra_size) // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features),
+        compute_key(stored_ids.get("conversation", content)), tuple(earlier_keys), bool(result_ids), bool(stored_ids),
+    )  # fmt: skip
+
+
+def compute_identifier_keys(identifiers: list[Any]) -> list[int]:
+    """Return the keys of those IDs of tool calls and responses that are unique to one conversation."""
+    return [compute_key(text) for text in identifiers if isinstance(text, str) and len(text) >= _MIN_UNIQUE_ID_LENGTH]
+
+
+def _find_last_answer(messages: list[Any]) -> tuple[int, int]:
+    """Return the index range of the last run of messages that a model wrote, or (0, 0)."""
+    end = len(messages)
+    while end and not _is_model_output(messages[end - 1]):
+        end -= 1
+    start = end
+    while start and _is_model_output(messages[start - 1]):
+        start -= 1
+    return start, end
+
+
+def _is_model_output(message: object) -> bool:
+    if not isinstance(message, dict):
+        return False
+    if "role" in message:
+        return bool(message["role"] == "assistant")
+    return str(message.get("type")).endswith(("_call", "reasoning"))
+
+
+def _get_result_ids(message: object) -> list[object]:
+    """Return the ID of each tool call whose result is in `message`."""
+    match message:
+        case {"role": "tool" | "function", **fields}:
+            return [fields.get("tool_call_id")]
+        case {"call_id": call_id}:
+            return [call_id]
+        case {"content": list(parts)}:
+            return [part["tool_use_id"] for part in parts if isinstance(part, dict) and "tool_use_id" in part]
+    return []
+
+
+def _get_format_type(value: object) -> str:
+    match value:
+        case {"type": str(name)} | {"format": {"type": str(name)}}:
+            return name
+    # LiteLLM's SDK takes a Pydantic class as a schema.
+    return "json_schema" if isinstance(value, type) else "text"
+
+
+def _is_text_document(part: dict[str, Any]) -> bool:
+    source = part.get("source")
+    return isinstance(source, dict) and source.get("type") in ("text", "content")

@@ -1,0 +1,87 @@
+"""Finds a request's routing parameters, wherever its call form puts them. They are applied or the call is refused."""
+
+import functools
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+from msgspec.structs import replace
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.router.options import RouteOptions, convert_options
+
+# The key of a request's routing parameters, and of the decision in a reply.
+FIELD_NAME = "fedrouter"
+# SDKs and frameworks pass a caller's own values in these objects.
+CONTAINER_FIELDS = ("metadata", "litellm_metadata", "extra_body")
+
+_RESTRICTION_NAMES = ("allowed_models", "min_quality", "max_cost", "min_table_version", "embedding_space")
+_DEFAULT_OPTIONS = RouteOptions()
+# In any letter case and with any separator, such as `allowedModels` or the header `x-fedrouter-max-cost`.
+_match_parameter_name = re.compile(
+    "|".join(("(x_)?fed_router.*", "cost_weight", *_RESTRICTION_NAMES)).replace("_", "[-_]?"), re.IGNORECASE
+).fullmatch
+_MAX_NAME_LENGTH = 64
+
+
+def read_options(fields: Mapping[str, Any]) -> RouteOptions:
+    """Return the union of every object `fedrouter` in the request `fields`."""
+    keywords: dict[str, Any] = {}
+    for container in _find_containers(fields):
+        refuse_misplaced_parameters(container.keys() - {FIELD_NAME})
+        if (entry := container.get(FIELD_NAME)) is None:
+            continue
+        if not isinstance(entry, Mapping):
+            raise InvalidInputError(f'"{FIELD_NAME}" has type={type(entry).__name__}, expected an object')
+        for name, value in entry.items():
+            if name not in RouteOptions.__struct_fields__:
+                expected_names = ", ".join(RouteOptions.__struct_fields__)
+                raise InvalidInputError(f'"{FIELD_NAME}" has an unknown field, expected only {expected_names}')
+            if name in keywords and keywords[name] != value:
+                raise InvalidInputError(f'two objects "{FIELD_NAME}" have different values of {name}')
+            keywords[name] = value
+    return convert_options(keywords) if keywords else _DEFAULT_OPTIONS
+
+
+def remove_options(fields: Mapping[str, Any]) -> dict[str, Any]:
+    """Return a copy without any object `fedrouter`, which can name a client and must not reach a provider."""
+    return {
+        name: remove_options(value) if name in CONTAINER_FIELDS and has_options(value) else value
+        for name, value in fields.items()
+        if name != FIELD_NAME
+    }
+
+
+def refuse_misplaced_parameters(names: Iterable[object]) -> None:
+    """Refuse a field, header or query parameter that is meant for routing: ignoring it would lift a restriction."""
+    for name in names:
+        if _is_parameter_name(str(name)[:_MAX_NAME_LENGTH]):
+            raise InvalidInputError(
+                f'routing parameters such as allowed_models belong in the object "{FIELD_NAME}" of the request body'
+            )
+
+
+def narrow_models(options: RouteOptions, models: Iterable[str]) -> RouteOptions:
+    """Return `options` with only those of `models` allowed that it allows."""
+    allowed = options.allowed_models
+    return replace(options, allowed_models=tuple(name for name in models if allowed is None or name in allowed))
+
+
+def has_restriction(options: RouteOptions) -> bool:
+    return any(getattr(options, name) is not None for name in _RESTRICTION_NAMES)
+
+
+@functools.lru_cache(1024)
+def _is_parameter_name(name: str) -> bool:
+    return _match_parameter_name(name) is not None
+
+
+def has_options(value: object) -> bool:
+    return isinstance(value, Mapping) and any(FIELD_NAME in container for container in _find_containers(value))
+
+
+def _find_containers(fields: Mapping[str, Any]) -> Iterator[Mapping[str, Any]]:
+    yield fields
+    for name in CONTAINER_FIELDS:
+        if name in fields and isinstance(fields[name], Mapping):
+            yield from _find_containers(fields[name])

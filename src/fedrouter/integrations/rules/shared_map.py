@@ -1,0 +1,45 @@
+"""A hash table of fixed size over a buffer that several processes read and write without a lock."""
+
+import struct
+from mmap import mmap
+
+import xxhash
+
+# An entry is three words: a check word, the value, and the time of the write in milliseconds. The check word is the
+# exclusive or of the key and the other two, so an entry that two writers mixed matches no key.
+_ENTRY = struct.Struct("<3Q")
+_BUCKET = struct.Struct("<12Q")
+_ENTRY_INDICES = (0, 3, 6, 9)
+BUCKET_SIZE = _BUCKET.size
+
+
+def compute_key(content: str | bytes, seed: int = 0) -> int:
+    return xxhash.xxh3_64_intdigest(content.encode(errors="replace") if isinstance(content, str) else content, seed)
+
+
+class SharedMap:
+    """Maps 64-bit hashes to 64-bit values. A full bucket drops its oldest entry, so any entry may be missing."""
+
+    def __init__(self, buffer: mmap | bytearray) -> None:
+        self._buffer, self._bucket_count = buffer, len(buffer) // BUCKET_SIZE
+
+    def get_entry(self, key: int) -> tuple[int, float] | None:
+        """Return the value and the time at which it was set."""
+        words = _BUCKET.unpack_from(self._buffer, key % self._bucket_count * BUCKET_SIZE)
+        for index in _ENTRY_INDICES:
+            if words[index] ^ words[index + 1] ^ words[index + 2] == key:
+                return words[index + 1], words[index + 2] / 1000
+        return None
+
+    def set_value(self, key: int, value: int, now: float) -> None:
+        offset, time_ms = key % self._bucket_count * BUCKET_SIZE, int(now * 1000)
+        words, target_index = _BUCKET.unpack_from(self._buffer, offset), 0
+        for index in _ENTRY_INDICES:
+            if words[index] ^ words[index + 1] ^ words[index + 2] == key:
+                target_index = index
+                break
+            if words[index + 2] < words[target_index + 2]:
+                target_index = index
+        offset += 8 * target_index
+        # `pack_into` would zero the entry first, and a concurrent reader would miss it.
+        self._buffer[offset : offset + _ENTRY.size] = _ENTRY.pack(key ^ value ^ time_ms, value, time_ms)

@@ -1,0 +1,73 @@
+"""Detects a provider that accepts calls but answers none, long before their timeout."""
+
+import msgspec
+
+# A call has stalled when its model has answered no call for this multiple of its slowest recent latency.
+_LATENCY_FACTOR = 2.0
+MIN_STALL_SECONDS = 2.0
+# This applies until a model has answered.
+INITIAL_STALL_SECONDS = 30.0
+# A slower answer raises the latency at once, and a faster one lowers it by this share of the difference.
+_LATENCY_DECAY = 0.05
+
+
+class _Latency(msgspec.Struct, gc=False):
+    peak_seconds: float | None = None
+    last_answer_time: float = 0.0
+
+
+class PendingCall(msgspec.Struct, eq=False):
+    model: str
+    start_time: float
+    latency: _Latency
+    # The limit at the start. A later increase does not apply, or each stalled call would prolong the others.
+    max_silence_seconds: float
+    has_stalled: bool = False
+
+    def is_overdue(self, now: float) -> bool:
+        return _get_silence(self, now) > min(self.max_silence_seconds, _get_limit(self.latency))
+
+
+class StallDetector:
+    """One slow answer among prompt ones is no stall. Streams and whole replies have separate latencies."""
+
+    def __init__(self) -> None:
+        self._latencies: dict[tuple[str, bool], _Latency] = {}
+        self._pending_calls: set[PendingCall] = set()
+
+    def start_call(self, model: str, is_stream: bool, now: float) -> PendingCall:
+        if (latency := self._latencies.get((model, is_stream))) is None:
+            latency = self._latencies[model, is_stream] = _Latency()
+        self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency)))
+        return call
+
+    def record_answer(self, call: PendingCall, now: float) -> None:
+        """Call this at the first content of the answer."""
+        self.discard_call(call)
+        latency, seconds = call.latency, now - call.start_time
+        peak_seconds = latency.peak_seconds or seconds
+        latency.peak_seconds = max(seconds, peak_seconds + _LATENCY_DECAY * (seconds - peak_seconds))
+        latency.last_answer_time = now
+
+    def discard_call(self, call: PendingCall) -> None:
+        self._pending_calls.discard(call)
+
+    def take_stalled_calls(self, now: float) -> list[PendingCall]:
+        """Return each call once."""
+        calls = [call for call in list(self._pending_calls) if call.is_overdue(now)]
+        for call in calls:
+            self.discard_call(call)
+            call.has_stalled = True
+            # Without this, a model that has become slower would never be given the time to answer a probe.
+            call.latency.peak_seconds = max(call.latency.peak_seconds or 0, _get_silence(call, now))
+        return calls
+
+
+def _get_silence(call: PendingCall, now: float) -> float:
+    return now - max(call.start_time, call.latency.last_answer_time)
+
+
+def _get_limit(latency: _Latency) -> float:
+    if latency.peak_seconds is None:
+        return INITIAL_STALL_SECONDS
+    return max(MIN_STALL_SECONDS, _LATENCY_FACTOR * latency.peak_seconds)

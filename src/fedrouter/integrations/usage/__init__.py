@@ -1,0 +1,1 @@
+"""Money: what each request cost, the monthly report and the budget."""

@@ -1,0 +1,217 @@
+"""The usage record in a data directory's `usage/`.
+
+A process appends each request to its own spool file before the reply ends. About once a second, the spool files move
+into one SQLite database. Any process may do that, any number of times, because a decision ID is inserted only once.
+"""
+
+import contextlib
+import fcntl
+import sqlite3
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.formats.files import PathLike
+from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
+from fedrouter.router.state.locks import try_lock_file
+
+FORMAT_VERSION = 1
+DIRECTORY_NAME = "usage"
+SPOOL_SUFFIX = f".v{FORMAT_VERSION}.spool"
+# Feedback is accepted for 30 days. Monthly totals are kept for good.
+RETENTION_SECONDS = 31 * 86_400
+_LOCK_TIMEOUT_SECONDS = 30.0
+_MIN_EXPIRED_ROW_COUNT = 1000
+
+_SUM_COLUMNS = ("request_count", "estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost")
+_ADD_TO_TOTALS = "ON CONFLICT DO UPDATE SET " + ", ".join(f"{name} = {name} + excluded.{name}" for name in _SUM_COLUMNS)
+_MONTH = "strftime('%Y-%m', new.time, 'unixepoch')"
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS requests (
+    decision_id TEXT UNIQUE, time, model, client, matter, input_tokens, cached_tokens, output_tokens, cost, is_estimate
+);
+CREATE TABLE IF NOT EXISTS totals (
+    month, model, client, matter, {", ".join(_SUM_COLUMNS)}, PRIMARY KEY (month, model, client, matter)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS months (month PRIMARY KEY, request_count, cost) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS documents (name PRIMARY KEY, content) WITHOUT ROWID;
+CREATE TRIGGER IF NOT EXISTS add_request AFTER INSERT ON requests BEGIN
+    INSERT INTO totals VALUES (
+        {_MONTH}, new.model, new.client, new.matter,
+        1, new.is_estimate, new.input_tokens, new.cached_tokens, new.output_tokens, new.cost
+    ) {_ADD_TO_TOTALS};
+    INSERT INTO months VALUES ({_MONTH}, 1, new.cost)
+    ON CONFLICT DO UPDATE SET request_count = request_count + 1, cost = cost + new.cost;
+END;
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+
+
+class Prices(msgspec.Struct, frozen=True):
+    """In USD per million tokens."""
+
+    input_price: float
+    cached_input_price: float
+    output_price: float
+
+    def compute_cost(self, input_tokens: int, cached_tokens: int, output_tokens: int) -> float:
+        input_cost = (input_tokens - cached_tokens) * self.input_price + cached_tokens * self.cached_input_price
+        return (input_cost + output_tokens * self.output_price) / 1e6
+
+
+class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One answered request. A missing label is "". `is_estimate` means that `cost` rests on no reported usage."""
+
+    decision_id: str
+    time: int
+    model: str
+    client: str
+    matter: str
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    cost: float
+    is_estimate: bool
+
+
+class UsageTotal(msgspec.Struct, frozen=True):
+    """One month's sums for one model, client and matter."""
+
+    model: str
+    client: str
+    matter: str
+    request_count: int
+    estimated_count: int
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    cost: float
+
+
+_decode_record = msgspec.json.Decoder(UsageRecord).decode
+# One statement for all rows: `executemany` would wait for the interpreter's lock after each row.
+_INSERT_RECORDS = "INSERT OR IGNORE INTO requests SELECT {} FROM json_each(?)".format(
+    ", ".join(f"json_extract(value, '$[{index}]')" for index in range(len(UsageRecord.__struct_fields__)))
+)
+
+
+class UsageStore:
+    """One transaction, in which the database holds every spooled record."""
+
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._execute = connection.execute
+
+    def find_record(self, decision_id: str) -> UsageRecord | None:
+        row = self._execute("SELECT * FROM requests WHERE decision_id = ?", (decision_id,)).fetchone()
+        return None if row is None else msgspec.convert(row, UsageRecord, strict=False)
+
+    def list_totals(self, month: str) -> list[UsageTotal]:
+        return [UsageTotal(*row[1:]) for row in self._execute("SELECT * FROM totals WHERE month = ?", (month,))]
+
+    def get_prices(self) -> dict[str, Prices]:
+        return msgspec.json.decode(self._get_document("prices"), type=dict[str, Prices])
+
+    def update_prices(self, prices: Mapping[str, Prices]) -> None:
+        self._set_document("prices", {**self.get_prices(), **prices})
+
+    def update_budget(self, budget: float, now: float) -> BudgetState:
+        """Advance the controller, whose state all processes share."""
+        state, month = msgspec.json.decode(self._get_document("budget"), type=BudgetState), get_month(now)
+        row = self._execute("SELECT request_count, cost FROM months WHERE month = ?", (month,)).fetchone()
+        request_count, spend = row or (0, 0.0)
+        if (month, request_count) != (state.month, state.request_count):
+            state = update_budget_state(state, budget, now, request_count, spend)
+            self._set_document("budget", state)
+        return state
+
+    def erase_labels(self, is_erased: Callable[[str | None, str | None], bool], is_dry_run: bool) -> int:
+        sums = ", ".join(f"sum({name})" for name in _SUM_COLUMNS)
+        rows = self._execute("SELECT client, matter, sum(request_count) FROM totals GROUP BY 1, 2").fetchall()
+        rows = [row for row in rows if (row[0] or row[1]) and is_erased(row[0] or None, row[1] or None)]
+        if rows and not is_dry_run:
+            labels = "SELECT json_extract(value, '$[0]'), json_extract(value, '$[1]') FROM json_each(?)"
+            for statement in (
+                "UPDATE requests SET client = '', matter = '' WHERE {}",
+                f"INSERT INTO totals SELECT month, model, '', '', {sums} FROM totals WHERE {{}} GROUP BY 1, 2 "
+                + _ADD_TO_TOTALS,
+                "DELETE FROM totals WHERE {}",
+            ):
+                self._execute(statement.format(f"(client, matter) IN ({labels})"), (_encode_json(rows),))
+        return sum(row[2] for row in rows)
+
+    def insert_records(self, records: list[UsageRecord]) -> None:
+        """Also delete expired requests, at a higher rate than new ones arrive."""
+        self._execute(_INSERT_RECORDS, (_encode_json(records),))
+        self._execute(
+            "DELETE FROM requests WHERE rowid < (SELECT min(rowid) FROM requests) + ? AND time < ?",
+            (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, records[0].time - RETENTION_SECONDS),
+        )
+
+    def _get_document(self, name: str) -> str:
+        row = self._execute("SELECT content FROM documents WHERE name = ?", (name,)).fetchone()
+        return str(row[0]) if row else "{}"
+
+    def _set_document(self, name: str, value: object) -> None:
+        if (content := _encode_json(value)) != self._get_document(name):
+            self._execute("REPLACE INTO documents VALUES (?, ?)", (name, content))
+
+
+@contextlib.contextmanager
+def open_usage_store(data_directory: PathLike) -> Iterator[UsageStore]:
+    """Move the spooled records into the database, run the block, and commit durably."""
+    directory = Path(data_directory) / DIRECTORY_NAME
+    if not directory.is_dir():
+        raise NotFoundError(f"data_directory={str(data_directory)!r} has no usage record of a gateway or plug-in")
+    try:
+        with contextlib.closing(_open_database(directory / "usage.sqlite3")) as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            store, closed_paths = UsageStore(connection), []
+            for path in directory.glob(f"*{SPOOL_SUFFIX}"):
+                with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+                    # A writer holds the lock for as long as it may append.
+                    closed_paths += [path] * try_lock_file(file, fcntl.LOCK_SH)
+                    if records := list(_decode_spool(file.readall())):
+                        store.insert_records(records)
+            yield store
+            connection.commit()
+        for path in closed_paths:
+            path.unlink(missing_ok=True)
+    except (OSError, sqlite3.Error) as error:
+        raise RetryLaterError(f"the usage record in {directory} is unavailable: {error}", "usage_failed") from error
+
+
+def erase_usage(
+    data_directory: PathLike, is_erased: Callable[[str | None, str | None], bool], is_dry_run: bool = False
+) -> int:
+    """Remove both labels from the requests for which `is_erased(client, matter)`, and return their number."""
+    if not (Path(data_directory) / DIRECTORY_NAME).exists():
+        return 0
+    with open_usage_store(data_directory) as store:
+        return store.erase_labels(is_erased, is_dry_run)
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, _LOCK_TIMEOUT_SECONDS, isolation_level=None)
+    # Erased labels must not stay in free pages, and a spool file is deleted right after the commit.
+    connection.executescript("PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA")
+    version = connection.execute("PRAGMA user_version").fetchone()[0]
+    if version == 0:
+        connection.executescript(_SCHEMA)
+    elif version != FORMAT_VERSION:
+        raise InvalidInputError(f"{path} has format_version={version}, expected {FORMAT_VERSION}")
+    return connection
+
+
+def _decode_spool(content: bytes) -> Iterator[UsageRecord]:
+    for line in content.splitlines():
+        # A full disk or a power loss can cut a line short.
+        with contextlib.suppress(ValueError):
+            yield _decode_record(line)
+
+
+def _encode_json(value: object) -> str:
+    return msgspec.json.encode(value).decode()

@@ -1,0 +1,150 @@
+"""The three APIs with their official clients: answers, streams, usage, tool exchanges and conversations."""
+
+import threading
+
+import anthropic
+import openai
+import pytest
+
+from tests.support.gateway import read_feedback_rows
+from tests.support.mock_upstream import (
+    create_chat_answer,
+    create_messages_answer,
+    create_responses_answer,
+    encode_typed_event,
+    reply_with_answer,
+    reply_with_error,
+    reply_with_events,
+)
+
+QUESTION = {"role": "user", "content": "Draft a lease"}
+CALL_ID = "call_0123456789"
+ANSWER_FUNCTIONS = {
+    "chat": create_chat_answer,
+    "responses": create_responses_answer,
+    "messages": create_messages_answer,
+}
+TOOL_TURNS = {
+    "chat": [
+        {"role": "assistant", "content": None, "tool_calls": [{"id": CALL_ID, "type": "function"}]},
+        {"role": "tool", "tool_call_id": CALL_ID, "content": "found"},
+    ],
+    "responses": [
+        {"type": "function_call", "call_id": CALL_ID, "name": "search", "arguments": "{}"},
+        {"type": "function_call_output", "call_id": CALL_ID, "output": "found"},
+    ],
+    "messages": [
+        {"role": "assistant", "content": [{"type": "tool_use", "id": CALL_ID, "name": "search", "input": {}}]},
+        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": CALL_ID, "content": "found"}]},
+    ],
+}
+for_each_api = pytest.mark.parametrize("api", ANSWER_FUNCTIONS)
+for_each_mode = pytest.mark.parametrize("is_stream", [False, True])
+
+
+@pytest.fixture
+def anthropic_client(gateway):
+    with anthropic.Anthropic(base_url=gateway.url, api_key=gateway.token, max_retries=0) as client:
+        yield client
+
+
+@pytest.fixture
+def send_request(gateway, anthropic_client):
+    def send(api, is_stream=False, messages=(QUESTION,), **routing):
+        arguments = {"model": "auto", "stream": is_stream, "extra_body": {"fedrouter": routing}}
+        if api == "responses":
+            return gateway.client.responses.create(input=messages, **arguments)
+        resource = gateway.client.chat.completions if api == "chat" else anthropic_client.messages
+        return resource.create(messages=messages, max_tokens=100, **arguments)
+
+    return send
+
+
+@pytest.fixture
+def fetch_decision(send_request):
+    def fetch(api, is_stream=False, *arguments, **routing):
+        reply = send_request(api, is_stream, *arguments, **routing)
+        return (list(reply) if is_stream else [reply])[0].fedrouter
+
+    return fetch
+
+
+def test_openai_client_reads_responses(gateway, upstream):
+    assert gateway.client.responses.create(model="auto", input="Draft a lease").output_text == "one two"
+    with gateway.client.responses.stream(model="auto", input="Draft a lease") as stream:
+        assert stream.get_final_response().output_text == "one two"
+    with pytest.raises(openai.BadRequestError, match="background"):
+        gateway.client.responses.create(model="auto", input="Draft a lease", background=True)
+
+
+def test_anthropic_client_reads_messages(anthropic_client, upstream):
+    request = {"model": "auto", "messages": [QUESTION], "max_tokens": 100}
+    assert anthropic_client.beta.messages.create(**request, betas=["some-beta"]).content[0].text == "one two"
+    with anthropic_client.messages.stream(**request) as stream:
+        assert stream.get_final_text() == "one two"
+    headers = upstream.requests[0][0]
+    assert (headers["x-api-key"], headers["anthropic-beta"]) == ("provider-key", "some-beta")
+    assert headers["anthropic-version"] == anthropic_client.default_headers["anthropic-version"]
+    with pytest.raises(anthropic.AuthenticationError):
+        anthropic_client.with_options(api_key="wrong").messages.create(**request)
+
+
+@for_each_api
+@for_each_mode
+def test_feedback_needs_only_a_grade(gateway, upstream, fetch_decision, api, is_stream):
+    matter = f"{api}-{is_stream}"
+    decision = fetch_decision(api, is_stream, client="Acme", matter=matter)
+    gateway.client.post("/feedback", body={"decision_id": decision["decision_id"], "quality": 0.5}, cast_to=object)
+    (row,) = [row for row in read_feedback_rows(gateway.data_directory) if row["matter"] == matter]
+    assert (row["client"], row["quality"], row["input_tokens"], row["output_tokens"]) == ("Acme", 0.5, 3, 2)
+    assert row["cost"] == pytest.approx((2 * 100 + 1 * 10 + 2 * 1000) / 1e6)
+    assert b"Acme" not in upstream.requests[0][1]
+
+
+@for_each_api
+@for_each_mode
+def test_tool_exchange_stays_on_the_fallback(upstream, services, fetch_decision, api, is_stream):
+    upstream.handlers = {services.models[0]: reply_with_error(503), services.models[1]: reply_with_answer(CALL_ID)}
+    assert fetch_decision(api, is_stream)["model"] == services.models[1]
+    upstream.reset()
+    # Another conversation starts with the same question, on another model.
+    assert fetch_decision(api, is_stream)["model"] == services.models[0]
+    messages = [QUESTION, *TOOL_TURNS[api]]
+    decision = fetch_decision(api, is_stream, messages)
+    assert (decision["model"], decision["reasons"]) == (services.models[1], ["held_for_tool_exchange"])
+    assert fetch_decision(api, is_stream, messages, allowed_models=services.models[2:])["model"] == services.models[2]
+    max_cost = 0.99 * decision["expected_cost"]
+    assert fetch_decision(api, is_stream, messages, max_cost=max_cost)["model"] == services.models[0]
+
+
+def test_stored_response_continues_on_its_model_and_counts_toward_the_size(gateway, upstream, services):
+    first = gateway.client.responses.create(model=services.models[3], input="word " * 800)
+    second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=first.id)
+    assert (second.model, second.fedrouter["input_tokens"]) == (services.models[3], 1002)
+
+
+@pytest.mark.parametrize("api", ["responses", "messages"])
+def test_upstream_without_the_api_loses_only_that_traffic(upstream, services, fetch_decision, api):
+    upstream.handlers[services.models[0]] = reply_with_error(404)
+    decisions = [fetch_decision(api) for _ in range(4)]
+    assert upstream.requested_models == [*services.models[:2] * 3, services.models[1]]
+    assert (decisions[3]["skipped_models"], decisions[3]["reasons"]) == ([services.models[0]], ["skipped_incapable"])
+    upstream.reset()
+    assert fetch_decision("chat")["model"] == services.models[0]
+
+
+@pytest.mark.parametrize("api", ["responses", "messages"])
+def test_error_after_the_announcement_falls_back(upstream, services, fetch_decision, api):
+    error_event = encode_typed_event("error", message="overloaded")
+    upstream.handlers[services.models[0]] = reply_with_events(ANSWER_FUNCTIONS[api]("mock")[1][0], error_event)
+    assert fetch_decision(api, True)["model"] == services.models[1]
+
+
+@for_each_api
+def test_stream_without_its_last_event_raises(upstream, services, send_request, api):
+    gate = threading.Event()
+    upstream.handlers[services.models[0]] = reply_with_events(*ANSWER_FUNCTIONS[api]("mock")[1][:-1], gate)
+    stream = send_request(api, True)
+    gate.set()
+    with pytest.raises((openai.APIError, anthropic.APIError), match="the answer is incomplete"):
+        list(stream)

@@ -1,0 +1,147 @@
+"""Providers that fail, hang or refuse, and what all workers learn from it."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import openai
+import psutil
+import pytest
+
+from tests.support.cluster import run_command, wait_until
+from tests.support.gateway import clear_shared_memory, create_completion
+from tests.support.mock_upstream import (
+    DONE_EVENT,
+    encode_chunk,
+    repeat_filler,
+    reply_with_answer,
+    reply_with_error,
+    reply_with_events,
+)
+
+TOOLS = [{"type": "function", "function": {"name": "search"}}]
+
+
+@pytest.fixture
+def upstreams(upstream, services):
+    return {model: {"base_url": upstream.url} for model in services.models}
+
+
+def refuse_field(name):
+    async def handle_request(request, fields):
+        return await (reply_with_error(400) if name in fields else reply_with_answer())(request, fields)
+
+    return handle_request
+
+
+def test_declared_capability_excludes_a_model(gateway, upstream, services):
+    audio = [{"type": "input_audio", "input_audio": {"data": "AAAA", "format": "wav"}}]
+    create_completion(gateway, audio)
+    create_completion(gateway, logprobs=True)
+    create_completion(gateway, logprobs=False)
+    with pytest.raises(openai.UnprocessableEntityError, match="audio"):
+        create_completion(gateway, audio, model=services.models[0])
+    assert upstream.requested_models == [services.models[index] for index in (1, 1, 0)]
+
+
+@pytest.mark.parametrize("fields", [{"tools": TOOLS}, {"response_format": {"type": "json_schema"}}, {"seed": 1}])
+def test_refusal_is_learned_for_that_kind_of_request(gateway, upstream, services, fields):
+    upstream.handlers[services.models[0]] = refuse_field(*fields)
+    assert {create_completion(gateway, **fields).model for _ in range(4)} == {services.models[1]}
+    create_completion(gateway)
+    assert upstream.requested_models == [*services.models[:2] * 3, services.models[1], services.models[0]]
+
+
+def test_invalid_request_teaches_nothing(gateway, upstream, services):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
+    for _ in range(4):
+        with pytest.raises(openai.BadRequestError, match="rejected"):
+            create_completion(gateway)
+    upstream.reset()
+    assert create_completion(gateway).fedrouter["reasons"] == []
+
+
+def test_new_workers_know_circuits_and_conversations_and_all_decisions_replay(
+    start_gateway, upstreams, upstream, services
+):
+    upstream.handlers[services.models[0]] = reply_with_error(429, headers={"retry-after": "600"})
+    question = {"role": "user", "content": "Review this lease: " + "clause " * 20_000}
+    with start_gateway(upstreams, "--workers=2") as gateway:
+        assert create_completion(gateway).fedrouter["reasons"] == ["fallback"]
+        best_model = create_completion(gateway, messages=[question], routing={"cost_weight": 0}).model
+        workers = psutil.Process(gateway.process.pid).children()
+        for worker in workers:
+            worker.kill()
+        psutil.wait_procs(workers, 60)
+        assert gateway.http.get("/readyz").json()["failing_models"] == [services.models[0]]
+        assert create_completion(gateway).fedrouter["skipped_models"] == [services.models[0]]
+        messages = [question, {"role": "assistant", "content": "one two"}, question]
+        held = create_completion(gateway, messages=messages, routing={"cost_weight": 0}).fedrouter
+        assert (held["model"], held["reasons"]) == (best_model, ["held_for_cache", "skipped_failing"])
+    assert upstream.requested_models.count(services.models[0]) == 1
+    arguments = "--credentials", services.federation.credentials_path, "--data-directory", gateway.data_directory
+    assert "held_for_cache" in run_command("audit", "explain", held["decision_id"], *arguments).stdout.lower()
+    run_command("audit", "replay", *arguments)
+
+
+def test_failing_model_loses_its_traffic_and_regains_it(gateway, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_error(503)
+    wait_until(lambda: create_completion(gateway).fedrouter["reasons"] == ["skipped_failing"])
+    upstream.reset()
+    wait_until(lambda: create_completion(gateway).model == services.models[0])
+    assert [create_completion(gateway).model for _ in range(3)] == [services.models[0]] * 3
+
+
+def test_calls_to_a_hanging_model_are_answered_before_their_timeout(start_gateway, upstreams, upstream, services):
+    with start_gateway(upstreams) as gateway, ThreadPoolExecutor(4) as executor:
+        assert create_completion(gateway).model == services.models[0]
+        upstream.handlers[services.models[0]] = reply_with_events(threading.Event())
+        replies = list(executor.map(lambda _: create_completion(gateway, timeout=120), range(4)))
+        assert [reply.model for reply in replies] == [services.models[1]] * 4
+        wait_until(lambda: len(upstream.cancelled_models) == upstream.requested_models.count(services.models[0]) - 1)
+
+
+def test_only_content_extends_a_deadline(start_gateway, upstreams, upstream, services):
+    model = services.models[0]
+    upstreams[model]["timeout_seconds"] = 1
+    cases = {"\n": False, ": keepalive\n\n": True, "\n\n": True, encode_chunk(model, "").decode(): True}
+
+    async def repeat_prompt(request, fields):
+        return await repeat_filler(b"", fields["messages"][0]["content"].encode())(request, fields)
+
+    def fetch_model(filler):
+        reply = create_completion(gateway, filler, stream=cases[filler], timeout=120)
+        return (list(reply) if cases[filler] else [reply])[0].model
+
+    with start_gateway(upstreams) as gateway, ThreadPoolExecutor(len(cases)) as executor:
+        upstream.handlers[model] = repeat_prompt
+        assert set(executor.map(fetch_model, cases)) == {services.models[1]}
+        clear_shared_memory(gateway.data_directory)
+        upstream.handlers[model] = repeat_filler(encode_chunk(model, "half"), b": keepalive\n\n")
+        with pytest.raises(openai.APIError, match="the answer is incomplete"):
+            list(create_completion(gateway, stream=True, timeout=120))
+
+
+def test_error_event_before_done_is_no_success(start_gateway, upstreams, upstream, services):
+    model, error_event = services.models[0], b'data: {"error": {"message": "overloaded"}}\n\n'
+    upstream.handlers[model] = reply_with_events(encode_chunk(model, "half"), error_event, DONE_EVENT)
+    with start_gateway(upstreams) as gateway:
+        for _ in range(3):
+            with pytest.raises(openai.APIError, match="overloaded"):
+                list(create_completion(gateway, stream=True))
+        assert {
+            f'fedrouter_gateway_upstream_calls_total{{model="{model}",outcome="success"}} 0.0',
+            f'fedrouter_gateway_upstream_calls_total{{model="{model}",outcome="interrupted"}} 3.0',
+            f'fedrouter_gateway_upstream_failing{{model="{model}"}} 1.0',
+        } <= set(gateway.http.get("/metrics").text.splitlines())
+
+
+def test_usage_of_a_stream_is_requested_unless_the_upstream_refuses_that(start_gateway, upstreams, upstream, services):
+    upstream.handlers[services.models[0]] = refuse_field("stream_options")
+    with start_gateway(upstreams) as gateway:
+        for _ in range(2):
+            assert {chunk.model for chunk in create_completion(gateway, stream=True)} == {services.models[0]}
+        # The caller did not ask for the usage, so it gets no chunk without choices.
+        assert all(chunk.choices for chunk in create_completion(gateway, model=services.models[1], stream=True))
+    options = [json.loads(body).get("stream_options") for _, body in upstream.requests]
+    assert options == [{"include_usage": True}, None, None, {"include_usage": True}]

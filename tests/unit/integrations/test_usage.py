@@ -1,0 +1,109 @@
+"""The usage record, its erasure, the report and the budget controller."""
+
+import csv
+import io
+import shutil
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from benchmarks.gateway.budget import create_traffic, run_month
+from fedrouter.errors import InvalidInputError
+from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
+from fedrouter.integrations.usage.recorder import UsageRecorder
+from fedrouter.integrations.usage.report import create_report
+from fedrouter.integrations.usage.store import Prices, UsageRecord, erase_usage, open_usage_store
+from fedrouter.policy.decision import MAX_COST_WEIGHT
+
+FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
+RECORDS = [
+    UsageRecord("d-0", FEBRUARY - 1, "small", "Acme", "lease", 1000, 0, 100, 8.0, False),
+    UsageRecord("d-1", FEBRUARY, "small", "Acme", "lease", 1000, 500, 100, 0.25, False),
+    UsageRecord("d-2", FEBRUARY, "large", "=<b>Beta", "tax", 2000, 0, 200, 3.0, False),
+    UsageRecord("d-3", FEBRUARY, "small", "", "", 1000, 0, 100, 0.5, True),
+]
+
+
+def write_records(directory, records):
+    recorder = UsageRecorder(directory, None)
+    recorder.prices = {"large": Prices(1000, 100, 5000)}
+    recorder.start_syncing()
+    for record in records:
+        recorder.append_record(record)
+    recorder.close()
+
+
+@pytest.fixture(params=["new", "fixture"])
+def directory(request, tmp_path):
+    """The fixture has the first three records in its database, and the last in a spool file."""
+    if request.param == "new":
+        write_records(tmp_path, RECORDS)
+    else:
+        shutil.copytree(Path(__file__).parents[2] / "fixtures" / "usage-v1", tmp_path / "usage")
+    return tmp_path
+
+
+def test_report_sums_one_month(directory):
+    report = create_report(directory, "2027-2", "large")
+    assert [(row.model, row.request_count, row.cost) for row in report.models] == [("large", 1, 3), ("small", 2, 0.75)]
+    assert {row.client: row.saving for row in report.clients} == pytest.approx({"=<b>Beta": 0, "": 1, "Acme": 0.8})
+    assert (report.total.cost, report.total.estimated_count) == (3.75, 1)
+    assert next(csv.DictReader(io.StringIO(report.format_csv())))["client"] == "'=<b>Beta"
+    assert "=&lt;b&gt;Beta" in report.render_page()
+    # "small" has no prices. Its requests have as many tokens as the one of "large".
+    assert create_report(directory, "2027-02", "small").total.saving == pytest.approx(0.75 - 3)
+    assert create_report(directory, "2026-01").rows == []
+    for month, model, expected_message in (("February", None, "YYYY-MM"), ("2027-02", "other", "'large', 'small'")):
+        with pytest.raises(InvalidInputError, match=expected_message):
+            create_report(directory, month, model)
+
+
+def test_erasure_leaves_no_label_and_keeps_the_total(directory):
+    def is_erased(client, matter):
+        return client == "Acme"
+
+    assert [erase_usage(directory, is_erased, is_dry_run) for is_dry_run in (True, False, False)] == [2, 2, 0]
+    assert {row.client: row.cost for row in create_report(directory, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
+    content = b"".join(path.read_bytes() for path in directory.glob("usage/*"))
+    assert b"Beta" in content and b"Acme" not in content and b"lease" not in content
+
+
+def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):
+    recorder = UsageRecorder(tmp_path, None)
+    for count, record in enumerate(RECORDS[1:], 1):
+        recorder.append_record(record)
+        assert create_report(tmp_path, "2027-02").total.request_count == count
+    with next(tmp_path.glob("usage/*.spool")).open("ab") as file:
+        file.write(b'\n["d-4",17')
+    assert create_report(tmp_path, "2027-02").total.cost == 3.75
+
+
+def test_record_waits_in_memory_while_it_cannot_be_written(tmp_path):
+    recorder = UsageRecorder(tmp_path, None)
+    shutil.rmtree(tmp_path / "usage")
+    recorder.append_record(RECORDS[1])
+    recorder.start_syncing()
+    recorder.close()
+    assert create_report(tmp_path, "2027-02").total.cost == 0.25
+
+
+def test_requests_expire_after_31_days_and_totals_stay(directory):
+    write_records(directory, [UsageRecord("d-4", FEBRUARY + 31 * 86_400, "small", "", "", 1, 0, 1, 1.0, False)])
+    with open_usage_store(directory) as store:
+        assert [store.find_record(decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
+    assert create_report(directory, "2027-01").total.cost == 8
+
+
+def test_spent_budget_selects_the_cheapest_model_until_the_month_ends():
+    state = update_budget_state(BudgetState(), 100, FEBRUARY - 1, 5000, 100)
+    assert state.get_cost_weight(100) == MAX_COST_WEIGHT
+    assert update_budget_state(state, 100, FEBRUARY, 0, 0).get_cost_weight(100) == 0
+
+
+def test_month_ends_within_its_budget():
+    traffic = create_traffic(seed=0, request_count=10_000, drift=0.5)
+    best_quality, budget = traffic.route_rows(slice(None), 10)
+    quality, spend = run_month(traffic, float(budget), ControllerSettings())
+    assert traffic.route_rows(slice(None), 0)[1] > 2 * budget
+    assert spend <= budget and quality >= 0.97 * best_quality
