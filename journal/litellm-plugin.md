@@ -26,3 +26,27 @@ callback on the same object for headers. Only this option was built.
   now updates the earlier signals dictionary in place.
 - For the Responses API, plug-ins see `litellm_metadata` and not the caller's `metadata`, where `allowed_models` would be
   ignored. The pre-call hook moves the parameters.
+
+## Deciding in the deployment filter
+
+**Problem.** The design above leaked in the SDK. A routing plug-in sees one metadata dictionary and no other field, so a
+restriction in `fedrouter=`, in `extra_body`, or in the other of `metadata` and `litellm_metadata` was ignored. It also could
+not see `tools`, a schema or a system prompt.
+
+| Hook | Sees the whole request | Runs for | Can |
+|---|---|---|---|
+| `run` | No | Each attempt of the Routers that list the plug-in | Narrow |
+| `async_pre_call_hook` | Yes | The proxy only, once | Rewrite |
+| `async_filter_deployments` | Yes | Each attempt of every Router, except calls by deployment ID | Narrow |
+| `async_pre_call_deployment_hook` | Yes | Every asynchronous call | Rewrite or refuse |
+
+No hook is enough alone. Now `run` only marks the call, the filter decides, and the last hook refuses a restricted call that has no
+decision for its deployment. So a call form that we have not foreseen fails closed. The filter gets only deployments that are not in
+a cooldown, and the in-place edit of LiteLLM's private candidate list is gone.
+
+- LiteLLM registers only one of two callbacks whose public attributes are equal, so a second plug-in in a process had no
+  hooks. Each now has a public ID.
+- LiteLLM does not retry status 400. A `model_group_retry_policy` works if the caller passes it, but not if a hook adds it.
+  Setting `num_retries` on the exception has no effect by itself, and the deployment's failure hook gets only a copy of the exception. The
+  failure log hook gets the real one before the retry decision. Setting its status to 409 there, together with `num_retries`, works in
+  all three APIs without configuration. That relies on undocumented order, which the tests pin.

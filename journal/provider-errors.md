@@ -31,10 +31,11 @@ No hosted provider was called, so a phrase is only as current as its source.
 
 ## Options
 
-- **Fall back on every 4xx.** It needs no list, but sends a malformed request to three providers, and takes a text that
-  one provider's content filter refused to the next. Not built.
 - **Call LiteLLM's classifier.** That makes an extra a dependency of the gateway, and its list lacks xAI and Groq.
-- **A list of phrases**, chosen. A missed phrase costs a fallback, never a wrong answer: the caller gets the provider's error.
+- **A list of phrases.** The embedder still uses it to decide whether to shorten a text. The gateway did too, until
+  requests with `tools` or a JSON schema got the cheap model's 400 although a capable model was allowed. No list covers every
+  way to refuse a feature.
+- **Fall back on every 4xx.** The gateway now does this; see [failing-providers.md](failing-providers.md).
 
 ## Left as it is
 

@@ -4,7 +4,6 @@ import itertools
 import json
 import selectors
 import socket
-import statistics
 import time
 from typing import NamedTuple
 
@@ -29,8 +28,10 @@ def encode_request(path, token, fields):
 
 
 class Call(NamedTuple):
+    """`requests` are sent in rotation."""
+
     port: int
-    request: tuple[bytes, bytes]
+    requests: list[tuple[bytes, bytes]]
     expected_parts: list[bytes]
 
 
@@ -43,9 +44,10 @@ class Connection:
 
     def send_request(self):
         self._chunks, self._is_complete = [], False
-        head_start, body = self._call.request
+        number = next(_request_numbers)
+        head_start, body = self._call.requests[number % len(self._call.requests)]
         # Real requests differ in their length, so a server cannot reuse the whole head of an earlier one.
-        body += b" " * (next(_request_numbers) % 4096)
+        body += b" " * (number % 4096)
         self.socket.sendall(b"%bcontent-length: %d\r\n\r\n%b" % (head_start, len(body), body))
 
     def receive_data(self):
@@ -66,42 +68,36 @@ class Connection:
         self._is_complete = True
 
 
-def measure_latency(calls, rate, seconds):
-    """Return p50 and p99 in ms from the scheduled send time to the last byte, in an open loop at `rate` per second.
+def measure_latencies(call, rate, seconds):
+    """Return each request's ms from its scheduled send time to its last byte, in an open loop at `rate` per second.
 
-    One request is the sequence `calls`. It takes new connections if earlier requests occupy all others. The
-    generator polls without sleeping, so that its own wake-up is not measured.
+    A request takes a new connection if earlier ones occupy all others. The generator polls without sleeping, so that
+    its own wake-up is not measured.
     """
-    request_count, sent_count, latencies = round(rate * seconds), 0, []
+    latencies, sent_count, indices_by_connection = [0.0] * round(rate * seconds), 0, {}
     with selectors.DefaultSelector() as selector:
 
-        def open_connections():
-            connections = [Connection(call) for call in calls]
-            for index, connection in enumerate(connections):
-                selector.register(connection.socket, selectors.EVENT_READ, (connections, index))
-            return connections
+        def open_connection():
+            connection = Connection(call)
+            return selector.register(connection.socket, selectors.EVENT_READ, connection).data
 
-        idle_connections, scheduled_times, start_time = [open_connections()], {}, time.perf_counter() + 0.05
-        while len(latencies) < request_count:
+        idle_connections, start_time = [open_connection()], time.perf_counter() + 0.05
+        while sent_count < len(latencies) or indices_by_connection:
             scheduled_time = start_time + sent_count / rate
-            if sent_count < request_count and time.perf_counter() >= scheduled_time:
-                connections = idle_connections.pop() if idle_connections else open_connections()
-                connections[0].send_request()
-                scheduled_times[connections[0]], sent_count = scheduled_time, sent_count + 1
-            elif time.perf_counter() > scheduled_time + 60:
-                raise TimeoutError("no reply for 60 s")
+            if sent_count < len(latencies) and time.perf_counter() >= scheduled_time:
+                connection = idle_connections.pop() if idle_connections else open_connection()
+                connection.send_request()
+                indices_by_connection[connection], sent_count = sent_count, sent_count + 1
+            elif time.perf_counter() > scheduled_time + 120:
+                raise TimeoutError("no reply for 120 s")
             for key, _ in selector.select(0):
-                connections, index = key.data
-                if connections[index].receive_data():
-                    if index + 1 < len(connections):
-                        connections[index + 1].send_request()
-                    else:
-                        latencies.append(1000 * (time.perf_counter() - scheduled_times[connections[0]]))
-                        idle_connections.append(connections)
+                if key.data.receive_data():
+                    index = indices_by_connection.pop(key.data)
+                    latencies[index] = 1000 * (time.perf_counter() - start_time - index / rate)
+                    idle_connections.append(key.data)
         for key in list(selector.get_map().values()):
             key.fileobj.close()
-    percentiles = statistics.quantiles(latencies, n=100, method="inclusive")
-    return percentiles[49], percentiles[98]
+    return latencies
 
 
 def measure_throughput(call, seconds, connection_count=16):

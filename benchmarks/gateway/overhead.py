@@ -2,8 +2,8 @@
 
 Usage: python -m benchmarks.gateway.overhead [--litellm PROGRAM ...]. It needs Linux, nginx and 3 cores.
 
-The added latency is the difference to `direct`: a caller that makes the embedding call and the chat call itself.
-nginx makes two such calls and nothing else, so it shows what any proxy costs on the machine.
+The federation has the default embedder, and the prompts are passages of Python's own manual. The added latency is the
+difference to `direct`: a caller of the upstream. nginx only forwards, so it shows what any proxy costs on the machine.
 """
 
 import argparse
@@ -16,11 +16,14 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
+from pydoc_data.topics import topics
 from types import SimpleNamespace
 
 import httpx
+import numpy as np
+import pyarrow.parquet
 
-from benchmarks.gateway.load import Call, encode_request, measure_latency, measure_throughput
+from benchmarks.gateway.load import Call, encode_request, measure_latencies, measure_throughput
 from benchmarks.gateway.upstream import LAST_WORD
 from benchmarks.pinning import pin_cpus
 from fedrouter.cluster.ports import allocate_port
@@ -37,7 +40,7 @@ from tests.support.gateway import (
 )
 
 FIRM_COUNT = 40
-_SENTENCE = "The tenant shall keep the premises in good repair, and pay the rent on the first day of each month.\n"
+_CORPUS = " ".join(" ".join(topics.values()).split())
 # Name -> message count, bytes per message, and whether the answer streams.
 WORKLOADS = {"1 KB": (1, 1_000, False), "300 KB": (1, 300_000, False), "stream": (1, 1_000, True)}
 WORKLOADS["100 x 1 KB"] = 100, 1_000, False
@@ -52,8 +55,7 @@ http {{
     upstream mock {{ server 127.0.0.1:{upstream_port}; keepalive 64; keepalive_requests 1000000; }}
     server {{
         listen 127.0.0.1:{port};
-        location /v1/chat {{ auth_request /empty; proxy_pass http://mock; }}
-        location /empty {{ proxy_method POST; proxy_set_body "{{}}"; proxy_pass http://mock; }}
+        location / {{ proxy_pass http://mock; }}
     }}
 }}
 """
@@ -77,22 +79,46 @@ def start_idle_polling(stack, cpus):
         os.sched_setscheduler(process.pid, os.SCHED_IDLE, os.sched_param(0))
 
 
-def start_servers(stack, directory, arguments, cpus):
-    """Return the upstream's port, and each proxy by name. Every proxy runs on the last of `cpus`."""
-    with pin_cpus(cpus[1:-1]):
+def sample_texts(count, length, seed):
+    starts = np.random.default_rng(seed).integers(len(_CORPUS) - length, size=count)
+    return [_CORPUS[start : start + length] for start in starts]
+
+
+def write_text_log(path, world, firm_index, row_count=5000):
+    """Give passages of the corpus the outcomes of a simulated firm's queries."""
+    batch = next(world.generate_batches(firm_index, row_count))
+    columns = {"query": sample_texts(row_count, 600, firm_index), "model": np.take(world.models, batch.model_indices)}
+    pyarrow.parquet.write_table(pyarrow.table(columns | {"quality": batch.quality, "cost": batch.cost}), path)
+    return path
+
+
+def start_federation(stack, directory, upstream_cpus, has_mock_embedder=False):
+    """Start the upstream and a federation with a table. Return the upstream's port, the federation and a config."""
+    with pin_cpus(upstream_cpus):
         command = [sys.executable, "-m", "benchmarks.gateway.upstream"]
         upstream = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
     stack.callback(upstream.terminate)
     port = int(upstream.stdout.readline())
     base_url, world = f"http://127.0.0.1:{port}/v1", create_world(firm_count=FIRM_COUNT)
-    embedder = {"model": "mock", "dimension": 256, "base_url": base_url}
-    space = create_embedder(EmbedderSettings(**embedder)).embedding_space
-    federation = stack.enter_context(run_federation(directory, world.models, space, FIRM_COUNT))
-    federation.run_round([world.get_log(index, 10_000) for index in range(FIRM_COUNT)])
-    upstreams = {model: {"base_url": base_url} for model in world.models}
-    config_text = format_toml({"embedder": embedder, "upstreams": upstreams})
-    plugin_settings = {"credentials_path": str(federation.credentials_path), "embedder": embedder}
-    plugin_settings |= {"models": world.models, "cost_weight": 10.0}
+    config = {"upstreams": {model: {"base_url": base_url} for model in world.models}}
+    if has_mock_embedder:
+        config["embedder"] = {"model": "mock", "dimension": 256, "base_url": base_url}
+        embedder = create_embedder(EmbedderSettings(**config["embedder"])).embedding_space
+        logs = [world.get_log(index, 10_000) for index in range(FIRM_COUNT)]
+    else:
+        embedder = "default"
+        logs = [write_text_log(directory / f"{index}.parquet", world, index) for index in range(FIRM_COUNT)]
+    federation = stack.enter_context(run_federation(directory, world.models, embedder, FIRM_COUNT))
+    federation.run_round(logs)
+    return port, federation, config
+
+
+def start_servers(stack, directory, arguments, cpus):
+    """Return the upstream's port, and each proxy by name. Every proxy runs on the last of `cpus`."""
+    port, federation, config = start_federation(stack, directory, cpus[1:-1], arguments.mock_embedder)
+    config_text, models = format_toml(config), list(config["upstreams"])
+    plugin_settings = {"credentials_path": str(federation.credentials_path), "embedder": config.get("embedder")}
+    plugin_settings |= {"models": models, "cost_weight": 10.0}
     with pin_cpus(cpus[-1:]):
         proxies = {"nginx": start_nginx(stack, directory, port)}
         for source in (None, *arguments.other_source):
@@ -104,42 +130,42 @@ def start_servers(stack, directory, arguments, cpus):
         variants += [(f"{name}+plugin", program, plugin_settings) for name, program, _ in variants[:1]]
         for name, program, settings in variants:
             (directory / name).mkdir()
-            write_litellm_config(directory / name, create_model_list(world.models, base_url), **settings)
+            write_litellm_config(directory / name, create_model_list(models, f"http://127.0.0.1:{port}/v1"), **settings)
             proxies[name] = stack.enter_context(run_litellm_proxy(program, directory / name))
     return port, proxies
 
 
 def create_targets(upstream_port, proxies, message_count, message_size, is_stream):
-    """Return by name the calls that make up one request."""
-    text = (_SENTENCE * (message_size // len(_SENTENCE) + 1))[:message_size]
-    messages = [{"role": ("user", "assistant")[index % 2], "content": text} for index in reversed(range(message_count))]
-    fields = {"model": "auto", "messages": messages, "stream": is_stream}
+    """Return by name the call to each proxy."""
+    bodies = []
+    for seed in range(FIRM_COUNT, FIRM_COUNT + 3_000_000 // (message_count * message_size)):
+        texts = sample_texts(message_count, message_size, seed)
+        messages = [{"role": ("user", "assistant")[index % 2], "content": text} for index, text in enumerate(texts)]
+        bodies.append({"model": "auto", "messages": messages[::-1], "stream": is_stream})
     parts = [LAST_WORD.encode(), *[b"data: [DONE]"] * is_stream]
-    targets = {
-        "direct": [
-            Call(upstream_port, encode_request("/v1/embeddings", "key", {"input": [text[:8000]]}), [b"data"]),
-            Call(upstream_port, encode_request("/v1/chat/completions", "key", fields), parts),
-        ]
-    }
-    for name, proxy in proxies.items():
-        request = encode_request("/v1/chat/completions", proxy.token, fields)
+    targets = {}
+    for name, proxy in {
+        "direct": SimpleNamespace(url=f"http://127.0.0.1:{upstream_port}", token="key"),
+        **proxies,
+    }.items():
+        requests = [encode_request("/v1/chat/completions", proxy.token, body) for body in bodies]
         expected_parts = [*parts, *[b'"decision_id"'] * name.startswith("gateway")]
-        targets[name] = [Call(httpx.URL(proxy.url).port, request, expected_parts)]
+        targets[name] = Call(httpx.URL(proxy.url).port, requests, expected_parts)
     return targets
 
 
 def measure_workload(targets, rate, seconds, repeat_count):
     samples = defaultdict(lambda: defaultdict(list))
-    for calls in targets.values():
-        measure_throughput(calls[-1], 1, 8)
+    for call in targets.values():
+        measure_throughput(call, 1, 8)
     for _ in range(repeat_count):
-        for name, calls in targets.items():
+        for name, call in targets.items():
             figures = samples[name]
-            figures["req/s"].append(measure_throughput(calls[-1], seconds / 2))
+            figures["req/s"].append(measure_throughput(call, seconds / 2))
             time.sleep(0.5)  # LiteLLM writes its logs after the replies.
             # No proxy is timed above a third of its capacity, where it would mostly show its queue.
             figures["rate"].append(min(rate, figures["req/s"][-1] / 3))
-            p50_ms, p99_ms = measure_latency(calls, figures["rate"][-1], seconds)
+            p50_ms, p99_ms = np.percentile(measure_latencies(call, figures["rate"][-1], seconds), (50, 99))
             figures["p50"].append(p50_ms)
             figures["p99"].append(p99_ms)
             if name != "direct":
@@ -157,6 +183,7 @@ def main():
     litellm_help = "The `litellm` command of an environment with litellm[proxy]. The first also needs fedrouter."
     parser.add_argument("--litellm", type=Path, nargs="*", default=[], help=litellm_help)
     parser.add_argument("--other-source", type=Path, nargs="*", default=[], help="src/ of other gateways to compare.")
+    parser.add_argument("--mock-embedder", action="store_true", help="Use an embeddings endpoint that answers at once.")
     parser.add_argument("--workloads", nargs="*", choices=WORKLOADS, default=list(WORKLOADS))
     parser.add_argument("--seconds", type=float, default=3.0)
     parser.add_argument("--repeats", type=int, default=3)

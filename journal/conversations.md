@@ -1,0 +1,35 @@
+# Keeping a conversation on its model
+
+**Problem.** Each turn was routed by itself. In a trial of 100 conversations of five turns, all switched models, 248 times in
+total. A switch loses the provider's prompt cache, and inside a tool exchange the next model may refuse the other's history.
+
+## When to stay
+
+`python -m benchmarks.gateway.conversations` simulates 1,500 conversations of five questions on one topic, at `cost_weight=24`.
+Cells show the mean utility of a turn and the switches per 100 conversations, by the size of the first prompt. The rule was chosen on
+seed 0; these figures are from seed 100.
+
+| Rule | 100 tokens | 3,000 tokens | 20,000 tokens |
+|---|---|---|---|
+| Never stay | 0.6561; 163 | 0.6216; 133 | 0.5367; 89 |
+| Always stay | 0.6304; 0 | 0.6185; 0 | 0.5469; 0 |
+| **Credit the current model with its cache saving** (chosen) | 0.6580; 123 | 0.6281; 52 | 0.5480; 3 |
+| Also credit it with its confidence margin | 0.6577; 110 | 0.6280; 45 | 0.5480; 2 |
+
+Always staying is worse than no rule unless the prompt is long. We first built the last rule, expecting that it would avoid
+switches caused by noise. It lost up to 0.0005 on both seeds, so the simpler one stayed. A tool exchange is held
+unconditionally.
+
+## Recognizing a conversation
+
+- **`prompt_cache_key` or `user`** needs a changed client, and many conversations share one such key.
+- **A marker in the answer or in tool call IDs** changes what the caller receives.
+- **Routing the earlier turns again** needs no state, but is wrong after a fallback, an exploration or a new table.
+- **A hash of the previous request's texts** (chosen). The next request repeats exactly those before the last answer. If the client
+  has trimmed the history or changed the system prompt, the hash differs, but then the cache is lost too.
+
+Two conversations that start with the same words share that hash, and may have been answered by different models. That is
+harmless for the cache, but not in a tool exchange, so the IDs of tool calls and stored responses are keys too, and take precedence.
+
+The hashes live in a fixed-size table in shared memory, without locks. Each entry has a check word, so a torn write reads as
+a missing entry. A database would put a lock and a disk on the event loop, and hashes of prompts into backups.
