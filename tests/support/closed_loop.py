@@ -69,13 +69,13 @@ class ClosedLoop:
     def _create_rows(self, row_count, topics=None):
         """The queries of a topic vary most in their first coordinate, which decides between the two best models."""
         rows = create_rows(row_count, self._rng.integers(2**32), topics or self.topics, MODELS[:3], DIMENSION)
-        rows.embedding[:, 0] = self._rng.normal(0, 0.25, row_count)
+        rows.embedding[:, 0] = self._rng.normal(0, 0.16, row_count)
         return rows
 
     def _compute_quality(self, rows):
         centers = get_topic_centers(TOPIC_COUNT, DIMENSION)
         topics = (rows.embedding @ centers.T).argmax(axis=1)
-        return np.clip(self.quality[topics] + np.outer(rows.embedding[:, 0], [0.3, -0.3, 0, 0]), 0, 1)
+        return np.clip(self.quality[topics] + np.outer(rows.embedding[:, 0], [0.5, -0.5, 0, 0]), 0, 1)
 
     def _grade_rows(self, firm, rows):
         models, rng = np.array(list(map(MODELS.index, rows.model))), self._rng

@@ -1,0 +1,166 @@
+"""Tables follow the truth from the feedback on their own decisions."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from fedrouter import ModelSpec
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.policy.builder.spatial_scan import Contrast, SpatialScan
+from tests.support.closed_loop import TOPIC_COUNT, ClosedLoop
+
+# A table that knows every topic, but not which queries suit which model, has a regret of 0.06.
+MAX_REGRET = 0.015
+
+
+@pytest.fixture(scope="module")
+def initial_loop():
+    return ClosedLoop()
+
+
+@pytest.fixture
+def loop(initial_loop):
+    return copy.deepcopy(initial_loop)
+
+
+def drop_first_logs(loop, has_fresh_ledgers):
+    loop.route_period()
+    loop.logs = [log[log.table_version > 0] for log in loop.logs]
+    if has_fresh_ledgers:
+        loop.ledgers = [Ledger() for _ in loop.logs]
+    loop.publish_table()
+    assert loop.table.header.is_sequential == has_fresh_ledgers
+
+
+@pytest.fixture(params=["refitted", "sequential"])
+def running_loop(request, loop):
+    if request.param == "sequential":
+        drop_first_logs(loop, has_fresh_ledgers=True)
+    else:
+        loop.run_rounds(1)
+    return loop
+
+
+def test_routed_rows_do_not_inflate_the_chosen_models(loop):
+    for _ in range(6):
+        loop.run_rounds(1)
+        assert loop.measure_regret() < MAX_REGRET
+
+    estimates = loop.table.estimate_models(None)
+    assert [entry.quality for entry in estimates.values()] == pytest.approx([0.65, 0.65, 0.58], abs=0.015)
+    assert loop.list_changes() == []
+
+
+@pytest.mark.parametrize("has_fresh_ledgers", [False, True])
+def test_regret_stays_low_when_only_routed_rows_are_left(loop, has_fresh_ledgers):
+    drop_first_logs(loop, has_fresh_ledgers)
+    for _ in range(5):
+        loop.run_rounds(1)
+        assert loop.measure_regret() < MAX_REGRET
+    assert loop.list_changes() == []
+
+
+@pytest.mark.parametrize(("model", "column", "change", "share"), [("first", 0, -0.3, 0), ("unused", 2, 0.3, 1)])
+def test_traffic_follows_a_changed_model(running_loop, model, column, change, share):
+    loop, version = running_loop, running_loop.table.version
+    loop.quality[:, column] += change
+    loop.run_rounds(2)
+
+    assert loop.measure_share(model) == pytest.approx(share, abs=0.1)
+    (reported,) = loop.table.header.model_changes
+    assert (reported.model, reported.metric) == (model, "quality") and reported.since_version >= version
+    assert reported.size == pytest.approx(change, rel=0.4)
+
+
+def test_change_in_two_topics_moves_only_their_traffic_and_is_remembered(loop):
+    loop.quality[:2, 0] -= 0.3
+    for round_count in (1, 8):
+        loop.run_rounds(round_count)
+        assert loop.measure_share("first", [0, 1]) < 0.1
+        assert loop.measure_share("first", loop.topics[2:]) == pytest.approx(0.5, abs=0.15)
+    assert loop.list_changes() == [("first", "quality")]
+    assert loop.table.header.model_changes[0].query_share == pytest.approx(0.25, abs=0.03)
+
+
+def test_model_that_recovers_gets_its_traffic_back(loop):
+    for change in (-0.3, 0.3):
+        loop.quality[:, 0] += change
+        loop.run_rounds(3)
+
+    assert loop.measure_regret() < MAX_REGRET
+    assert loop.list_changes() == [("first", "quality")] * 2
+
+
+@pytest.mark.parametrize(("quality", "share"), [(0.88, 1), (0.4, 0)])
+def test_new_model_gets_the_traffic_that_it_earns(running_loop, quality, share):
+    loop = running_loop
+    loop.quality[:, 3] = quality
+    loop.pool.append(ModelSpec("new", input_price=1.0, output_price=2.0))
+    loop.publish_table()
+    loop.run_rounds(2)
+
+    assert loop.measure_share("new") == pytest.approx(share, abs=0.05)
+    assert loop.list_changes() == []
+
+
+def test_new_topic_is_learned_and_is_no_change_of_a_model(running_loop):
+    loop, topic = running_loop, TOPIC_COUNT - 1
+    loop.quality[topic] = 0.3, 0.3, 0.8, 0
+    loop.topics += [topic] * 3
+    loop.run_rounds(3)
+
+    assert loop.measure_share("unused", [topic]) > 0.8
+    assert loop.list_changes() == []
+
+
+def test_unannounced_change_of_cost_is_followed(running_loop):
+    loop = running_loop
+    loop.cost_factors[0] = 2
+    loop.run_rounds(1)
+
+    assert loop.table.estimate_models(None)["first"].cost == pytest.approx(0.004, rel=0.1)
+    assert loop.list_changes() == [("first", "cost")]
+
+
+@pytest.mark.parametrize("is_entered_late", [False, True])
+def test_replaced_list_prices_apply_at_once_and_only_once(running_loop, is_entered_late):
+    loop = running_loop
+    loop.cost_factors[0], loop.pool[0] = 3, ModelSpec("first", input_price=3.0, output_price=6.0)
+    if is_entered_late:
+        loop.route_period()
+    for _ in range(3):
+        loop.publish_table()
+        assert loop.table.estimate_models(None, 5000)["first"].cost == pytest.approx(0.018, rel=0.03)
+        loop.route_period()
+
+
+def test_two_firms_cannot_invent_a_change(loop):
+    loop.run_rounds(1)
+    loop.route_period()
+    for firm in (0, 1):
+        loop.logs[firm] = loop.logs[firm][:-600] + loop.logs[firm][-600:].replace_columns(model="unused", quality=1.0)
+    loop.publish_table()
+
+    assert loop.list_changes() == []
+    assert loop.table.estimate_models(None)["unused"].quality < 0.62
+
+
+def test_sequential_update_counts_a_period_once(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    arrays = loop.table.data.arrays
+    loop.publish_table()
+
+    np.testing.assert_allclose(loop.table.data.arrays.quality_scores, arrays.quality_scores, atol=1e-3)
+    assert (loop.table.data.arrays.quality_deviations >= 0.97 * arrays.quality_deviations).all()
+
+
+def test_scan_extends_a_shift_to_the_unobserved_neighbor():
+    centers = np.arange(16.0)[:, None] + 100 * (np.arange(16)[:, None] >= 4)
+    differences, precisions = np.where(np.arange(16) < 4, 1.0, 0.0), np.full(16, 200.0)
+    differences[1] = precisions[1] = 0
+    scan, contrast = SpatialScan(centers), Contrast(differences, precisions, np.zeros(16))
+
+    np.testing.assert_allclose(scan.estimate_shifts(contrast), np.arange(16) < 4, atol=0.02)
+    assert scan.compute_log_bayes_factor(contrast) > 100
+    assert scan.compute_log_bayes_factor(contrast._replace(differences=np.zeros(16))) < 0
