@@ -77,7 +77,7 @@ def build_table_data(
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
-        succession = Succession(evidence, previous, pool, version)
+        succession = Succession(evidence, previous, pool, version, executor)
         evidence = succession.evidence
         initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
         regions = fit_regions(evidence, initial_centers, settings, executor)

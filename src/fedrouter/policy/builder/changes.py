@@ -5,6 +5,7 @@ counts twice, and evidence that has left the uploads has no effect. See journal/
 """
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from dataclasses import replace
 
 import msgspec
@@ -42,6 +43,7 @@ class ChangeAnalysis:
         previous_pool: Sequence[ModelSpec],
         version: int,
         is_sequential: bool,
+        executor: Executor,
     ) -> None:
         self._evidence, self._residuals, topics = evidence, residuals, residuals.topics
         recent_periods = list_common_periods(evidence)[-RECENT_PERIOD_COUNT - 1 :]
@@ -49,11 +51,11 @@ class ChangeAnalysis:
         self._shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
         self.table_steps = np.zeros_like(self._shifts[:, :, 0])
         self.changes: list[ModelChange] = []
-        for index, metric in enumerate((QUALITY, COST)):
-            comparison = residuals.compare_periods(metric, topics.region_topics)
+        comparisons = executor.map(residuals.compare_periods, (QUALITY, COST), [topics.region_topics] * 2)
+        for index, comparison in enumerate(comparisons):
             for model in range(evidence.model_count):
                 history = _ModelHistory(residuals, comparison, model, version)
-                if metric is COST:
+                if comparison.metric is COST:
                     self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
                 if not is_sequential:
                     history.compare_with_earlier_periods(candidates)

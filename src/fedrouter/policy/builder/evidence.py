@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import INITIAL_PERIOD, SumFlag, has_flag
+from fedrouter.formats.period_sums import INITIAL_PERIOD, SUM_FIELDS, SumFlag, has_flag
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
@@ -20,13 +20,7 @@ _MAX_CLAIM_RATIO = 4.0
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
 _MIN_FIRMS_PER_PERIOD = 3
-# Field of Evidence -> the field of PERIOD_SUM_DTYPE whose mean it is.
-_MEAN_FIELDS = {
-    "cell_quality": "quality",
-    "cell_costs": "cost",
-    "cell_quality_offsets": "quality_offset",
-    "cell_cost_offsets": "cost_offset",
-}
+_MEAN_FIELDS = ("cell_quality", "cell_costs", "cell_input_tokens", "cell_quality_offsets", "cell_cost_offsets")
 
 
 @dataclass(frozen=True, eq=False)
@@ -72,7 +66,10 @@ def stack_summaries(
     indices_by_name = {model.name: index for index, model in enumerate(models)}
     centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
 
-    def copy_summary(summary: Summary, start: int) -> NDArray[Any]:
+    credits = _compute_credits(ordered, sample_weights)
+    token_costs = np.array([model.input_price or np.nan for model in models]) / 1e6
+
+    def convert_summary(summary: Summary, start: int, credit: float) -> dict[str, NDArray[Any]]:
         try:
             summary.validate()
         except InvalidSummaryError as error:
@@ -80,40 +77,42 @@ def stack_summaries(
         centroids[start : start + summary.sizes.size] = summary.centroids
         entries = summary.list_entries()
         indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
-        entries["centroid"], entries["model"] = entries["centroid"] + start, indices
-        return np.asarray(entries[indices >= 0])
+        means = {name: entries[name] / entries["count"] for name in SUM_FIELDS}
+        input_tokens = (means["cost"] - means["net_cost"]) / token_costs[indices]
+        cells = {
+            "cell_centroids": entries["centroid"].astype(np.intp) + start,
+            "cell_models": indices,
+            "cell_counts": entries["count"] * credit,
+            "cell_quality": np.minimum(means["quality"], 1),
+            "cell_costs": means["cost"],
+            "cell_input_tokens": np.minimum(input_tokens, MAX_INPUT_TOKENS),
+            "cell_quality_offsets": np.nan_to_num(means["quality_offset"]),
+            "cell_cost_offsets": np.nan_to_num(means["cost_offset"]),
+            "cell_is_routed": has_flag(entries, SumFlag.ROUTED),
+            "cell_periods": entries["period"],
+        }
+        return {name: values[indices >= 0] for name, values in cells.items()}
 
-    entries = np.concatenate(list(executor.map(copy_summary, ordered, firms.searchsorted(range(len(ordered))))))
-    if len(entries) == 0:
+    parts = list(executor.map(convert_summary, ordered, firms.searchsorted(range(len(ordered))), credits))
+    cells = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+    if len(cells["cell_counts"]) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
-    credits = _compute_credits(ordered, sample_weights)[firms]
-    entries["quality"] = np.minimum(entries["quality"], entries["count"])
-    for name in ("quality_offset", "cost_offset"):
-        entries[name] = np.nan_to_num(entries[name])
-    token_costs = np.array([model.input_price or np.nan for model in models])[entries["model"]] / 1e6
-    input_tokens = (entries["cost"] - entries["net_cost"]) / (entries["count"] * token_costs)
     return Evidence(
         firm_ids=tuple(summary.firm_id for summary in ordered),
         model_count=len(models),
         embedding_space=ordered[0].embedding_space,
         centroids=centroids,
-        sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
+        sizes=np.concatenate([summary.sizes for summary in ordered]) * credits[firms],
         firms=firms,
-        cell_centroids=entries["centroid"].astype(np.intp),
-        cell_models=entries["model"].astype(np.intp),
-        cell_counts=entries["count"] * credits[entries["centroid"]],
-        cell_input_tokens=np.minimum(input_tokens, MAX_INPUT_TOKENS),
-        cell_is_routed=has_flag(entries, SumFlag.ROUTED),
-        cell_periods=entries["period"].copy(),
-        **{name: entries[field] / entries["count"] for name, field in _MEAN_FIELDS.items()},
+        **cells,
     )
 
 
 def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
     """Return the sorted periods after the first logs that several firms report. One firm cannot invent one."""
-    periods, indices = np.unique(evidence.cell_periods, return_inverse=True)
+    periods = np.unique(evidence.cell_periods)
     is_reported = np.zeros((len(periods), len(evidence.firm_ids)), np.bool_)
-    is_reported[indices, evidence.firms[evidence.cell_centroids]] = True
+    is_reported[periods.searchsorted(evidence.cell_periods), evidence.firms[evidence.cell_centroids]] = True
     min_firm_count = min(_MIN_FIRMS_PER_PERIOD, (len(evidence.firm_ids) + 1) // 2)
     return np.asarray(periods[(is_reported.sum(axis=1) >= min_firm_count) & (periods > INITIAL_PERIOD)])
 
@@ -121,11 +120,11 @@ def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     """Merge the cells that differ only in their periods and have equal `cell_epochs`."""
     keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
-    names = [*_MEAN_FIELDS, "cell_input_tokens"]
+    keys.append(np.isnan(evidence.cell_input_tokens))
     first_cells, counts, means = average_by_keys(
-        [*keys, np.isnan(evidence.cell_input_tokens)], evidence.cell_counts, [getattr(evidence, name) for name in names]
+        keys, evidence.cell_counts, [getattr(evidence, name) for name in _MEAN_FIELDS]
     )
-    arrays: dict[str, Any] = dict(zip(names, means, strict=True))
+    arrays: dict[str, Any] = dict(zip(_MEAN_FIELDS, means, strict=True))
     for name in ("cell_centroids", "cell_models", "cell_is_routed", "cell_periods"):
         arrays[name] = getattr(evidence, name)[first_cells]
     return replace(evidence, cell_counts=counts, **arrays)

@@ -1,6 +1,8 @@
 """One round's cells beside the previous table's predictions for them, by period and topic."""
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -15,8 +17,9 @@ from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.spatial_scan import SpatialScan
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table.pricing import remove_input_costs
-from fedrouter.policy.table.reference import compute_center_estimates
+from fedrouter.policy.table.reference import Estimates, compute_center_estimates
 
+_CHUNK_ROW_COUNT = 4096
 _MAX_TOPIC_COUNT = 64
 # A point is in a new topic if its projection on the center of its region is less than this share of that center.
 _MIN_PROJECTION_SHARE = 0.6
@@ -36,11 +39,13 @@ class Topics(NamedTuple):
 class TableResiduals:
     """`table` is the previous table for this round's pool. `cell_periods` are indices into the sorted `periods`."""
 
-    def __init__(self, evidence: Evidence, previous: TableData, pool: Sequence[ModelSpec]) -> None:
+    def __init__(self, evidence: Evidence, previous: TableData, pool: Sequence[ModelSpec], executor: Executor) -> None:
         self.table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
         self.periods, self.cell_periods = np.unique(evidence.cell_periods, return_inverse=True)
         self.topics, self._evidence, arrays = _group_regions(self.table), evidence, self.table.arrays
-        estimates = compute_center_estimates(remove_input_costs(self.table), evidence.centroids)
+        chunks = np.array_split(evidence.centroids, 1 + len(evidence.centroids) // _CHUNK_ROW_COUNT)
+        parts = executor.map(partial(compute_center_estimates, remove_input_costs(self.table)), chunks)
+        estimates = Estimates(*map(np.concatenate, zip(*parts, strict=True)))
         cells = centroids, models = evidence.cell_centroids, evidence.cell_models
         self.cell_regions = estimates.regions[centroids]
         self._quality = expit(QUALITY.link(estimates.quality[cells]) + evidence.cell_quality_offsets)

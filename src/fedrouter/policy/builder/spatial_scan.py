@@ -6,7 +6,7 @@ A hypothesis is one common shift in a window: all topics, or one topic with its 
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import logsumexp, softmax
+from scipy.special import softmax
 
 from fedrouter.numerics.arrays import Array
 
@@ -40,7 +40,7 @@ class SpatialScan:
 
     def compute_log_bayes_factor(self, contrast: Contrast) -> float:
         """Return the evidence for a shift in any window against none."""
-        return float(logsumexp(self._weigh_windows(contrast, contrast.differences)[0]))
+        return float(np.logaddexp.reduce(self._weigh_windows(contrast, contrast.differences)[0]))
 
     def estimate_shifts(self, contrast: Contrast) -> Array:
         """Return the posterior mean shift per topic, given that there is one."""

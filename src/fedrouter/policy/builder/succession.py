@@ -1,6 +1,7 @@
 """What one round's table takes from the previous one, apart from the regions of absent firms."""
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from dataclasses import replace
 
 import msgspec
@@ -26,7 +27,14 @@ class Succession:
     If `is_sequential`, that fit supplies only new models and new topics.
     """
 
-    def __init__(self, evidence: Evidence, previous: TableData | None, pool: Sequence[ModelSpec], version: int) -> None:
+    def __init__(
+        self,
+        evidence: Evidence,
+        previous: TableData | None,
+        pool: Sequence[ModelSpec],
+        version: int,
+        executor: Executor,
+    ) -> None:
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
         recent_counts = evidence.cell_counts * (evidence.cell_periods > self._previous_period)
@@ -36,7 +44,7 @@ class Succession:
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
-        self._residuals = TableResiduals(evidence, previous, pool)
+        self._residuals = TableResiduals(evidence, previous, pool, executor)
         # Absent firms lower the peak too.
         firm_share = min(len(evidence.firm_ids) / max(previous.header.firm_count, 1), 1)
         peaks = np.maximum(self._residuals.table.arrays.unrouted_strengths * firm_share, self._strengths)
@@ -45,7 +53,9 @@ class Succession:
         self.is_sequential = bool(has_lost_evidence and routed_share >= _MIN_ROUTED_SHARE)
         if self.is_sequential or not has_lost_evidence:
             self._strengths = peaks
-        self._analysis = ChangeAnalysis(evidence, self._residuals, previous.header.models, version, self.is_sequential)
+        self._analysis = ChangeAnalysis(
+            evidence, self._residuals, previous.header.models, version, self.is_sequential, executor
+        )
         self.evidence = self._analysis.restate_evidence()
 
     def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
