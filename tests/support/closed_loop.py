@@ -45,14 +45,16 @@ class ClosedLoop:
             rows = rows.replace_columns(model=decisions.models, table_version=self.table.version)
             self.logs[firm] += self._grade_rows(firm, rows)
 
-    def publish_table(self):
+    def publish_table(self, has_previous=True):
         options = {"models": self.pool, "table": self.table, "embedding_space": EmbeddingSpace(dimension=DIMENSION)}
         summaries = [
             summarize_with_ledger(self.ledgers[firm], log, firm_id=f"firm-{firm}", settings=self._settings, **options)
             for firm, log in enumerate(self.logs)
         ]
         previous, version = (self.table.data, self.table.version + 10) if self.table else (None, 10)
-        self.table = RoutingTable(build_table_data(summaries, self.pool, previous, version=version).data)
+        self.table = RoutingTable(
+            build_table_data(summaries, self.pool, previous if has_previous else None, version=version).data
+        )
 
     def measure_share(self, model, topics=None):
         rows = self._create_rows(2000, topics)

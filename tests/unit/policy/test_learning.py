@@ -83,6 +83,17 @@ def test_change_in_two_topics_moves_only_their_traffic_and_is_remembered(loop):
     assert loop.table.header.model_changes[0].query_share == pytest.approx(0.25, abs=0.03)
 
 
+def test_changes_are_found_again_without_the_previous_table(loop):
+    for change in (0.25, -0.5):
+        loop.quality[:, 0] += change
+        loop.run_rounds(2)
+    loop.logs.pop()
+    loop.publish_table(has_previous=False)
+
+    assert loop.table.estimate_models(None)["first"].quality == pytest.approx(0.4, abs=0.03)
+    assert [change.since_version for change in loop.table.header.model_changes] == [10, 30]
+
+
 def test_model_that_recovers_gets_its_traffic_back(loop):
     for change in (-0.3, 0.3):
         loop.quality[:, 0] += change

@@ -1,11 +1,12 @@
 """The coordinator's merge: from one round's summaries to a table."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
 from itertools import compress
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
@@ -18,7 +19,7 @@ from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.carry_over import carry_over_regions
 from fedrouter.policy.builder.design import create_design
-from fedrouter.policy.builder.evidence import stack_summaries
+from fedrouter.policy.builder.evidence import Evidence, list_common_periods, stack_summaries
 from fedrouter.policy.builder.flags import describe_flags
 from fedrouter.policy.builder.prices import separate_input_costs
 from fedrouter.policy.builder.regions import fit_regions
@@ -77,30 +78,41 @@ def build_table_data(
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
-        succession = Succession(evidence, previous, pool, version, executor)
-        evidence = succession.evidence
-        initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
-        regions = fit_regions(evidence, initial_centers, settings, executor)
-        design = create_design(evidence, regions, settings, executor)
-        is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool)
-        qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
-        design = replace(design, quality=qualities, costs=input_costs.net_costs)
-        quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
-        list(executor.map(Regression.fit, (quality, cost)))
-        arrays, is_provisional = assemble_arrays(regions, pool, input_costs, (quality, cost), executor)
-        if previous and not succession.is_sequential:
-            arrays = carry_over_regions(
-                arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
-            )
-    header = TableHeader(
-        version=version,
-        models=tuple(pool),
-        embedding_space=evidence.embedding_space,
-        parent_digest=parent_digest,
-        manifest_digest=manifest_digest,
-        firm_count=len(evidence.firm_ids),
-        provisional_models=tuple(model.name for model in compress(pool, is_provisional)),
-    )
+        header = TableHeader(
+            version=version,
+            models=tuple(pool),
+            embedding_space=evidence.embedding_space,
+            parent_digest=parent_digest,
+            manifest_digest=manifest_digest,
+            firm_count=len(evidence.firm_ids),
+        )
+        if previous is None and len(list_common_periods(evidence)):
+            # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
+            previous = _fit_table(evidence, None, header, settings, executor).data
+        return _fit_table(evidence, previous, header, settings, executor)
+
+
+def _fit_table(
+    evidence: Evidence, previous: TableData | None, header: TableHeader, settings: PolicySettings, executor: Executor
+) -> BuildResult:
+    pool = header.models
+    succession = Succession(evidence, previous, pool, header.version, executor)
+    evidence = succession.evidence
+    initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
+    regions = fit_regions(evidence, initial_centers, settings, executor)
+    design = create_design(evidence, regions, settings, executor)
+    is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool)
+    qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
+    design = replace(design, quality=qualities, costs=input_costs.net_costs)
+    quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
+    list(executor.map(Regression.fit, (quality, cost)))
+    arrays, is_provisional = assemble_arrays(regions, pool, input_costs, (quality, cost), executor)
+    if previous and not succession.is_sequential:
+        arrays = carry_over_regions(
+            arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
+        )
+    provisional_models = tuple(model.name for model in compress(pool, is_provisional))
+    header = msgspec.structs.replace(header, provisional_models=provisional_models)
     flags = describe_flags(evidence.firm_ids, pool, is_inverted, quality, cost)
     fitted = TableData(header, complete_input_costs(arrays, pool))
     return BuildResult(succession.complete_table(fitted, regions.metric), flags)

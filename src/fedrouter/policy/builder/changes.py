@@ -17,7 +17,7 @@ from fedrouter.formats.summary import RECENT_PERIOD_COUNT
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.contrasts import COST, QUALITY, ContrastPair, PeriodComparison
-from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
+from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.residuals import TableResiduals
 
 # The prior odds that one model changes in one period.
@@ -27,6 +27,8 @@ _MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
 # The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.
 _MAX_TRIMMED_LOG_BAYES_FACTOR, _MAX_TRIMMED_STEP_SHARE = 3.0, 0.3
 _MAX_CHANGES_PER_MODEL = 8
+# Uploads keep a model's latest periods apart, and the spans between its changes.
+_MAX_CANDIDATE_COUNT = RECENT_PERIOD_COUNT + _MAX_CHANGES_PER_MODEL + 1
 
 
 class ChangeAnalysis:
@@ -46,14 +48,16 @@ class ChangeAnalysis:
         executor: Executor,
     ) -> None:
         self._evidence, self._residuals, topics = evidence, residuals, residuals.topics
-        recent_periods = list_common_periods(evidence)[-RECENT_PERIOD_COUNT - 1 :]
-        candidates = residuals.periods.searchsorted(recent_periods).tolist()
+        is_candidate = np.zeros((evidence.model_count, len(residuals.periods)), np.bool_)
+        is_candidate[evidence.cell_models, residuals.cell_periods] = True
+        is_candidate[:, 0] = False
         self._shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
         self.table_steps = np.zeros_like(self._shifts[:, :, 0])
         self.changes: list[ModelChange] = []
         comparisons = executor.map(residuals.compare_periods, (QUALITY, COST), [topics.region_topics] * 2)
         for index, comparison in enumerate(comparisons):
             for model in range(evidence.model_count):
+                candidates = np.flatnonzero(is_candidate[model])[-_MAX_CANDIDATE_COUNT:].tolist()
                 history = _ModelHistory(residuals, comparison, model, version)
                 if comparison.metric is COST:
                     self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
@@ -103,7 +107,8 @@ class _ModelHistory:
         if ratios == [1, 1]:
             return 0.0
         parts = arrays.typical_input_tokens[-1] * arrays.input_token_costs[self._model], arrays.costs[-1, self._model]
-        step, since_version = float(np.log(np.average(ratios, weights=np.add(parts, 1e-30)))), self._version
+        step = float(np.log(np.average(ratios, weights=np.add(parts, 1e-30))))
+        since_version = self._table.header.version + 1
         # The operator may have entered the prices some rounds late.
         for period in reversed(candidates):
             if self.changes and self._periods[period] < self.changes[-1].since_version:
@@ -117,17 +122,18 @@ class _ModelHistory:
         return step
 
     def compare_with_earlier_periods(self, candidates: list[int]) -> None:
-        """Estimate the recorded changes, and test for one more."""
-        self._estimate_changes()
-        known_periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
-        candidates = [period for period in candidates if period not in known_periods]
-        pairs = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
-        period, steps, is_significant = self._select_change(candidates, pairs)
-        if is_significant:
-            self._record_change(self._describe_change(int(self._periods[period]), self._version, steps))
+        """Estimate the recorded changes, and add further ones until none is significant."""
+        for _ in range(len(candidates) + 1):
             self._estimate_changes()
-        else:
-            self.shifts[:period] -= steps
+            known_periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
+            candidates = [period for period in candidates if period not in known_periods]
+            pairs = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
+            period, steps, is_significant = self._select_change(candidates, pairs)
+            if not is_significant:
+                self.shifts[:period] -= steps
+                return
+            candidates.remove(period)
+            self._record_change(self._describe_change(int(self._periods[period]), self._version, steps))
 
     def compare_with_table(self, candidates: list[int]) -> Array:
         """Test for a change that the table lacks, and return its steps."""

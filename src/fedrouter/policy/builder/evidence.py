@@ -19,7 +19,7 @@ _MAX_CLAIM_RATIO = 4.0
 # Evidence is measured as samples times firms, counting at most 3 firms. It is thin below this strength: fewer than
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
-_MIN_FIRMS_PER_PERIOD = 3
+_MIN_FIRMS_PER_PERIOD, _MAX_PERIOD_COUNT = 3, 1024
 _MEAN_FIELDS = ("cell_quality", "cell_costs", "cell_input_tokens", "cell_quality_offsets", "cell_cost_offsets")
 
 
@@ -110,11 +110,10 @@ def stack_summaries(
 
 def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
     """Return the sorted periods after the first logs that several firms report. One firm cannot invent one."""
-    periods = np.unique(evidence.cell_periods)
-    is_reported = np.zeros((len(periods), len(evidence.firm_ids)), np.bool_)
-    is_reported[periods.searchsorted(evidence.cell_periods), evidence.firms[evidence.cell_centroids]] = True
-    min_firm_count = min(_MIN_FIRMS_PER_PERIOD, (len(evidence.firm_ids) + 1) // 2)
-    return np.asarray(periods[(is_reported.sum(axis=1) >= min_firm_count) & (periods > INITIAL_PERIOD)])
+    periods, firm_count = np.unique(evidence.cell_periods), len(evidence.firm_ids)
+    pairs = periods.searchsorted(evidence.cell_periods) * firm_count + evidence.firms[evidence.cell_centroids]
+    is_common = np.bincount(np.unique(pairs) // firm_count) >= min(_MIN_FIRMS_PER_PERIOD, (firm_count + 1) // 2)
+    return np.asarray(periods[is_common & (periods > INITIAL_PERIOD)][-_MAX_PERIOD_COUNT:])
 
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:

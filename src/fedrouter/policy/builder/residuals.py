@@ -9,11 +9,12 @@ import numpy as np
 from scipy.special import expit
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import fit_clusters
 from fedrouter.policy.builder.contrasts import QUALITY, Metric, Observations, PeriodComparison
-from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.evidence import Evidence, list_common_periods
 from fedrouter.policy.builder.spatial_scan import SpatialScan
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table.pricing import remove_input_costs
@@ -41,7 +42,9 @@ class TableResiduals:
 
     def __init__(self, evidence: Evidence, previous: TableData, pool: Sequence[ModelSpec], executor: Executor) -> None:
         self.table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
-        self.periods, self.cell_periods = np.unique(evidence.cell_periods, return_inverse=True)
+        # A period that few firms report joins the one before it.
+        self.periods = np.append(INITIAL_PERIOD, list_common_periods(evidence))
+        self.cell_periods = self.periods.searchsorted(evidence.cell_periods, "right") - 1
         self.topics, self._evidence, arrays = _group_regions(self.table), evidence, self.table.arrays
         chunks = np.array_split(evidence.centroids, 1 + len(evidence.centroids) // _CHUNK_ROW_COUNT)
         parts = executor.map(partial(compute_center_estimates, remove_input_costs(self.table)), chunks)

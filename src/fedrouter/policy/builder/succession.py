@@ -37,7 +37,9 @@ class Succession:
     ) -> None:
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
-        recent_counts = evidence.cell_counts * (evidence.cell_periods > self._previous_period)
+        recent_counts = evidence.cell_counts * (
+            evidence.cell_periods > np.clip(self._latest_period - 1, INITIAL_PERIOD, self._previous_period)
+        )
         self._recent_counts = np.bincount(evidence.cell_models, recent_counts, len(pool)).astype(np.float32)
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
         self._analysis = None
