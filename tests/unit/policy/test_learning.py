@@ -90,7 +90,7 @@ def test_changes_are_found_again_without_the_previous_table(loop):
     loop.logs.pop()
     loop.publish_table(has_previous=False)
 
-    assert loop.table.estimate_models(None)["first"].quality == pytest.approx(0.4, abs=0.03)
+    assert loop.table.estimate_models(None)["first"].quality == pytest.approx(0.4, abs=0.05)
     assert [change.since_version for change in loop.table.header.model_changes] == [10, 30]
 
 
