@@ -2,8 +2,7 @@
 
 import abc
 import asyncio
-import functools
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
@@ -15,10 +14,7 @@ from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.embedder import create_embedding_space
 from fedrouter.formats.federation import EmbeddingSpace
 
-INVALID_VECTOR_MESSAGE = "the embedder returned a zero or non-finite vector"
 BYTES_PER_TOKEN = 4
-
-PendingVectors = Callable[[], Awaitable[NDArray[np.float32]]]
 
 
 class EmbedderError(FedRouterError):
@@ -77,12 +73,6 @@ class Embedder(abc.ABC):
         """Return [dimension] for a decoded request or its messages."""
         return np.asarray((await self.embed_texts_async([self.extract_text(request)]))[0])
 
-    def start_query(self, text: str) -> PendingVectors:
-        return functools.partial(self.embed_request, text)
-
-    async def finish_query(self, pending: PendingVectors) -> NDArray[np.float32]:
-        return await pending()
-
     def close(self) -> None:  # noqa: B027
         """Close the connections of `embed_texts`."""
 
@@ -130,5 +120,5 @@ def normalize_into(model_vectors: Sequence[NDArray[np.float32]], vectors: NDArra
         matrix[row] = vector[:dimension]
     norms = np.sqrt(np.einsum("ij,ij->i", matrix, matrix))[:, None]
     if not (np.isfinite(norms) & (norms > 0)).all():
-        raise EmbedderError(INVALID_VECTOR_MESSAGE)
+        raise EmbedderError("the embedder returned a zero or non-finite vector")
     matrix /= norms

@@ -17,8 +17,8 @@ REQUEST_WORDS = frozenset(
 
 OPENING_WORDS = REQUEST_WORDS | {"i", "question", "problem", "task"}
 
-# Words that are frequent in standing instructions, notices and legal documents, and rare in a question. Each also
-# stands for its form with "s".
+# Words that are frequent in standing instructions, notices and legal drafting, and rare in a question. Each also
+# stands for its form with "s". Subjects such as "agreement" or "client" are left out, because questions use them.
 BOILERPLATE_WORDS = frozenset(
     """
     always never must shall unless whenever wherever avoid ensure prefer refrain remember adhere comply apply applies
@@ -29,12 +29,11 @@ BOILERPLATE_WORDS = frozenset(
     bullet numbered paragraph sentence abbreviation citation cite wording language english british reader audience
     assistant ai user response reply replies respond output message request content instruction guideline guidance
     convention standard policy policies notice disclaimer reminder communication correspondence document
-    firm house client staff colleague partner organisation organization internal external our
+    firm house staff colleague partner organisation organization internal external
     confidential confidentiality privileged privilege privacy sensitive disclose disclosure disclosed recipient
     sender authorised authorized unauthorised unauthorized approved compliance advice legal reviewed
     uncertain uncertainty invent fabricate speculate assumption source authority authorities
-    hereby herein hereof hereto hereunder thereof whereas pursuant notwithstanding accordance foregoing agreement
-    party parties clause section obligation liability warranty warranties provision
+    hereby herein hereof hereto hereunder thereof whereas pursuant notwithstanding accordance foregoing
     """.split()
 )
 

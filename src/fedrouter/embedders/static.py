@@ -63,8 +63,8 @@ class StaticEmbedder(Embedder):
         return list(map(estimate_token_count, texts))
 
     def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
-        """Return the vector of `embed_into` from the library's tokens and NumPy, without compiled code."""
-        content, ranges, (fingerprint,) = find_questions([text], self.embedding_space.dimension, is_compiled=False)
+        """Return the vector of `embed_into` from the library's tokens and NumPy."""
+        content, ranges, (fingerprint,) = find_questions([text], self.embedding_space.dimension)
         token_ids = [self._tokenizer.tokenize_text(content[start:end].decode()) for start, end in ranges]
         sums = np.array([*(self._token_vectors[ids].sum(axis=0) for ids in token_ids), fingerprint], np.int32)
         vectors = np.empty((1, self.embedding_space.dimension), np.float32)

@@ -140,6 +140,23 @@ def test_retry_waits_as_long_as_the_endpoint_asks(monkeypatch):
     assert delays == [0, 7, 60, 4, 30]
 
 
+def test_live_queries_reuse_one_connection():
+    async def reply_with_vector(request, fields):
+        ports.add(request.transport.get_extra_info("peername")[1])
+        return web.json_response({"data": [{"embedding": [1.0] * 8}]})
+
+    async def embed_requests(embedder):
+        for index in range(20):
+            await embedder.embed_request([{"role": "user", "content": f"query {index}"}])
+        await embedder.close_async()
+
+    ports = set()
+    with run_mock_upstream() as server:
+        server.handlers["mock"] = reply_with_vector
+        asyncio.run(embed_requests(create_endpoint_embedder(server)))
+    assert len(ports) == 1
+
+
 def test_plain_http_off_loopback_needs_permission():
     settings = {"model": "mock", "dimension": 8, "base_url": "http://embedder.test/v1"}
     with pytest.raises(InvalidInputError, match="allow_plain_http"):

@@ -7,7 +7,7 @@ import pyarrow.parquet
 import pytest
 
 import fedrouter
-from fedrouter.embedders import load_embedder, question, resolve_embedder
+from fedrouter.embedders import load_embedder, question, resolve_embedder, sentences
 from fedrouter.embedders.lexicon import BOILERPLATE_WORDS, OPENING_WORDS
 from fedrouter.errors import InvalidLogError
 from tests.support.prompts import DOCUMENT_NAMES, FOLLOW_UPS, PREAMBLES, create_document
@@ -60,7 +60,11 @@ def test_question_in_the_middle_is_found(prefix):
 
 
 def test_short_text_loses_only_boilerplate():
-    facts, notice = PREAMBLES["firm-profile"][:600], PREAMBLES["house-style"][:600]
+    notice = PREAMBLES["house-style"][:600]
+    facts = (
+        "Our client signed a supply agreement in May. Clause 9 says that either party must give notice of any defect "
+        "within ten days. The buyer sent a message after three weeks and now denies any obligation to pay."
+    )
     assert find_question(f"{facts}\n\n{QUESTIONS[0]}") == f"{facts}\n\n{QUESTIONS[0]}"
     assert find_question(f"{notice}\n\n{QUESTIONS[0]}") == QUESTIONS[0]
 
@@ -71,9 +75,9 @@ def test_closing_instruction_does_not_replace_the_question():
 
 
 def test_each_word_of_the_lexicon_has_its_own_slot():
-    for words, expected in (OPENING_WORDS, question._REQUEST), (BOILERPLATE_WORDS, question._BOILERPLATE):
-        hashes = (functools.reduce(question._extend_hash, word.encode(), 0) for word in words)
-        assert {question._get_word_class(question._create_word_classes(), value) for value in hashes} == {expected}
+    for words, expected in (OPENING_WORDS, sentences._REQUEST), (BOILERPLATE_WORDS, sentences._BOILERPLATE):
+        hashes = (functools.reduce(sentences.extend_hash, word.encode(), 0) for word in words)
+        assert {sentences._get_word_class(sentences.create_word_classes(), value) for value in hashes} == {expected}
 
 
 @pytest.mark.parametrize("name", ["default", "Xenova/all-MiniLM-L6-v2"])

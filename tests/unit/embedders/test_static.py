@@ -2,6 +2,7 @@ import hashlib
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from tokenizers import Tokenizer
 
-from fedrouter.embedders import fetch_embedder_files, load_embedder, resolve_embedder, static
+from fedrouter.embedders import fetch_embedder_files, load_embedder, question, resolve_embedder, static
 from fedrouter.embedders.loading import DEFAULT_EMBEDDER
 from fedrouter.embedders.wordpiece import StaticTokenizer
 from tests.support.embedder import get_test_model_directory, load_test_embedder
@@ -57,9 +58,11 @@ def test_kernel_gives_the_librarys_tokens(tokenizers, text):
 @example([("a\n", 9000), ("?", 20_000), ("合", 20_000), ("😀", 20_000), ("a" + " " * 4000 + "\x01", 1), ("\ud800", 1)])
 def test_batch_equals_the_reference_bit_for_bit(default_embedder, entries):
     texts = [text * count for text, count in entries]
-    for text, vector in zip(texts, default_embedder.embed_texts(texts), strict=True):
-        np.testing.assert_array_equal(vector, default_embedder.compute_reference_vector(text))
-        assert np.linalg.norm(vector) == pytest.approx(1, abs=1e-6)
+    vectors, interpret = default_embedder.embed_texts(texts), question.load_question_kernel.interpret
+    with mock.patch.object(question, "load_question_kernel", lambda: interpret):
+        for text, vector in zip(texts, vectors, strict=True):
+            np.testing.assert_array_equal(vector, default_embedder.compute_reference_vector(text))
+            assert np.linalg.norm(vector) == pytest.approx(1, abs=1e-6)
 
 
 def test_default_space_keeps_its_name_and_vectors(default_embedder):
