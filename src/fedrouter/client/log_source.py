@@ -35,6 +35,8 @@ class LogBatch:
     is_exploration: NDArray[np.bool_] | None = None  # [n]
     expected_quality: NDArray[np.float64] | None = None  # [n]; NaN if unknown.
     expected_cost: NDArray[np.float64] | None = None  # [n]; USD, NaN if unknown.
+    # Only from `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
+    previous_embeddings: NDArray[np.float32] | None = None
 
 
 class LogSource(Protocol):
@@ -76,6 +78,8 @@ class SegmentedLogSource(LogSource, Protocol):
 class DescribedLogSource(LogSource, Protocol):
     """A log with import settings."""
 
+    embedder_spec: EmbedderSpec | None
+
     def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
         """Embed text with the federation's embedder, unless the log names its own."""
         ...
@@ -90,6 +94,16 @@ class DescribedLogSource(LogSource, Protocol):
 
     def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
         """Yield the valid embeddings [n, dimension] of those rows, so that the ledger can retire their sums."""
+        ...
+
+    def read_in_two_spaces(
+        self,
+        models: Sequence[str],
+        space: EmbeddingSpace,
+        previous_space: EmbeddingSpace,
+        previous_spec: EmbedderSpec | None,
+    ) -> Iterator[LogBatch]:
+        """Yield the rows that the ledger reads, with the `previous_embeddings` of their texts."""
         ...
 
     def delete_erased_embeddings(self) -> None:

@@ -12,6 +12,7 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import (
     DEFAULT_SETTINGS,
     ReleaseStatistics,
@@ -169,6 +170,7 @@ def create_round_summary(
     status, open_round = session.status, session.status.open_round
     firm_id, pool = session.connection.credentials.name, (open_round or status).models
     set_default_embedder(source, status.embedder, session.connection.fetch_file)
+    follow_embedding_space(ledger, source, pool, status.embedding_space, settings)
     version = min(SUMMARY_FORMAT_VERSION, status.summary_format_version)
     # Version 1 cannot hold the cells that a table would pool, so their rows wait in their clusters instead.
     table = fetch_table(session.connection, status) if version > 1 else None

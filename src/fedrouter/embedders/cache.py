@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedrouter.embedders.base import Embedder, EmbedderError
 from fedrouter.embedders.model_files import get_default_cache_directory as get_default_cache_directory
+from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import create_private_directory
 
 FILE_NAME = "embeddings.sqlite3"
@@ -39,6 +40,23 @@ def read_cached_embeddings(
                 cursor = connection.execute(query, (value.to_bytes(8), 4 * dimension))
                 while rows := cursor.fetchmany(_COMMIT_TEXT_COUNT):
                     yield value, np.frombuffer(b"".join(vector for (vector,) in rows), "<f4").reshape(-1, dimension)
+
+
+def read_cached_texts(directory: Path, space: EmbeddingSpace, texts: Sequence[str]) -> NDArray[np.float32]:
+    """Return [len(texts), dimension] without an embedder. The row of a text that is not in the cache is zero."""
+    vectors = np.zeros((len(texts), space.dimension), np.float32)
+    if (directory / FILE_NAME).exists():
+        with _open_database(directory / FILE_NAME) as connection:
+            for row, text in enumerate(texts):
+                for (vector,) in connection.execute(
+                    "SELECT vector FROM embeddings WHERE key = ?", (_compute_key(space, text),)
+                ):
+                    vectors[row] = np.frombuffer(vector, "<f4")
+    return vectors
+
+
+def _compute_key(space: EmbeddingSpace, text: str) -> bytes:
+    return blake2b(f"{space.name}\n{text}".encode(errors="replace"), digest_size=16).digest()
 
 
 def erase_cached_embeddings(directory: Path, hashes: Iterable[int]) -> None:
@@ -112,9 +130,7 @@ class EmbeddingCache:
             self._connection.executemany("INSERT OR IGNORE INTO identifiers VALUES (?, ?)", rows)
 
     def _compute_key(self, text: str) -> bytes:
-        return blake2b(
-            f"{self._embedder.embedding_space.name}\n{text}".encode(errors="replace"), digest_size=16
-        ).digest()
+        return _compute_key(self._embedder.embedding_space, text)
 
     def _read_vectors(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
         vectors: dict[bytes, bytes] = {}

@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
@@ -11,6 +10,7 @@ from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_tagged_queries
 from fedrouter.client.ledger.state import SIGNATURE_WORD_COUNT, GrowableArray, Ledger
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 
 # The query index allows 6 bits. Quantizing an embedding to int8 changes up to about 2 on average.
 _MAX_DISTANCE = 8

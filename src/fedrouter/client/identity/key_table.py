@@ -3,12 +3,12 @@
 from concurrent.futures import Executor
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.signature_search import compute_distance
-from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, allocate_aligned
+from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
 # About cosine 0.997.
@@ -24,8 +24,6 @@ _INDEX_MASK = np.uint64(MAX_QUERY_COUNT)
 _KEY_MASK = ~_INDEX_MASK
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 MAX_LOAD_FACTOR = 0.7
-# Linear probing starts at a multiple of this many slots, which is one cache line.
-_BUCKET_SIZE = 8
 # A blocked Bloom filter of 512 KiB: a key's leading bits select a word, and its next 18 bits three bits in it.
 _FILTER_INDEX_BIT_COUNT = 16
 NO_FILTER = ~np.zeros(2**_FILTER_INDEX_BIT_COUNT, np.uint64)
@@ -34,10 +32,9 @@ _TASK_SLOT_COUNT = 1 << 20
 
 
 def allocate_table(entry_count: int, executor: Executor | None) -> NDArray[np.uint64]:
-    """Return empty buckets for `entry_count` entries, aligned to cache lines."""
-    bucket_count = int(entry_count / MAX_LOAD_FACTOR) // _BUCKET_SIZE + 2
+    """Return empty slots for `entry_count` entries."""
     # With `np.zeros`, a page that is read before it is written takes two faults.
-    slots = allocate_aligned((bucket_count * _BUCKET_SIZE,), np.uint64)
+    slots = np.empty(int(entry_count / MAX_LOAD_FACTOR) + 1, np.uint64)
     map_row_ranges(lambda rows: slots[rows].fill(0), len(slots), _TASK_SLOT_COUNT, executor)
     return slots
 
@@ -49,32 +46,13 @@ def _compute_key(word: np.uint64, word_index: int) -> np.uint64:
 
 @njit(cache=True)
 def _compute_slot(table_size: int, key: np.uint64) -> np.int64:
-    return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32)) & -_BUCKET_SIZE
+    return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32))
 
 
-@njit(cache=True, inline="always")
-def _find_free_slot(table: Array, key: np.uint64) -> int:
-    """Return the slot for a new `key`, or NO_INDEX if the table has it. A bucket is scanned without a branch."""
-    start = np.uint64(_compute_slot(len(table), key))
-    while True:
-        used_count = match_count = 0
-        for offset in range(_BUCKET_SIZE):
-            entry = table[start + np.uint64(offset)]
-            used_count += entry != 0
-            match_count += (entry & _KEY_MASK) == key
-        if match_count or used_count < _BUCKET_SIZE:
-            break
-        start += np.uint64(_BUCKET_SIZE)
-        start = start if start < np.uint64(len(table)) else np.uint64(0)
-    return NO_INDEX if match_count else int(np.int64(start) + used_count)
-
-
-@njit(cache=True, forceinline=True)
+@njit(cache=True)
 def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     """Return the number of entries added: 0 if the entry exists or its chain is full."""
-    entry, slot, chain_length = key | np.uint64(query + 1), _find_free_slot(table, key), 0
-    if slot == NO_INDEX:
-        slot = int(_compute_slot(len(table), key))
+    entry, slot, chain_length = key | np.uint64(query + 1), int(_compute_slot(len(table), key)), 0
     while table[slot] != 0:
         chain_length += (table[slot] & _KEY_MASK) == key
         if table[slot] == entry or chain_length == _MAX_CHAIN_LENGTH:
@@ -119,78 +97,61 @@ def list_entries(words: Array, first_word_index: int, queries: Array, key_filter
 
 
 @njit(cache=True)
-def _prefetch_buckets(table: Array, keys: Array, slots: Array, checksum: np.uint64) -> np.uint64:
-    """Load the buckets of `keys`, whose cache misses the branching lookups would take one at a time.
+def _prefetch_slots(table: Array, keys: Array) -> np.uint64:
+    """Load the slots of `keys`, whose cache misses the branching lookups would take one at a time.
 
     The result keeps the loads alive. Doubling it keeps LLVM from using gather instructions, which overlap fewer.
     """
-    for position in range(len(keys)):
-        slots[position] = _compute_slot(len(table), keys[position])
-    for position in range(len(keys)):
-        checksum = (checksum + checksum) ^ table[np.uint64(slots[position])]
+    checksum = np.uint64(0)
+    for key in keys.flat:
+        checksum = (checksum + checksum) ^ table[_compute_slot(len(table), key)]
     return checksum
 
 
 @njit(cache=True, nogil=True)
 def insert_entries(table: Array, entries: Array) -> tuple[int, np.uint64]:
-    """Return the number of entries added, and the checksum of `_prefetch_buckets`."""
-    added_count, checksum, slots = 0, np.uint64(0), np.empty(SIGNATURE_WORD_COUNT * _BLOCK_ROW_COUNT, np.int64)
-    for start in range(0, len(entries), len(slots)):
-        block = entries[start : start + len(slots)]
-        checksum = _prefetch_buckets(table, block, slots, checksum)
-        for entry in block:
+    """Return the number of entries added, and the checksum of `_prefetch_slots`."""
+    added_count, checksum, block_size = 0, np.uint64(0), SIGNATURE_WORD_COUNT * _BLOCK_ROW_COUNT
+    for start in range(0, len(entries), block_size):
+        checksum ^= _prefetch_slots(table, entries[start : start + block_size])
+        for entry in entries[start : start + block_size]:
             added_count += _insert_entry(table, entry & _KEY_MASK, int(np.int64(entry & _INDEX_MASK)) - 1)
     return added_count, checksum
 
 
-@njit(cache=True, forceinline=True)
-def _find_query(table: Array, known: Array, signatures: Array, id_hash: np.uint64, row: int) -> int:
+def compute_keys(signatures: Array, id_hashes: Array) -> Array:
+    """Return the keys [n, SIGNATURE_WORD_COUNT + 1] of rows. The last is that of the query ID, or 0 without one."""
+    keys = np.column_stack([signatures, id_hashes]) ^ np.arange(SIGNATURE_WORD_COUNT + 1, dtype=np.uint64)
+    keys = (keys * _HASH_MULTIPLIER) & _KEY_MASK
+    keys[id_hashes == 0, SIGNATURE_WORD_COUNT] = 0
+    return np.asarray(keys)
+
+
+@njit(cache=True)
+def _find_query(table: Array, known: Array, signatures: Array, keys: Array, row: int) -> int:
     """Return the oldest query that matches the row, or NO_INDEX."""
-    match = oldest = MAX_QUERY_COUNT
+    match: int = MAX_QUERY_COUNT
+    oldest = match
     full_chain_count = 0
     for index in range(SIGNATURE_WORD_COUNT + 1):
-        is_id = index == SIGNATURE_WORD_COUNT
-        if is_id and (id_hash == 0 or match < MAX_QUERY_COUNT):
+        key, is_id = keys[row, index], index == SIGNATURE_WORD_COUNT
+        if is_id and (key == 0 or match < MAX_QUERY_COUNT):
             break
-        key = _compute_key(id_hash if is_id else signatures[row, index], index)
-        if _find_free_slot(table, key) != NO_INDEX:
-            continue
-        slot, chain_length = _compute_slot(len(table), key), 0
+        slot, chain_length = int(_compute_slot(len(table), key)), 0
         while table[slot] != 0:
             if (table[slot] & _KEY_MASK) == key:
                 query = int(np.int64(table[slot] & _INDEX_MASK) - 1)
                 distance = compute_distance(known, query, signatures, row)
-                if distance <= (MAX_SAME_ID_DISTANCE if is_id else MAX_DUPLICATE_DISTANCE):
-                    match = min(match, query)
+                if query < match and distance <= (MAX_SAME_ID_DISTANCE if is_id else MAX_DUPLICATE_DISTANCE):
+                    match = query
                 if not is_id:
-                    oldest, chain_length = min(oldest, query), chain_length + 1
-            slot = slot + 1 if slot + 1 < len(table) else np.int64(0)
+                    oldest, chain_length = query if query < oldest else oldest, chain_length + 1
+            slot = slot + 1 if slot + 1 < len(table) else 0
         full_chain_count += chain_length >= _MAX_CHAIN_LENGTH
     if match < MAX_QUERY_COUNT:
-        return int(match)
+        return match
     # If every chain is full, no key could find this row again, and it shares each word with several queries.
-    return int(oldest) if full_chain_count == SIGNATURE_WORD_COUNT else NO_INDEX
-
-
-@njit(cache=True)
-def _insert_unseen_rows(table: Array, keys: Array, slots: Array, start: int, end: int, query: int) -> int:
-    """Insert rows as new queries, from `query` on, until one has a known key. Return that row, or `end`."""
-    row = start
-    while row < end:
-        index = 0
-        while index < keys.shape[1]:
-            key = keys[np.uint64(row), index]
-            slots[index] = slot = _find_free_slot(table, key)
-            if slot == NO_INDEX:
-                break
-            table[np.uint64(slot)] = key | np.uint64(query + row - start + 1)
-            index += 1
-        if index < keys.shape[1]:
-            for earlier_index in range(index):
-                table[slots[earlier_index]] = 0
-            break
-        row += 1
-    return row
+    return oldest if full_chain_count == SIGNATURE_WORD_COUNT else NO_INDEX
 
 
 @njit(cache=True, nogil=True)
@@ -199,49 +160,28 @@ def identify_rows(
     known: Array,
     known_count: int,
     signatures: Array,
-    id_hashes: Array,
+    keys: Array,
     query_indices: Array,
     is_inserting: bool,
 ) -> tuple[int, int, np.uint64]:
     """Fill the NO_INDEX entries of `query_indices`; without `is_inserting`, only those of known queries.
 
-    Returns the new query count, the number of entries added, and the checksum of `_prefetch_buckets`.
+    Returns the new query count, the number of entries added, and the checksum of `_prefetch_slots`.
     """
     added_count, checksum = 0, np.uint64(0)
-    keys = np.empty((_BLOCK_ROW_COUNT, SIGNATURE_WORD_COUNT + id_hashes.any()), np.uint64)
-    slots, flat_keys = np.empty(keys.size, np.int64), keys.reshape(-1)
-    for start in range(0, len(signatures), _BLOCK_ROW_COUNT):
-        size = min(_BLOCK_ROW_COUNT, len(signatures) - start)
-        is_regular, has_work = is_inserting, keys.shape[1] > SIGNATURE_WORD_COUNT
-        for offset in range(size):
-            row = start + offset
+    for row in range(len(keys)):
+        if row % _BLOCK_ROW_COUNT == 0:
+            checksum ^= _prefetch_slots(table, keys[row : row + _BLOCK_ROW_COUNT])
+        if query_indices[row] == NO_INDEX:
+            query_indices[row] = _find_query(table, known, signatures, keys, row)
+        if not is_inserting:
+            continue
+        is_new = query_indices[row] == NO_INDEX
+        if is_new:
             for index in range(SIGNATURE_WORD_COUNT):
-                keys[offset, index] = _compute_key(signatures[row, index], index)
-            if keys.shape[1] > SIGNATURE_WORD_COUNT:
-                keys[offset, SIGNATURE_WORD_COUNT] = _compute_key(id_hashes[row], SIGNATURE_WORD_COUNT)
-                is_regular &= id_hashes[row] != 0
-            is_regular &= query_indices[row] == NO_INDEX
-            has_work |= query_indices[row] == NO_INDEX
-        if has_work:
-            checksum = _prefetch_buckets(table, flat_keys[: size * keys.shape[1]], slots, checksum)
-        offset = 0
-        while offset < size:
-            end = _insert_unseen_rows(table, keys, slots, offset, size, known_count) if is_regular else offset
-            for row in range(start + offset, start + end):
-                for index in range(SIGNATURE_WORD_COUNT):
-                    known[known_count, index] = signatures[row, index]
-                query_indices[row], known_count = known_count, known_count + 1
-            added_count += (end - offset) * keys.shape[1]
-            row, offset = start + end, end + 1
-            if end == size:
-                break
-            if query_indices[row] == NO_INDEX:
-                query_indices[row] = _find_query(table, known, signatures, id_hashes[row], row)
-            if is_inserting and query_indices[row] == NO_INDEX:
-                for index in range(SIGNATURE_WORD_COUNT):
-                    known[known_count, index] = signatures[row, index]
-                    added_count += _insert_entry(table, keys[end, index], known_count)
-                query_indices[row], known_count = known_count, known_count + 1
-            if is_inserting and id_hashes[row] != 0:
-                added_count += _insert_entry(table, keys[end, SIGNATURE_WORD_COUNT], query_indices[row])
+                known[known_count, index] = signatures[row, index]
+            query_indices[row], known_count = known_count, known_count + 1
+        key_count = SIGNATURE_WORD_COUNT + (keys[row, SIGNATURE_WORD_COUNT] != 0)
+        for index in range(0 if is_new else SIGNATURE_WORD_COUNT, key_count):
+            added_count += _insert_entry(table, keys[row, index], query_indices[row])
     return known_count, added_count, checksum

@@ -10,12 +10,12 @@ journal/query-identity.md.
 from concurrent.futures import Executor
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.signature_search import MIN_DISTANCE_RATIO, PartitionedSignatures, compute_distance
 from fedrouter.client.ledger.state import NO_INDEX
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 
 # About cosine 0.99. The eight half words find every signature within 7 bits.
 MAX_MISSING_DISTANCE = 12

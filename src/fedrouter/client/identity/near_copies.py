@@ -6,11 +6,11 @@ votes. See journal/query-identity.md.
 """
 
 import numpy as np
-from numba import njit
 
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
 MIN_COPY_COSINE = 0.985

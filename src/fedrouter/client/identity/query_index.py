@@ -49,7 +49,14 @@ class QueryIndex:
         table = self._prepare_table(signatures, id_hashes, keys_per_row)
         known.reserve(len(signatures))
         query_indices = np.full(len(signatures), NO_INDEX, np.int32)
-        arguments = (table, known.buffer, known.count, signatures, id_hashes, query_indices)
+        arguments = (
+            table,
+            known.buffer,
+            known.count,
+            signatures,
+            key_table.compute_keys(signatures, id_hashes),
+            query_indices,
+        )
         if self._is_missing.any():
             key_table.identify_rows(*arguments, False)
             self._match_missing_queries(signatures, query_indices)

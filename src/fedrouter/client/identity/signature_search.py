@@ -9,11 +9,11 @@ from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
 # A match is clear if the second nearest signature is this many times as far.

@@ -48,7 +48,7 @@ class CellCutter:
         self._ledger, self._values, self._center_scores = ledger, values, center_scores
         self._min_size, self._min_time_ms = min_size, min_time_ms
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
-        self._copy_distances = np.array([compute_max_copy_distance(mean, 1, origin) for mean in centers], np.int64)
+        self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
 
     def freeze_cells(self, is_cluster_released: NDArray[np.bool_]) -> None:
         ledger, members = self._ledger, self._select_waiting_evaluations()

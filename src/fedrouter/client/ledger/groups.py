@@ -1,7 +1,6 @@
 """Cuts each cluster's queries, in log order, into frozen groups."""
 
 import numpy as np
-from numba import njit
 
 from fedrouter.client.identity.near_copies import compute_max_copy_distance, find_group_copies
 from fedrouter.client.ledger.state import (
@@ -13,6 +12,7 @@ from fedrouter.client.ledger.state import (
     Ledger,
 )
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 
 # Just below 0.99, so that rounding the stored mean cannot cross it.
 MAX_MEMBER_COSINE = 0.9899
@@ -47,25 +47,32 @@ class GroupCutter:
             ledger.group_means,
             ledger.waiting_embeddings,
         )
-        members, sources = _list_members(queries, ledger.waiting_queries.values, *window[1:], min_time_seconds)
+        embeddings, row_indices, query_indices = window
+        is_added = queries["group"][query_indices] == NO_INDEX
+        is_added &= queries["time_seconds"][query_indices] >= min_time_seconds
+        members = np.concatenate([ledger.waiting_queries.values, query_indices[is_added]], dtype=np.int32)
+        # The source of a member's embedding is its row, or -1 - i for waiting embedding i.
+        sources = np.concatenate([-1 - np.arange(waiting.count), row_indices[is_added]], dtype=np.int32)
         if len(members) == waiting.count and not is_final:
             return
         for array in (groups, means):
             array.reserve(len(members) // min_size)
-        groups.count, waiting_queries, waiting_sources, is_sorted = _cut_groups(
-            (queries, cluster_indices, groups.buffer, means.buffer, groups.count),
-            (members, sources, window[0], waiting.values),
+        queries["group"][members], labels = WAITING, cluster_indices[queries["cluster"][members]].astype(np.int16)
+        order, offsets = np.argsort(labels, kind="stable"), np.append(0, np.cumsum(np.bincount(labels)))
+        groups.count = means.count = _cut_groups(
+            (queries, groups.buffer, means.buffer, groups.count),
+            (members[order], sources[order], offsets, embeddings, waiting.values),
             (ledger.signatures.values, ledger.origin.values),
+            _allocate_run(min((_MAX_GROWTH_FACTOR + 2) * min_size, len(members)), embeddings.shape[1]),
             min_size,
             is_final,
         )
-        means.count = groups.count
-        if not is_sorted:
-            # In log order across clusters, because clusters may merge before these queries are grouped.
-            order = np.argsort(waiting_queries)
-            waiting_queries, waiting_sources = waiting_queries[order], waiting_sources[order]
+        # In log order across clusters, because clusters may merge before these queries are grouped.
+        positions = np.flatnonzero(queries["group"][members] == WAITING)
+        positions = positions[np.argsort(members[positions])]
+        waiting_queries, waiting_sources = members[positions], sources[positions]
         self._spare.reserve(len(waiting_queries))
-        _gather_rows(window[0], waiting.values, waiting_sources, self._spare.buffer)
+        _gather_rows(embeddings, waiting.values, waiting_sources, self._spare.buffer)
         waiting.buffer, waiting.count, self._spare.buffer = self._spare.buffer, len(waiting_queries), waiting.buffer
         ledger.waiting_queries.replace(waiting_queries)
 
@@ -73,33 +80,24 @@ class GroupCutter:
 def sum_groups(ledger: Ledger, group_indices: Array, labels: Array) -> Array:
     """Return, per cluster index in `labels`, the exact fixed-point embedding sum of the groups at `group_indices`."""
     sums = np.zeros((ledger.cluster_masses.count, ledger.group_means.buffer.shape[1]), np.int64)
-    _add_groups(sums, ledger.groups.values, ledger.group_means.values, group_indices, labels)
+    for label in np.unique(labels):
+        indices = group_indices[labels == label]
+        sums[label] = np.einsum(
+            "i,ij", ledger.groups.values["size"][indices], ledger.group_means.values[indices], dtype=np.int64
+        )
     return sums
 
 
-@njit(cache=True, nogil=True)
-def _add_groups(sums: Array, groups: Array, means: Array, indices: Array, labels: Array) -> None:
-    for position in range(len(indices)):
-        label, index = np.uint64(labels[position]), np.uint64(indices[position])
-        size = groups[index].size
-        for column in range(means.shape[1]):
-            sums[label, column] += np.int64(size) * means[index, column]
+def compute_group_mean(rows: Array, signatures: Array, origin: Array, min_size: int) -> Array:
+    """Return the mean of the fixed-point `rows`, or zeros if they may not form a group."""
+    *_, mean, is_close = _allocate_run(*rows.shape)
+    return np.rint(mean) if _find_violations(rows, signatures, origin, min_size, mean, is_close) == 0 else 0 * mean
 
 
-@njit(cache=True)
-def _list_members(
-    queries: Array, waiting_queries: Array, row_indices: Array, query_indices: Array, min_time_seconds: int
-) -> tuple[Array, Array]:
-    """Return the queries to group and the sources of their embeddings: a row, or -1 - i for waiting embedding i."""
-    count = len(waiting_queries)
-    members, sources = np.empty(count + len(row_indices), np.int32), np.empty(count + len(row_indices), np.int32)
-    for position in range(count):
-        members[position], sources[position] = waiting_queries[position], -1 - position
-    for position in range(len(row_indices)):
-        query = queries[query_indices[position]]
-        members[count], sources[count] = query_indices[position], row_indices[position]
-        count += query.group == NO_INDEX and query.time_seconds >= min_time_seconds
-    return members[:count], sources[:count]
+def _allocate_run(size: int, dimension: int) -> tuple[Array, ...]:
+    """Return buffers for the queries, sources, embeddings, signatures, mean and `is_close` of a run."""
+    rows, signatures = np.empty((size, dimension), np.int16), np.empty((size, SIGNATURE_WORD_COUNT), np.uint64)
+    return *np.empty((2, size), np.int32), rows, signatures, np.empty(dimension, np.float32), np.empty(size, np.bool_)
 
 
 @njit(cache=True, nogil=True)
@@ -112,22 +110,6 @@ def _gather_rows(embeddings: Array, waiting_embeddings: Array, sources: Array, o
         else:
             for column in range(output.shape[1]):
                 output[position, column] = waiting_embeddings[-1 - source, column]
-
-
-@njit(cache=True, nogil=True)
-def _sort_by_cluster(queries: Array, cluster_indices: Array, members: Array) -> tuple[Array, Array]:
-    """Return the stable order of `members` by cluster index, and the offset of each cluster in it."""
-    labels, offsets = np.empty(len(members), np.int32), np.zeros(len(cluster_indices) + 2, np.int64)
-    for position in range(len(members)):
-        labels[position] = cluster_indices[queries[members[position]].cluster]
-        offsets[labels[position] + 2] += 1
-    for label in range(1, len(offsets)):
-        offsets[label] += offsets[label - 1]
-    order = np.empty(len(members), np.int64)
-    for position in range(len(members)):
-        order[offsets[labels[position] + 1]] = position
-        offsets[labels[position] + 1] += 1
-    return order, offsets[:-1]
 
 
 @njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
@@ -153,28 +135,33 @@ def _find_close_members(rows: Array, mean: Array, is_close: Array) -> int:
 
 
 @njit(cache=True, nogil=True)
+def _find_violations(rows: Array, signatures: Array, origin: Array, min_size: int, mean: Array, is_close: Array) -> int:
+    """Fill `mean`, mark the rows that are too close to it or else to each other, and return their count."""
+    close_count = _find_close_members(rows, mean, is_close)
+    if close_count:
+        return close_count
+    max_distance = compute_max_copy_distance(mean, float(FIXED_POINT_SCALE), origin)
+    return find_group_copies(rows, signatures, max_distance, min_size, is_close)
+
+
+@njit(cache=True, nogil=True)
 def _cut_groups(
-    state: tuple[Array, Array, Array, Array, int],
-    candidates: tuple[Array, Array, Array, Array],
+    state: tuple[Array, Array, Array, int],
+    candidates: tuple[Array, ...],
     identity: tuple[Array, Array],
+    buffers: tuple[Array, ...],
     min_size: int,
     is_final: bool,
-) -> tuple[int, Array, Array, bool]:
-    """Append groups and set each member's `group`, to NO_INDEX for one that a full run shed.
+) -> int:
+    """Append groups and return their new count. Set each member's `group`, to NO_INDEX for one that a full run shed.
 
-    Returns the new group count and the members that wait, with their sources and whether they ascend.
+    The members are sorted by cluster, and `offsets` delimits the clusters.
     """
-    queries, cluster_indices, groups, means, group_count = state
-    members, sources, embeddings, waiting_embeddings = candidates
+    queries, groups, means, group_count = state
+    members, sources, offsets, embeddings, waiting_embeddings = candidates
     signatures, origin = identity
-    order, offsets = _sort_by_cluster(queries, cluster_indices, members)
-    for query in members:
-        queries[query].group = WAITING
+    run, run_sources, rows, run_signatures, mean, is_close = buffers
     max_size = _MAX_GROWTH_FACTOR * min_size
-    run, is_close = np.empty(max_size + 2 * min_size, np.int64), np.empty(max_size + 2 * min_size, np.bool_)
-    run_sources, mean = np.empty(len(run), np.int32), np.empty(means.shape[1], np.float32)
-    rows = np.empty((min(len(run), len(members)), len(mean)), np.int16)
-    run_signatures = np.empty((len(rows), SIGNATURE_WORD_COUNT), np.uint64)
     for cluster in range(len(offsets) - 1):
         position, end, size = offsets[cluster], offsets[cluster + 1], 0
         while True:
@@ -182,7 +169,7 @@ def _cut_groups(
             if is_last and not is_final:
                 break
             for _ in range(end - position if is_last else min_size):
-                run[size], run_sources[size] = members[order[position]], sources[order[position]]
+                run[size], run_sources[size] = members[position], sources[position]
                 size, position = size + 1, position + 1
             while size >= min_size:
                 # A loop of only loads overlaps its cache misses. Inside the comparisons they took half the time.
@@ -190,10 +177,7 @@ def _cut_groups(
                     for word in range(SIGNATURE_WORD_COUNT):
                         run_signatures[member, word] = signatures[np.uint64(run[member]), word]
                 _gather_rows(embeddings, waiting_embeddings, run_sources[:size], rows)
-                close_count = _find_close_members(rows[:size], mean, is_close)
-                if close_count == 0:
-                    max_distance = compute_max_copy_distance(mean, FIXED_POINT_SCALE, origin)
-                    close_count = find_group_copies(rows[:size], run_signatures, max_distance, min_size, is_close)
+                close_count = _find_violations(rows[:size], run_signatures, origin, min_size, mean, is_close)
                 if close_count == 0:
                     for member in range(size):
                         queries[run[member]].group = group_count
@@ -218,13 +202,4 @@ def _cut_groups(
                     break
             if is_last:
                 break
-    waiting_count = 0
-    for position in range(len(members)):
-        order[waiting_count] = position
-        waiting_count += queries[members[position]].group == WAITING
-    waiting_queries, waiting_sources = np.empty(waiting_count, np.int32), np.empty(waiting_count, np.int32)
-    is_sorted = True
-    for index in range(waiting_count):
-        waiting_queries[index], waiting_sources[index] = members[order[index]], sources[order[index]]
-        is_sorted &= index == 0 or waiting_queries[index - 1] < waiting_queries[index]
-    return group_count, waiting_queries, waiting_sources, is_sorted
+    return group_count

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.state import NO_INDEX, Ledger
@@ -11,6 +10,7 @@ from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.summarize.windows import Window
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import njit
 
 
 class Candidates(NamedTuple):
@@ -63,24 +63,10 @@ def find_first_rows(records: Array, old_evaluation_count: int) -> NDArray[np.int
 
 
 def select_candidates(ledger: Ledger, query_indices: Array, is_new: Array) -> Candidates:
-    return Candidates(*_select_candidates(ledger.queries.values, query_indices, is_new))
-
-
-@njit(cache=True, nogil=True)
-def _select_candidates(queries: Array, query_indices: Array, is_new: Array) -> tuple[Array, Array, Array, Array]:
-    indices = np.empty((4, len(query_indices)), np.intp)
-    seen_bits = np.zeros(0 if is_new.all() else len(queries) // 8 + 1, np.uint8)
-    count = new_count = 0
-    for row in range(len(query_indices)):
-        query = query_indices[row]
-        if len(seen_bits):
-            if seen_bits[query >> 3] >> (query & 7) & 1:
-                continue
-            seen_bits[query >> 3] |= 1 << (query & 7)
-        if not queries[query].is_barred:
-            indices[0, count], indices[1, count], indices[2, new_count], indices[3, new_count] = row, query, row, query
-            count, new_count = count + 1, new_count + is_new[row]
-    return indices[0, :count], indices[1, :count], indices[2, :new_count], indices[3, :new_count]
+    rows = np.arange(len(is_new)) if is_new.all() else np.sort(np.unique(query_indices, return_index=True)[1])
+    rows = rows[ledger.queries.values["is_barred"][query_indices[rows]] == 0]
+    new_rows = rows[is_new[rows]]
+    return Candidates(rows, query_indices[rows], new_rows, query_indices[new_rows])
 
 
 @njit(cache=True, nogil=True)

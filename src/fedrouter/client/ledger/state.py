@@ -8,7 +8,6 @@ Invariants:
 An evaluation is a pair of a distinct query and a model. Rows that repeat the pair share one evaluation.
 """
 
-import math
 import secrets
 from collections.abc import Callable
 from typing import Any, Literal
@@ -18,6 +17,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from fedrouter.errors import LedgerError
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
 from fedrouter.numerics.arrays import Array
 
@@ -27,7 +27,6 @@ WAITING = -2
 # Unit-length embeddings and their means are stored as int16 multiples of 1 / FIXED_POINT_SCALE.
 FIXED_POINT_SCALE = 32767
 SIGNATURE_WORD_COUNT = 4
-_CACHE_LINE_SIZE = 64
 
 # `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A barred
 # query is never released. Flags are as wide as alignment needs: NumPy indexes unaligned fields several times slower.
@@ -89,6 +88,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
 
     firm_id: str | None = None
     embedding_space: EmbeddingSpace | None = None
+    embedder: EmbedderSpec | None = None
     models: list[str] = []
     segments: list[Segment] = []
     releases: list[Release] = []
@@ -142,13 +142,6 @@ class GrowableArray:
 
     def replace(self, values: Array) -> None:
         self.buffer, self.count = np.ascontiguousarray(values, self.buffer.dtype), len(values)
-
-
-def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
-    """Return an uninitialized array that starts at a cache line, so that no vector load straddles two."""
-    size = math.prod(shape) * np.dtype(dtype).itemsize
-    content = np.empty(size + _CACHE_LINE_SIZE, np.uint8)
-    return content[-content.ctypes.data % _CACHE_LINE_SIZE :][:size].view(dtype).reshape(shape)
 
 
 def is_in_last_release(records: Array) -> NDArray[np.bool_]:

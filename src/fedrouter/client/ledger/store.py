@@ -10,7 +10,6 @@ Replacing `ledger` is the only commit point. Blocks are durable before it and ar
 """
 
 import fcntl
-import mmap
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -23,7 +22,6 @@ import msgspec
 import numpy as np
 import xxhash
 
-from fedrouter.client.ledger.mapped_blocks import map_block, reserve_address_range
 from fedrouter.client.ledger.migration import create_version_1_ledger, upgrade_ledger
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
 from fedrouter.errors import LedgerError, RetryLaterError
@@ -92,8 +90,6 @@ class LedgerStore:
             tail_offset = len(digests) * block_size
             entry_size = array.buffer.itemsize * int(np.prod(array.buffer.shape[1:]))
             count = (tail_offset + len(tails[name])) // entry_size
-            if digests:
-                reserve_address_range(array, count)
             content = get_bytes(array.extend(count))
             content[tail_offset:] = tails[name]
             blocks += zip(digests, content[:tail_offset].reshape(-1, block_size), strict=True)
@@ -213,14 +209,9 @@ class LedgerStore:
     def _read_block(self, digest: str, block: Array) -> None:
         try:
             with open(self._block_directory / digest, "rb") as file:
-                # Reading reports a disk error, which in mapped memory would be a signal.
-                content = file.read(len(block) + 1)
-                if len(content) != len(block) or xxhash.xxh3_128_hexdigest(content) != digest:
-                    raise self._create_error(f"is damaged: block={digest} does not match its checksum")
-                if len(block) % mmap.PAGESIZE:
-                    block[:] = np.frombuffer(content, np.uint8)
-                else:
-                    map_block(file.fileno(), block)
+                is_complete = file.readinto(block.data) == len(block) and not file.read(1)
+            if not is_complete or xxhash.xxh3_128_hexdigest(block.data) != digest:
+                raise self._create_error(f"is damaged: block={digest} does not match its checksum")
         except FileNotFoundError:
             raise self._create_error(f"is damaged: block={digest} is missing") from None
 

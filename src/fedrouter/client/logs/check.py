@@ -17,6 +17,7 @@ from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.client.logs.source import FileLog
 from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, create_summary
 from fedrouter.embedders import Embedder
 from fedrouter.errors import InvalidLogError
@@ -69,13 +70,12 @@ def check_log(
     specs = {model.name: model for model in models or () if isinstance(model, ModelSpec)}
     names = [model if isinstance(model, str) else model.name for model in models or _find_models(log)]
     firm_id = (ledger.header.firm_id if ledger else None) or "not-enrolled"
-    if ledger:
-        ledger.bind_identity(firm_id, space)
     if not (ledger and models) or log.cached_texts:
         ledger = Ledger()
     # Names from the log are unvalidated cells, which must reach no error message.
     pool_names = names if models else [f"model-{index}" for index in range(max(len(names), 1))]
     pool = [specs.get(name) or ModelSpec(name) for name in pool_names]
+    follow_embedding_space(ledger, log, pool, space, settings)
     trial, can_release = _TrialSource(log, None if models else names, specs), True
     try:
         create_summary(ledger, trial, firm_id, pool, space, settings)

@@ -68,11 +68,13 @@ class ConvertedBatch:
         is_usable = self.problems == Problem.NONE
         return self.rows if is_usable.all() else self._select_rows(is_usable)
 
-    def repeat_rows_per_label(self) -> Iterator[LogBatch]:
-        """Yield a copy of a usable row for each of its further labels.
+    def list_ledger_rows(self) -> Iterator[LogBatch]:
+        """Yield the usable rows, and then a copy of a row for each of its further labels.
 
         The ledger averages repeats into one vote and records the label of each, so an erasure finds the query by any.
         """
+        if len((rows := self.select_usable_rows()).quality):
+            yield rows
         for kind, labels in self.labels.items():
             extra_rows, extra_hashes = labels.split_first(len(self.problems))[1]
             if (is_usable := self.problems[extra_rows] == Problem.NONE).any():

@@ -25,8 +25,10 @@ from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.report import LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
 from fedrouter.client.logs.scalars import encode_categories
+from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
+from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace
@@ -181,9 +183,7 @@ class FileLog:
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
-            for rows in (batch.select_usable_rows(), *batch.repeat_rows_per_label()):
-                if len(rows.quality):
-                    yield index, rows
+            yield from ((index, rows) for rows in batch.list_ledger_rows())
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
 
@@ -196,6 +196,28 @@ class FileLog:
                 yield embeddings
                 if self.cached_texts and texts:
                     yield self.cached_texts.look_up_texts(texts)
+
+    def read_in_two_spaces(
+        self,
+        models: Sequence[str],
+        space: EmbeddingSpace,
+        previous_space: EmbeddingSpace,
+        previous_spec: EmbedderSpec | None,
+    ) -> Iterator[LogBatch]:
+        """Yield the rows of `read_segments`, with the `previous_embeddings` of their texts."""
+        embedder = load_embedder(previous_spec, fetch_file=self._fetch_file) if previous_spec else None
+        directory, self._listed_parts = self.config.cache_directory or self._cache_directory, self._list_parts()
+        for _, batch in self._read_embedded_batches(models, space, None, omits_erased_rows=False):
+            vectors, texts = (
+                np.zeros((len(batch.problems), previous_space.dimension), np.float32),
+                [*batch.texts.values()],
+            )
+            if embedder and embedder.is_inline:
+                vectors[list(batch.texts)] = embed_distinct_texts(embedder, texts)
+            elif texts and directory:
+                vectors[list(batch.texts)] = read_cached_texts(directory, previous_space, texts)
+            batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
+            yield from batch.list_ledger_rows()
 
     def delete_erased_embeddings(self) -> None:
         """Delete the cached vectors of rows that got an erased identifier after they were embedded.

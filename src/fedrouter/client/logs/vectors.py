@@ -1,6 +1,5 @@
 """Converts embedding cells of every spelling to a float32 matrix, with a Problem code for each row."""
 
-import numba
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -10,8 +9,9 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.scalars import convert_to_text, convert_type, get_string_buffers
 from fedrouter.formats.federation import MAX_DIMENSION
+from fedrouter.numerics.compilation import njit
 
-# Statuses that replace a length. They are literals because Numba's cache does not notice a change in another file.
+# Statuses that replace a length.
 _MISSING, _INVALID, _ELIDED, _NON_FINITE, _ZERO, _NOT_A_LIST = -1, -2, -3, -4, -5, -6
 _PROBLEMS_BY_STATUS = np.array(
     [
@@ -31,10 +31,12 @@ _MIN_BASE64_LENGTH = 12
 
 def parse_embeddings(cells: pa.Array, dimension: int) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
     """Return [n, dimension] values and [n] Problem codes. The values of a row with a problem are undefined."""
+    if cells.null_count == len(cells):
+        return np.empty((len(cells), dimension), np.float32), np.full(len(cells), Problem.MISSING_EMBEDDING, np.uint8)
     values, lengths = _read_cells(cells, dimension)
-    bits = values.view(np.uint32)
-    bits.flags.writeable = False
-    _check_values(bits, lengths)
+    largest = np.abs(values).max(axis=1)
+    lengths[(lengths == dimension) & ~np.isfinite(largest)] = _NON_FINITE
+    lengths[(lengths == dimension) & (largest == 0)] = _ZERO
     problems = _PROBLEMS_BY_STATUS[np.maximum(-lengths, 0)]
     mark_rows(problems, lengths != dimension, Problem.WRONG_DIMENSION)
     return values, problems
@@ -102,17 +104,7 @@ def _copy_bytes(content: bytes, output: NDArray[np.float32]) -> int:
     return _INVALID if len(content) % 4 else len(content) // 4 or _MISSING
 
 
-@numba.njit(cache=True, nogil=True)
-def _check_values(bits: NDArray[np.uint32], lengths: NDArray[np.int64]) -> None:
-    for row in range(len(bits)):
-        largest = np.uint32(0)
-        for column in range(bits.shape[1]):
-            largest = max(largest, np.uint32(bits[row, column] & 0x7FFFFFFF))
-        if lengths[row] == bits.shape[1] and not 0 < largest < 0x7F800000:
-            lengths[row] = _NON_FINITE if largest else _ZERO
-
-
-@numba.njit(cache=True, nogil=True)
+@njit(cache=True, nogil=True)
 def _parse_lists(
     offsets: NDArray[np.int32], data: NDArray[np.uint8], values: NDArray[np.float32], lengths: NDArray[np.int64]
 ) -> None:
@@ -120,7 +112,7 @@ def _parse_lists(
         lengths[row] = _parse_list(data[offsets[row] : offsets[row + 1]], values[row])
 
 
-@numba.njit(cache=True, nogil=True)
+@njit(cache=True, nogil=True)
 def _parse_list(text: NDArray[np.uint8], output: NDArray[np.float32]) -> int:
     """Parse `[1, 2]`, `{1,2}`, `(1, 2)`, `[ 1. 2.]`, `[np.float32(1)]`, `1 2` or `{1:0.5}/2`; return the length."""
     size, position, length, depth = len(text), 0, 0, 0
@@ -178,7 +170,7 @@ def _parse_list(text: NDArray[np.uint8], output: NDArray[np.float32]) -> int:
     return _MISSING if length == 0 else length if has_list_syntax else _NOT_A_LIST
 
 
-@numba.njit(cache=True, nogil=True)
+@njit(cache=True, nogil=True)
 def _skip_word(text: NDArray[np.uint8], position: int) -> int:
     while position < len(text) and (
         97 <= text[position] | 32 <= 122 or 48 <= text[position] <= 57 or text[position] == 46
@@ -187,7 +179,7 @@ def _skip_word(text: NDArray[np.uint8], position: int) -> int:
     return position
 
 
-@numba.njit(cache=True, nogil=True, inline="always")
+@njit(cache=True, nogil=True, forceinline=True)
 def _parse_number(text: NDArray[np.uint8], position: int) -> tuple[float, int]:
     """Return a decimal number and the position after it, or -1.
 

@@ -29,6 +29,7 @@ from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
+from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError, check_type, convert_os_errors
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
@@ -113,9 +114,12 @@ def summarize_with_ledger(
     table_data = getattr(table, "data", None)
     if table is not None and not isinstance(table_data, TableData):
         raise InvalidInputError(f"table has type={type(table).__name__}, expected a RoutingTable or None")
-    set_default_embedder(source, table_data.header.embedder if table_data else None)
+    pool = parse_model_pool(models)
+    if table_data and table_data.header.embedder and embedding_space in (None, table_data.header.embedding_space):
+        set_default_embedder(source, table_data.header.embedder)
+        follow_embedding_space(ledger, source, pool, table_data.header.embedding_space, settings)
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
-    summary = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings, table_data)[0]
+    summary = create_summary(ledger, source, firm_id, pool, space, settings, table_data)[0]
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
 

@@ -1,14 +1,22 @@
 """Arrays that begin with the blocks of a stored ledger, mapped copy-on-write from their files.
 
-A round changes few blocks. Copying all of them into new memory took up to half of a later round's time.
+    python -m benchmarks.alternatives.mapped_blocks
+
+It times loading and verifying the blocks of a ledger of 2 million rows. See journal/client-libraries.md.
 """
 
 import ctypes
 import mmap
 import os
+import tempfile
+import timeit
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_int, c_int64, c_size_t, c_void_p
+from functools import partial
+from pathlib import Path
 
 import numpy as np
+import xxhash
 
 from fedrouter.client.ledger.state import GrowableArray
 from fedrouter.numerics.arrays import Array
@@ -32,3 +40,28 @@ def map_block(descriptor: int, block: Array) -> None:
     protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | _MAP_FIXED
     if _map_memory(block.ctypes.data, block.nbytes, protection, flags, descriptor, 0) != block.ctypes.data:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def load_blocks(paths, is_mapped):
+    def load_block(path, block):
+        with path.open("rb") as file:
+            if is_mapped:
+                map_block(file.fileno(), block)
+                return xxhash.xxh3_128_digest(file.read())
+            file.readinto(block.data)
+            return xxhash.xxh3_128_digest(block.data)
+
+    array, size = GrowableArray(np.uint8), sum(path.stat().st_size for path in paths)
+    if is_mapped:
+        reserve_address_range(array, size)
+    with ThreadPoolExecutor(8) as executor:
+        return list(executor.map(load_block, paths, array.extend(size).reshape(len(paths), -1)))
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        paths = [Path(directory, str(index)) for index in range(150)]
+        for path in paths:
+            path.write_bytes(os.urandom(2 << 20))
+        for name, is_mapped in (("read (chosen)", False), ("mapped", True)):
+            print(name, np.round(timeit.repeat(partial(load_blocks, paths, is_mapped), number=1), 3), "s")

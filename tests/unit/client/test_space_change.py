@@ -1,0 +1,100 @@
+"""A ledger keeps its evidence, and its groups, when the federation changes its embedder."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+import fedrouter
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.space_change import follow_embedding_space
+from fedrouter.errors import LedgerError
+from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.client_logs import MODELS, create_rows, summarize_rows
+from tests.support.embedder import get_test_spec, load_test_embedder
+from tests.support.logs import serve_embeddings
+
+OLD_ROWS = create_rows(600, dimension=64)
+NEW_ROWS = replace(OLD_ROWS, embedding=create_rows(600, seed=1, dimension=32).embedding)
+
+
+def convert_rows(rows, ledger):
+    follow_embedding_space(ledger, rows, parse_model_pool(MODELS), EmbeddingSpace(dimension=32), ReleaseSettings())
+    return summarize_rows(rows, ledger)
+
+
+def create_table(seed):
+    data, spec = fedrouter.build_table([summarize_rows(create_rows(200))], MODELS).data, get_test_spec(seed=seed)
+    header = msgspec.structs.replace(data.header, embedder=spec, embedding_space=spec.embedding_space)
+    return RoutingTable(replace(data, header=header))
+
+
+def create_text_frame(row_count):
+    rng = np.random.default_rng(0)
+    texts = [" ".join(map(str, words)) for words in rng.integers(0, 1000, (row_count, 8))]
+    return pd.DataFrame({"query": texts, "model": "small", "quality": rng.integers(0, 2, row_count), "cost": 0.01})
+
+
+def assert_totals(summary, embeddings, quality):
+    assert summary.sizes.sum() == len(embeddings)
+    np.testing.assert_allclose(summary.sizes @ summary.centroids, embeddings.sum(axis=0), atol=0.02)
+    np.testing.assert_allclose(summary.quality_sums.sum(), quality, rtol=1e-6)
+
+
+def test_text_log_needs_only_the_table(tmp_path):
+    frame, table, path = create_text_frame(200), create_table(0), tmp_path / "log.csv"
+    frame.to_csv(path)
+    summary = fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=tmp_path, table=table)
+    assert summary.embedding_space == table.embedding_space
+    assert_totals(summary, load_test_embedder().embed_texts(list(frame["query"])), frame.quality.sum())
+    assert len(fedrouter.create_blend(path, table).quality) == 200
+    assert fedrouter.build_table([summary], MODELS, previous=table).header.embedder == table.header.embedder
+
+
+@pytest.mark.parametrize("is_hosted", [False, True])
+def test_shuffled_texts_without_ids_keep_their_groups(tmp_path, is_hosted):
+    frame, path = create_text_frame(400), tmp_path / "log.parquet"
+    frame.to_parquet(path)
+    options = {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
+    with serve_embeddings() as server:
+        (config := tmp_path / "log.toml").write_text(f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}')
+        fedrouter.summarize_log(path, **options, **{"log_config": config} if is_hosted else {"table": create_table(0)})
+    expected_groups = LedgerStore(tmp_path).load_ledger().queries.values["group"]
+    frame[::-1].to_parquet(path)
+    summary = fedrouter.summarize_log(path, **options, table=create_table(1))
+    assert_totals(summary, load_test_embedder(seed=1).embed_texts(list(frame["query"])), frame.quality.sum())
+    np.testing.assert_array_equal(LedgerStore(tmp_path).load_ledger().queries.values["group"], expected_groups)
+
+
+@pytest.mark.parametrize("rows", [NEW_ROWS[::-1], NEW_ROWS.replace_columns(query_id="")], ids=["id", "position"])
+def test_vectors_are_linked_by_query_id_or_position(rows):
+    first_summary = summarize_rows(OLD_ROWS, ledger := Ledger())
+    expected_groups = ledger.queries.values["group"].copy()
+    assert_totals(convert_rows(rows, ledger), NEW_ROWS.embedding, first_summary.quality_sums.sum())
+    np.testing.assert_array_equal(ledger.queries.values["group"], expected_groups)
+    assert summarize_rows(rows + create_rows(600, seed=2, dimension=32), ledger).sizes.sum() > 900
+
+
+@pytest.mark.parametrize("cause", ["deleted", "unlinked", "equal"])
+def test_group_is_released_whole_and_distinct_or_not_at_all(cause):
+    summarize_rows(OLD_ROWS, ledger := Ledger())
+    is_member = ledger.queries.values["group"] == ledger.queries.values["group"][0]
+    rows = {
+        "deleted": NEW_ROWS[1:],
+        "unlinked": NEW_ROWS[~is_member] + NEW_ROWS[is_member].replace_columns(query_id=""),
+        "equal": replace(NEW_ROWS, embedding=np.where(is_member[:, None], NEW_ROWS.embedding[0], NEW_ROWS.embedding)),
+    }[cause]
+    summary = convert_rows(rows, ledger)
+    np.testing.assert_allclose(summary.sizes @ summary.centroids, NEW_ROWS.embedding[~is_member].sum(axis=0), atol=0.02)
+    assert ledger.queries.values["is_barred"][600:].all()
+
+
+def test_log_that_cannot_be_linked_is_refused():
+    summarize_rows(OLD_ROWS, ledger := Ledger())
+    with pytest.raises(LedgerError, match="600 of 600 rows cannot be linked"):
+        convert_rows(NEW_ROWS[::-1].replace_columns(query_id=""), ledger)
