@@ -149,7 +149,7 @@ class RouterFaults(FaultInjector):
         state_directory = self.workload.writer.directory.parent / f"{names[0]}-ledger"
         if not state_directory.exists():
             create_query_ledger(self.workload.queries, state_directory)
-        arguments = ["client", "erase", "--state-directory", state_directory]
+        arguments = ["client", "erase", "--state-directory", state_directory, "--unattributed=erase"]
         arguments += [f"--query-id=query-{index}" for index in query_indices]
         arguments += [f"--data-directory={path}" for path in self.control.list_disks(names[0])]
         arguments += [f"--blend={node['blend_path']}"] if "blend_path" in node else []

@@ -31,6 +31,12 @@ def create_frame(row_count=30, dimension=8, seed=0, models=MODELS):
     )
 
 
+def create_text_frame(row_count):
+    rng = np.random.default_rng(0)
+    texts = [" ".join(map(str, words)) for words in rng.integers(0, 1000, (row_count, 8))]
+    return pd.DataFrame({"query": texts, "model": "small", "quality": rng.integers(0, 2, row_count), "cost": 0.01})
+
+
 def write_config(directory, text):
     path = directory / "log.toml"
     path.write_text(text)

@@ -6,7 +6,7 @@ import threading
 import time
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 import typer
@@ -217,7 +217,10 @@ def run_client(
 
 @app.command("erase")
 def erase_queries(
-    state_directory: StateOption,
+    state_directory: Annotated[
+        Path | None,
+        typer.Option(envvar="FEDROUTER_STATE_DIRECTORY", help="Directory of the release ledger, if the firm has one."),
+    ] = None,
     query_id: Annotated[list[str] | None, typer.Option(help="Query ID to erase. Repeatable.")] = None,
     client: Annotated[list[str] | None, typer.Option(help="Client whose rows to erase. Repeatable.")] = None,
     matter: Annotated[list[str] | None, typer.Option(help="Matter whose rows to erase. Repeatable.")] = None,
@@ -231,12 +234,16 @@ def erase_queries(
     blend: Annotated[
         list[Path] | None, typer.Option(exists=True, dir_okay=False, help="Also erase from this blend. Repeatable.")
     ] = None,
+    unattributed: Annotated[
+        Literal["erase", "keep"] | None,
+        typer.Option(help="What to do with a node's unlabeled records of the same queries. Default: ask."),
+    ] = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only report what holds the rows.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
-    from fedrouter.cli.client_erasure import CopyReport, check_data_directories, erase_copies
-    from fedrouter.client.erasure.erase import Identifiers, erase_rows
+    from fedrouter.cli.client_erasure import CopyReport, check_data_directories, erase_copies, list_blend_paths
+    from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows
 
     try:
         lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
@@ -248,22 +255,29 @@ def erase_queries(
         raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")
     member = load_credentials(credentials) if credentials else None
     check_data_directories(data_directory or ())
-    report = erase_rows(state_directory, identifiers, member, dry_run=dry_run, cache_directory=cache_directory)
-    copies = None
+    if not (state_directory or data_directory or blend):
+        raise typer.BadParameter("give --state-directory, --data-directory or --blend")
+    report, copies = ErasureReport(), None
+    if state_directory:
+        report = erase_rows(state_directory, identifiers, member, dry_run=dry_run, cache_directory=cache_directory)
+    blend = list_blend_paths(state_directory, blend or ())
     if data_directory or blend:
-        copies, unmatched_count = erase_copies(state_directory, identifiers, data_directory or (), blend or (), dry_run)
+        copies, unmatched_count = erase_copies(
+            state_directory, identifiers, data_directory or (), blend, unattributed, dry_run
+        )
         report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
     if report.query_count == 0 and copies in (None, CopyReport()):
         raise NotFoundError(
-            "no row that the ledger has read has one of these identifiers; check their spelling and the log's "
-            f"query_id, client and matter columns{'' if dry_run else '. Later rows with them are withheld'}"
+            "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
+            "the log's query_id, client and matter columns"
+            + (". Later rows with them are withheld" if state_directory and not dry_run else "")
         )
     fields = msgspec.structs.asdict(report) | (msgspec.structs.asdict(copies) if copies else {})
     text = format_value({**fields, "uploads": [_format_release(record) for record in report.uploads]})
-    if copies is None:
+    if not data_directory:
         text += "\nRouting nodes and blends may hold these queries too: repeat this with --data-directory and --blend."
-    elif copies.blend_row_count + copies.served_blend_count and not dry_run:
-        text += "\nRestart the routing nodes that serve a blend: they hold its rows in memory."
+    elif not state_directory:
+        text += "\nUploads may hold these queries too: repeat this with --state-directory."
     print_result(fields, as_json, text)
 
 

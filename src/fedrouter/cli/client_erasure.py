@@ -1,25 +1,43 @@
-"""The part of `fedrouter client erase` that joins the ledger with the files of routing nodes."""
+"""The part of `fedrouter client erase` that joins the ledger with the files of routing nodes and gateways."""
 
+import sys
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
+import typer
 
-from fedrouter.client.erasure.erase import Identifiers, hash_identifiers
+from fedrouter.client.erasure.erase import Identifiers, find_unmatched_identifiers, hash_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries
-from fedrouter.client.ledger.retirement import find_unknown_hashes
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.errors import NotFoundError
+from fedrouter.errors import ConflictError, NotFoundError
+from fedrouter.formats.files import BLEND_FILE_NAME
+from fedrouter.integrations.usage.store import erase_usage
 from fedrouter.router import erasure
 
 
 class CopyReport(msgspec.Struct):
-    """`served_blend_count` counts the blends that nodes had stored for replay."""
+    """`served_blend_count` counts the blends that nodes had stored for replay.
+
+    The first two counts include the unattributed records only if those are erased.
+    """
 
     feedback_row_count: int = 0
     audit_record_count: int = 0
+    unattributed_feedback_row_count: int = 0
+    unattributed_audit_record_count: int = 0
+    unattributed_decision_ids: list[str] = []
+    usage_record_count: int = 0
     served_blend_count: int = 0
     blend_row_count: int = 0
+
+
+def list_blend_paths(state_directory: Path | None, blend_paths: Sequence[Path]) -> list[Path]:
+    """Add the blend that `client run` keeps in the state directory."""
+    own_paths = state_directory.glob(BLEND_FILE_NAME) if state_directory else ()
+    return list({path.resolve(): path for path in (*own_paths, *blend_paths)}.values())
 
 
 def check_data_directories(data_directories: Sequence[Path]) -> None:
@@ -29,35 +47,61 @@ def check_data_directories(data_directories: Sequence[Path]) -> None:
 
 
 def erase_copies(
-    state_directory: Path,
+    state_directory: Path | None,
     identifiers: Identifiers,
     data_directories: Sequence[Path],
     blend_paths: Sequence[Path],
+    unattributed: str | None,
     dry_run: bool,
 ) -> tuple[CopyReport, int]:
-    """Remove the queries with `identifiers`, and those of all earlier erasures, from the given nodes and blends.
+    """Remove the records of `identifiers`, and of all earlier erasures, from the given nodes and blends.
 
-    Also return the number of `identifiers` that neither the ledger nor a feedback row has.
+    `unattributed` is "erase", "keep", or None to ask. Also return the number of `identifiers` that no record has.
     """
-    store, report = LedgerStore(state_directory), CopyReport()
-    with store.hold_lock():
-        ledger = store.load_ledger()
-    erased_hashes = {*ledger.header.erased_hashes, *hash_identifiers(identifiers)}
-    unmatched_hashes = find_unknown_hashes(ledger, hash_identifiers(identifiers))
-    queries = ErasedQueries(ledger, erased_hashes)
-
+    ledger, new_hashes = Ledger(), hash_identifiers(identifiers)
+    if state_directory:
+        with (store := LedgerStore(state_directory)).hold_lock():
+            ledger = store.load_ledger()
+    queries = ErasedQueries(ledger, new_hashes)
     for directory in data_directories:
-        for embeddings in erasure.read_erased_embeddings(directory, erased_hashes):
+        for embeddings in erasure.read_erased_embeddings(directory, new_hashes):
             queries.add_embeddings(embeddings)
-    request = erasure.ErasureRequest(frozenset(erased_hashes), queries.match_embeddings, erase_unattributed=True)
-    for path in blend_paths:
-        report.blend_row_count += erasure.erase_blend_rows(path, request, dry_run)
-    for directory in data_directories:
-        report.served_blend_count += erasure.erase_served_blends(directory, request, dry_run)
-    node_report = erasure.erase_node_records(data_directories, request, dry_run)
-    report.feedback_row_count, report.audit_record_count = (
-        node_report.feedback_row_count,
-        node_report.audit_record_count,
+    hashes, kinds = frozenset([*ledger.header.erased_hashes, *new_hashes]), filter(identifiers.get, identifiers)
+    request = erasure.ErasureRequest(hashes, queries.match_embeddings, frozenset(kinds), unattributed == "erase")
+    if unattributed is None and not dry_run:
+        preview = erasure.erase_node_records(data_directories, request, dry_run=True)
+        request = replace(request, erase_unattributed=bool(preview.unattributed_decision_ids) and _ask_user(preview))
+    matched_hashes: set[int] = set()
+
+    def is_usage_erased(client: str | None, matter: str | None) -> bool:
+        record_hashes = hashes & hash_identifiers({"client": [client or ""], "matter": [matter or ""]})
+        matched_hashes.update(record_hashes)
+        return bool(record_hashes)
+
+    counts = {
+        "blend_row_count": sum(erasure.erase_blend_rows(path, request, dry_run) for path in blend_paths),
+        "served_blend_count": sum(erasure.erase_served_blends(path, request, dry_run) for path in data_directories),
+        "usage_record_count": sum(erase_usage(path, is_usage_erased, dry_run) for path in data_directories),
+    }
+    # Last, because only these records link a query that the ledger has not read to its identifiers.
+    node_fields = msgspec.structs.asdict(erasure.erase_node_records(data_directories, request, dry_run))
+    matched_hashes |= node_fields.pop("matched_hashes")
+    return msgspec.convert(node_fields | counts, CopyReport), len(
+        find_unmatched_identifiers(ledger, identifiers, matched_hashes)
     )
-    unmatched_hashes -= node_report.matched_hashes
-    return report, len(unmatched_hashes)
+
+
+def _ask_user(preview: erasure.NodeErasureReport) -> bool:
+    """Return whether to erase the unattributed records. Without a terminal, raise ConflictError."""
+    description = (
+        f"{preview.unattributed_feedback_row_count} feedback rows and {preview.unattributed_audit_record_count} audit "
+        "records hold the same query as an erased row, but no label says whose they are; the first decision_id is "
+        f"{preview.unattributed_decision_ids[0]}"
+    )
+    if not sys.stdin.isatty():
+        raise ConflictError(
+            f"{description}. No node or blend was changed. Repeat the command with --unattributed erase or "
+            "--unattributed keep; --dry-run lists more of the decisions",
+            "unattributed_records",
+        )
+    return typer.confirm(f"{description}. Erase them too?", default=None, err=True)

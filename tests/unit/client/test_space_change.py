@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
-import pandas as pd
 import pytest
 
 import fedrouter
@@ -17,7 +16,7 @@ from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import MODELS, create_rows, summarize_rows
 from tests.support.embedder import get_test_spec, load_test_embedder
-from tests.support.logs import serve_embeddings
+from tests.support.logs import create_text_frame, serve_embeddings
 
 OLD_ROWS = create_rows(600, dimension=64)
 NEW_ROWS = replace(OLD_ROWS, embedding=create_rows(600, seed=1, dimension=32).embedding)
@@ -32,12 +31,6 @@ def create_table(seed):
     data, spec = fedrouter.build_table([summarize_rows(create_rows(200))], MODELS).data, get_test_spec(seed=seed)
     header = msgspec.structs.replace(data.header, embedder=spec, embedding_space=spec.embedding_space)
     return RoutingTable(replace(data, header=header))
-
-
-def create_text_frame(row_count):
-    rng = np.random.default_rng(0)
-    texts = [" ".join(map(str, words)) for words in rng.integers(0, 1000, (row_count, 8))]
-    return pd.DataFrame({"query": texts, "model": "small", "quality": rng.integers(0, 2, row_count), "cost": 0.01})
 
 
 def assert_totals(summary, embeddings, quality):

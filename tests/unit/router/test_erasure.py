@@ -33,6 +33,7 @@ def erase_client(publisher, tmp_path):
     publisher.publish_table(5, models=MODELS)
     fedrouter.summarize_log(ROWS, firm_id="firm", models=MODELS, state_directory=tmp_path / "state")
     options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data", "--client", "acme"
+    options += ("--unattributed", "erase")
     return lambda *arguments: json.loads(run_command("client", "erase", *options, *arguments, "--json").stdout)
 
 

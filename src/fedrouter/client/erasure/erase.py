@@ -1,12 +1,13 @@
 """Erasure on request and the ledger reset. Both only ever remove evidence from later uploads."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from fedrouter.client.erasure.cache_locations import list_cache_directories
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
@@ -19,12 +20,12 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, open_source
 from fedrouter.client.upload.session import LedgerSession, open_session
-from fedrouter.embedders.cache import erase_cached_embeddings, get_default_cache_directory, read_cached_embeddings
+from fedrouter.embedders.cache import erase_cached_embeddings, read_cached_embeddings
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import BLEND_FILE_NAME, PathLike
-from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
+from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes
 from fedrouter.http.transport import CoordinatorConnection
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
@@ -44,11 +45,11 @@ class ReleaseRecord(msgspec.Struct, frozen=True):
 class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
     """`uploads` are the releases that held the erased rows. `unmatched` counts identifiers of no known row."""
 
-    query_count: int
-    unmatched_identifier_count: int
-    retired_group_count: int
-    retired_cell_count: int
-    uploads: list[ReleaseRecord]
+    query_count: int = 0
+    unmatched_identifier_count: int = 0
+    retired_group_count: int = 0
+    retired_cell_count: int = 0
+    uploads: list[ReleaseRecord] = []
 
 
 class ResetReport(msgspec.Struct, frozen=True):
@@ -69,7 +70,20 @@ def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
 
 
 def hash_identifiers(identifiers: Identifiers) -> set[int]:
-    return {hash_identifier(kind, value) for kind, values in identifiers.items() for value in values}
+    return set().union(*_list_hash_sets(identifiers))
+
+
+def find_unmatched_identifiers(
+    ledger: Ledger, identifiers: Identifiers, matched_hashes: Iterable[int] = ()
+) -> set[frozenset[int]]:
+    """Return the hashes of each identifier that neither a row of `ledger` nor `matched_hashes` has."""
+    unknown_hashes = find_unknown_hashes(ledger, hash_identifiers(identifiers)).difference(matched_hashes)
+    return set(filter(unknown_hashes.issuperset, _list_hash_sets(identifiers)))
+
+
+def _list_hash_sets(identifiers: Identifiers) -> list[frozenset[int]]:
+    pairs = ((kind, value) for kind, values in identifiers.items() for value in values if value.strip())
+    return [frozenset(list_identifier_hashes(*pair)) for pair in pairs]
 
 
 def erase_rows(
@@ -92,13 +106,13 @@ def erase_rows(
     if not store.ledger_path.exists():
         raise LedgerError(
             f"state_directory={str(store.directory)!r} holds no ledger; before the first upload, "
-            "exclude clients and matters in the log config instead"
+            "exclude clients and matters in the log config, and omit --state-directory to erase only from nodes"
         )
     with store.hold_lock():
         ledger = store.load_ledger()
-        cache_directories = list(filter(None, (store.directory, get_default_cache_directory(), cache_directory)))
+        cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
         _tag_cached_queries(ledger, cache_directories, hashes)
-        report = _erase_hashes(ledger, store, sorted(hashes))
+        report = _erase_identifiers(ledger, store, identifiers)
         if dry_run:
             return report
         ledger.header.append_release("erasure")
@@ -136,7 +150,8 @@ def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], hashe
             records["hash"], records["query"] = value, queries
 
 
-def _erase_hashes(ledger: Ledger, store: LedgerStore, hashes: list[int]) -> ErasureReport:
+def _erase_identifiers(ledger: Ledger, store: LedgerStore, identifiers: Identifiers) -> ErasureReport:
+    hashes = sorted(hash_identifiers(identifiers))
     header, query_indices = ledger.header, find_tagged_queries(ledger, hashes)
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
     ledger.queries.values["is_barred"][query_indices] = True
@@ -152,7 +167,7 @@ def _erase_hashes(ledger: Ledger, store: LedgerStore, hashes: list[int]) -> Eras
     ]
     return ErasureReport(
         query_count=len(query_indices),
-        unmatched_identifier_count=len(find_unknown_hashes(ledger, hashes)),
+        unmatched_identifier_count=len(find_unmatched_identifiers(ledger, identifiers)),
         retired_group_count=len(groups),
         retired_cell_count=len(cells),
         uploads=uploads,

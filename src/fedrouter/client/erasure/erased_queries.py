@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_tagged_queries
-from fedrouter.client.ledger.state import SIGNATURE_WORD_COUNT, GrowableArray, Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
@@ -21,21 +21,27 @@ class ErasedQueries:
 
     def __init__(self, ledger: Ledger, hashes: Iterable[int]) -> None:
         self._origin = ledger.origin.values
-        self._signatures = GrowableArray(np.uint64, (SIGNATURE_WORD_COUNT,))
-        self._signatures.replace(ledger.signatures.values[find_tagged_queries(ledger, sorted(hashes))])
+        # By dimension, because a node's files outlive a change of the embedder.
+        self._signatures = {len(self._origin): ledger.signatures.values[find_tagged_queries(ledger, sorted(hashes))]}
 
     def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
         """Add queries that the ledger has not read."""
-        if embeddings.shape[1] == len(self._origin):
-            self._signatures.extend(len(embeddings))[:] = compute_signatures(embeddings, self._origin)
+        signatures, dimension = self._compute_signatures(embeddings), embeddings.shape[1]
+        self._signatures[dimension] = np.concatenate([self._signatures.get(dimension, signatures[:0]), signatures])
 
     def match_embeddings(self, embeddings: NDArray[np.float32]) -> NDArray[np.bool_]:
-        """Return whether each row is an erased query. A zero vector, or one of another dimension, is none."""
-        is_match = np.asarray(embeddings.any(axis=1) & (embeddings.shape[1] == len(self._origin)))
+        """Return whether each row is an erased query. A zero vector is none."""
+        is_match = np.asarray(embeddings.any(axis=1) & (embeddings.shape[1] in self._signatures))
         if is_match.any():
-            signatures = compute_signatures(embeddings[is_match], self._origin)
-            is_match[is_match.copy()] = _find_matches(self._signatures.values, signatures)
+            signatures = self._compute_signatures(embeddings[is_match])
+            is_match[is_match.copy()] = _find_matches(self._signatures[embeddings.shape[1]], signatures)
         return is_match
+
+    def _compute_signatures(self, embeddings: NDArray[np.float32]) -> Array:
+        dimension = embeddings.shape[1]
+        return compute_signatures(
+            embeddings, self._origin if dimension == len(self._origin) else np.zeros(dimension, np.int16)
+        )
 
 
 @njit(cache=True, nogil=True)

@@ -33,7 +33,17 @@ _STANDARD_COLUMNS: dict[str, tuple[str, ...]] = {
     "input_tokens": ("input_tokens", "prompt_tokens"),
     "output_tokens": ("output_tokens", "completion_tokens"),
 }
-_DECISION_FIELDS = ("table_version", "is_exploration", "expected_quality", "expected_cost")
+# The LiteLLM plug-in leaves its decision under `routing_plugin_signals`. Applications can use the other two.
+_DECISION_PATHS = (
+    "",
+    "metadata.fedrouter.",
+    "metadata.routing_plugin_signals.fedrouter.",
+    "metadata.spend_logs_metadata.fedrouter.",
+)
+_DECISION_COLUMNS = {
+    name: tuple(path + name for path in _DECISION_PATHS)
+    for name in ("table_version", "is_exploration", "expected_quality", "expected_cost")
+}
 
 PRESETS = {
     None: Preset(_STANDARD_COLUMNS),
@@ -41,8 +51,7 @@ PRESETS = {
     "litellm": Preset(
         _STANDARD_COLUMNS
         | {
-            **{name: (name, f"metadata.spend_logs_metadata.fedrouter.{name}") for name in _DECISION_FIELDS},
-            "query_id": ("query_id", "metadata.spend_logs_metadata.fedrouter.decision_id"),
+            **_DECISION_COLUMNS,
             "reasoning_tokens": (
                 "reasoning_tokens",
                 "metadata.usage_object.completion_tokens_details.reasoning_tokens",
@@ -70,10 +79,7 @@ PRESETS = {
     "langfuse": Preset(
         _STANDARD_COLUMNS
         | {
-            **{
-                name: (name, f"metadata.fedrouter.{name}", f"metadata.spend_logs_metadata.fedrouter.{name}")
-                for name in _DECISION_FIELDS
-            },
+            **_DECISION_COLUMNS,
             **{name: (name,) for name in ("trace_id", "usage_details", "cost_details")},
             "model": ("provided_model_name", "model"),
             "cost": ("total_cost", "cost_details.total"),

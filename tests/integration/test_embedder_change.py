@@ -1,0 +1,36 @@
+"""A firm's text log needs no log config, and its evidence outlives a change of the federation's embedder."""
+
+import json
+
+import pytest
+
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.formats.credentials import load_credentials
+from tests.support.cluster import run_cluster, run_command
+from tests.support.embedder import get_test_model_directory, get_test_spec
+from tests.support.logs import create_text_frame
+
+
+def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path):
+    create_text_frame(400).to_csv(path := tmp_path / "log.csv")
+    options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state", "--json"
+    with (
+        run_cluster(tmp_path / "cluster", ["small", "large"], embedder=str(get_test_model_directory())) as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+    ):
+        admin.add_firm("firm", 400).save(tmp_path / "firm.json")
+        for seed in (0, 1):
+            if seed:
+                run_command(
+                    "admin", "--credentials", cluster.admin_credentials, "set-embedder", get_test_model_directory(seed)
+                )
+            admin.open_round(600)
+            with pytest.MonkeyPatch.context() as patch:
+                # The firm's machine has no copy of the model.
+                patch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+                check, upload = (
+                    json.loads(run_command("client", name, path, *options).stdout) for name in ("check", "upload")
+                )
+            assert check["embedding_space"]["name"] == get_test_spec(seed=seed).embedding_space.name
+            assert upload["statistics"]["released_query_count"] == 400
+            assert admin.close_round().state == "published"

@@ -1,0 +1,67 @@
+"""`client erase` removes what was asked, all of it and nothing else."""
+
+import json
+
+import fedrouter
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.embedders.cache import read_cached_embeddings
+from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.integrations.usage.store import DIRECTORY_NAME, UsageRecord, get_month, open_usage_store
+from tests.support.client_logs import create_rows
+from tests.support.cluster import run_command
+from tests.support.logs import serve_embeddings, write_config, write_json_lines
+from tests.support.routing import read_feedback_rows
+
+EMBEDDING = create_rows(1).embedding[0]
+
+
+def erase_matter(directory, *arguments, **keywords):
+    options = "--data-directory", directory, "--matter", "M-3", *arguments, "--json"
+    return json.loads(run_command("client", "erase", *options, **keywords).stdout)
+
+
+def test_other_matters_with_the_same_query_stay(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router = open_router()
+    for index in range(10):
+        router.record_feedback(router.route(EMBEDDING, matter=f"M-{index}").decision_id, 1, 0.01)
+    router.route(EMBEDDING, matter="M-3")
+    report = erase_matter(tmp_path / "data")
+    assert (report["feedback_row_count"], report["audit_record_count"]) == (1, 2)
+    assert [row["matter"][2] for row in read_feedback_rows(tmp_path / "data")] == list("012456789")
+
+
+def test_unattributed_records_need_a_decision(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, directory = open_router(), tmp_path / "data"
+    for matter in ("M-3", None):
+        router.record_feedback(decision_id := router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
+    assert erase_matter(directory, expected_status=1)["error"]["code"] == "unattributed_records"
+    assert erase_matter(directory, "--dry-run", "--unattributed", "erase")["feedback_row_count"] == 2
+    assert len(read_feedback_rows(directory)) == 2
+    expected_ids = [get_short_decision_id(decision_id)]
+    assert erase_matter(directory, "--unattributed", "keep")["unattributed_decision_ids"] == expected_ids
+    assert [row["query_id"] for row in read_feedback_rows(directory)] == expected_ids
+
+
+def test_usage_records_lose_their_labels(tmp_path):
+    for name in (DIRECTORY_NAME, "audit"):
+        (tmp_path / name).mkdir()
+    with open_usage_store(tmp_path) as store:
+        store.insert_records([UsageRecord(name, 0, "a", "Acme", name, 1, 0, 1, 0.5, False) for name in ("m-3", "M-4")])
+    report = erase_matter(tmp_path)
+    assert (report["usage_record_count"], report["unmatched_identifier_count"]) == (1, 0)
+    with open_usage_store(tmp_path) as store:
+        assert sorted(total.matter for total in store.list_totals(get_month(0))) == ["", "M-4"]
+
+
+def test_another_user_finds_the_cache_of_the_log_config(tmp_path, monkeypatch):
+    rows = [{"query": f"q{index}", "model": "a", "quality": 1, "cost": 0.01, "matter": index} for index in range(50)]
+    with serve_embeddings() as server:
+        config_text = f'cache_directory = "cache"\nembedder = {{model="m", dimension=12, base_url="{server.url}"}}'
+        options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config_text)}
+        fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=["a"], **options)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "root"))
+    erase_rows(tmp_path / "state", {"matter": ["3"]})
+    hashes = [hash_identifier("matter", name) for name in "34"]
+    assert [value for value, _ in read_cached_embeddings(tmp_path / "cache", hashes, 12)] == hashes[1:]
