@@ -1,49 +1,91 @@
-"""Mean regret of the local blend with one part replaced at a time. See journal/local-blend.md.
+"""Regret of the blend with one part changed at a time, on the tables and logs of a simulated year.
 
-python -m benchmarks.alternatives.blend_variants
+python -m benchmarks.alternatives.blend_variants --cases default/unchanged default/firms-differ --rounds 1 5
+
+Each cell holds 1,000 times the mean regret, and the firms that lose to their own router: all, then significantly.
 """
 
-from functools import partial
+import argparse
+import contextlib
+import tempfile
+from dataclasses import replace
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
+from scipy import stats
 
-from benchmarks.logs.quality import summarize_firm
-from fedrouter.client.evaluation.blend_sample import create_blend
-from fedrouter.policy.builder import build_table
+import fedrouter
+from benchmarks.year import loop
+from benchmarks.year.__main__ import SIZES
+from benchmarks.year.refitted import score_own_router
 from fedrouter.policy.table import blend
-from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.simulation.scoring import score_table
-from fedrouter.simulation.workers import create_worker_pool, map_firms
+from fedrouter.policy.table.blend import quality, regression
+from fedrouter.simulation.events import EVENTS
+from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import create_world
+from fedrouter.simulation.year import create_year
 
+compute_prior_covariance = quality._compute_prior_covariance
+# Name -> (module, attribute, value).
 VARIANTS = {
-    "as shipped": {},
-    "raw offsets": {"_estimate_preferences": lambda offsets, _: offsets},
-    "fully centered offsets": {"_LENIENCY_VARIANCE": 1e9},
-    "no margin on untried models": {"_UNTRIED_MARGIN_FACTOR": 0},
-    "no region effects": {"_estimate_region_effects": lambda sums, _: 0 * sums},
-    "no cost factors": {"_estimate_cost_factors": lambda sums, *_: np.ones_like(sums)},
+    "no cost factors": (blend, "correct_costs", lambda table, *_: table),
+    "no preferences": (blend, "correct_quality", lambda table, *_: table),
+    "no topic effects": (quality, "estimate_topic_effects", lambda *arguments: np.zeros(arguments[-1])),
+    "no correlations": (quality, "_compute_prior_covariance", lambda t: np.diag(compute_prior_covariance(t).diagonal())),
+    "fixed prior": (quality, "_compute_prior_covariance", lambda table: 0.01 * np.eye(len(table.header.models))),
+    "normal prior": (regression, "_DEGREES_OF_FREEDOM", 1e9),
+    "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
+    "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
+    "table's margins kept": (quality, "_TRUSTED_ROW_COUNT", 1e18),
+    "no margin for uncertainty": (quality, "_MARGIN_DEVIATIONS", 0),
 }
 
 
-def measure_variants(table, world, firm_index):
-    firm_blend = create_blend(world.get_log(firm_index), table)
-    tables = [table]
-    for replacements in VARIANTS.values():
-        with mock.patch.dict(vars(blend), replacements):
-            tables.append(RoutingTable(blend.apply_blend(table.data, firm_blend)))
-    return [score_table(entry, world, [firm_index]).mean_regret for entry in tables]
+def score_variants(run: loop.Run, period: int, firm_index: int) -> dict[str, np.ndarray]:
+    table = loop.load_table(run.get_table_path(period))
+    firm_blend = fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table)
+    tables = {"shared": table, "version 1": table.apply_blend(replace(firm_blend, details=None))}
+    for name, patch in ({"blend": None} | VARIANTS).items():
+        with mock.patch.object(*patch) if patch else contextlib.nullcontext():
+            tables[name] = table.apply_blend(firm_blend)
+    requests = run.year.sample_test_requests(firm_index, period, loop.TEST_REQUEST_COUNT)
+    regrets, rows = loop.compute_regrets(run.year, firm_index, period, requests), np.arange(loop.TEST_REQUEST_COUNT)
+    return {"own": score_own_router(run, period, firm_index)} | {
+        name: regrets[rows, loop.get_models(loop.route_requests(run, entry, firm_index, requests, False))]
+        for name, entry in tables.items()
+    }
 
 
-def main():
-    with create_worker_pool() as executor:
-        for family in ("heterogeneous", "graders"):
-            world = create_world(family, seed=1, firm_count=60, scale=0.05)
-            table = build_table(map_firms(summarize_firm, world, executor), world.model_specs[:14])
-            regrets = np.mean(list(executor.map(partial(measure_variants, table, world), range(60))), axis=0)
-            for name, regret in zip(["no blend", *VARIANTS], regrets, strict=True):
-                print(f"{family}, {name}: {regret:.4f}", flush=True)
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", default=["default/firms-differ"], help="FAMILY/EVENT")
+    parser.add_argument("--rounds", nargs="+", type=int, default=[1])
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--size", choices=SIZES, default="small")
+    parser.add_argument("--workers", type=int)
+    options, columns = parser.parse_args(), []
+
+    def score_round(run: loop.Run, period: int, executor) -> dict:
+        if period in options.rounds:
+            firms = run.map_firms(score_variants, executor, period)
+            regrets = {name: np.stack([firm[name] for firm in firms]) for name in firms[0]}
+            columns.append({name: format_cell(values, regrets["own"]) for name, values in regrets.items()})
+        return {}
+
+    with create_worker_pool(options.workers) as executor:
+        for family, event in (case.split("/") for case in options.cases):
+            year = create_year(create_world(family, options.seed, *SIZES[options.size]), EVENTS[event])
+            with tempfile.TemporaryDirectory() as directory:
+                list(loop.simulate_rounds(loop.Run(year, Path(directory), max(options.rounds)), executor, score_round))
+    print("| |", " | ".join(f"{case}, round {number}" for case in options.cases for number in options.rounds), "|")
+    for name in columns[0]:
+        print(f"| {name:26} |", " | ".join(column[name] for column in columns), "|")
+
+
+def format_cell(regrets: np.ndarray, own_regrets: np.ndarray) -> str:
+    losses, errors = (regrets - own_regrets).mean(axis=1), stats.sem(regrets - own_regrets, axis=1)
+    return f"{1000 * regrets.mean():5.1f} ({(losses > 0).sum()}, {(losses > 1.96 * errors).sum()})"
 
 
 if __name__ == "__main__":
