@@ -6,7 +6,6 @@ Each cell holds 1,000 times the mean regret, and the firms that lose to their ow
 """
 
 import argparse
-import contextlib
 import tempfile
 from dataclasses import replace
 from pathlib import Path
@@ -31,23 +30,29 @@ compute_prior_covariance = quality._compute_prior_covariance
 VARIANTS = {
     "no cost factors": (blend, "correct_costs", lambda table, *_: table),
     "no preferences": (blend, "correct_quality", lambda table, *_: table),
-    "no topic effects": (quality, "estimate_topic_effects", lambda *arguments: np.zeros(arguments[-1])),
-    "no correlations": (quality, "_compute_prior_covariance", lambda t: np.diag(compute_prior_covariance(t).diagonal())),
+    "no topic effects": (quality, "estimate_topic_effects", lambda *arguments: 0 * arguments[-1]),
+    "no correlations": (
+        quality,
+        "_compute_prior_covariance",
+        lambda t: np.diag(compute_prior_covariance(t).diagonal()),
+    ),
     "fixed prior": (quality, "_compute_prior_covariance", lambda table: 0.01 * np.eye(len(table.header.models))),
     "normal prior": (regression, "_DEGREES_OF_FREEDOM", 1e9),
     "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
     "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
     "table's margins kept": (quality, "_TRUSTED_ROW_COUNT", 1e18),
-    "no margin for uncertainty": (quality, "_MARGIN_DEVIATIONS", 0),
+    "no margin if untried": (quality, "_UNTRIED_DEVIATIONS", 0),
+    "no optimism": (quality, "_OPTIMISM", 0),
 }
 
 
-def score_variants(run: loop.Run, period: int, firm_index: int) -> dict[str, np.ndarray]:
+def score_variants(run: loop.Run, period: int, names: list[str], firm_index: int) -> dict[str, np.ndarray]:
     table = loop.load_table(run.get_table_path(period))
     firm_blend = fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table)
     tables = {"shared": table, "version 1": table.apply_blend(replace(firm_blend, details=None))}
-    for name, patch in ({"blend": None} | VARIANTS).items():
-        with mock.patch.object(*patch) if patch else contextlib.nullcontext():
+    tables["blend"] = table.apply_blend(firm_blend)
+    for name in names:
+        with mock.patch.object(*VARIANTS[name]):
             tables[name] = table.apply_blend(firm_blend)
     requests = run.year.sample_test_requests(firm_index, period, loop.TEST_REQUEST_COUNT)
     regrets, rows = loop.compute_regrets(run.year, firm_index, period, requests), np.arange(loop.TEST_REQUEST_COUNT)
@@ -61,6 +66,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", default=["default/firms-differ"], help="FAMILY/EVENT")
     parser.add_argument("--rounds", nargs="+", type=int, default=[1])
+    parser.add_argument("--variants", nargs="*", choices=VARIANTS, default=list(VARIANTS))
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--workers", type=int)
@@ -68,7 +74,7 @@ def main() -> None:
 
     def score_round(run: loop.Run, period: int, executor) -> dict:
         if period in options.rounds:
-            firms = run.map_firms(score_variants, executor, period)
+            firms = run.map_firms(score_variants, executor, period, options.variants)
             regrets = {name: np.stack([firm[name] for firm in firms]) for name in firms[0]}
             columns.append({name: format_cell(values, regrets["own"]) for name, values in regrets.items()})
         return {}

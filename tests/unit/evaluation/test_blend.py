@@ -13,8 +13,9 @@ from fedrouter import ModelSpec, RoutingTable, create_blend
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import ModelChange
-from fedrouter.policy.table.blend import Blend
+from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.reference import compute_estimates
 from tests.support.samples import add_input_costs, change_table, create_table_data
 
@@ -24,6 +25,7 @@ TABLE = change_table(
     add_input_costs(create_table_data(models=POOL, dimension=16)),
     input_token_costs=[2e-6] * 4,
     has_assumed_split=0,
+    quality_deviations=0,
     firm_covariance=0.1 + 0.02**2 * np.eye(4),
 )
 QUERY = np.ones(16)
@@ -140,3 +142,31 @@ def test_rows_are_erased_by_label_and_an_empty_blend_changes_no_estimate(tmp_pat
     assert (get_shifts(table).tolist(), get_cost_ratios(table, None)) == ([0] * 4, [1] * 4)
     with pytest.raises(InvalidInputError, match="expected a shared table"):
         table.apply_blend(blend)
+
+
+def test_untried_model_is_avoided_without_feedback_and_favored_with_it(blend_table):
+    data, rows = change_table(TABLE, firm_covariance=0.25 * np.eye(4), quality_margins=0), create_rows()
+    margins, feedback_margins = (
+        blend_table(log, data).data.arrays.quality_margins.mean(axis=0) for log in (rows, rows.assign(table_version=1))
+    )
+    assert margins[3] > 0.15 and not margins[:3].any()
+    assert feedback_margins[3] == 0 and feedback_margins[:3].min() > 0.04
+
+
+def test_preference_in_some_topics_stays_in_those_topics(blend_table):
+    rows, is_preferred = create_rows(), np.arange(33) < 8
+    estimates = compute_estimates(TABLE, np.stack(rows.embedding))
+    is_changed = is_preferred[estimates.regions] & ~estimates.is_unfamiliar
+    rows.loc[is_changed, "quality"] = create_rows([1.5, 0, 0]).quality
+    shifts = blend_table(rows).data.arrays.quality_scores - TABLE.arrays.quality_scores
+    advantages = shifts[:, 0] - shifts[:, 1]
+    assert_allclose([advantages[is_preferred].mean(), advantages[~is_preferred].mean()], [1.5, 0], atol=0.3)
+
+
+def test_format_version_2_gives_the_recorded_table():
+    """Audit replay depends on these exact bits, on every CPU and in every later release."""
+    blend = load_blend(FIXTURE_DIRECTORY / "blend-v2.blend")
+    assert blend.to_bytes() == (FIXTURE_DIRECTORY / "blend-v2.blend").read_bytes()
+    arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
+    values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
+    assert compute_digest(np.array(values).tobytes())[:16] == "b5a46d9e0aa40c5e"

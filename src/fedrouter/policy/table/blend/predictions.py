@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.arrays import Floats
+from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.linear_systems import sum_in_order
 from fedrouter.policy.table.blend.rows import Blend, RowDetails
 from fedrouter.policy.table.reference import compute_estimates
@@ -49,12 +49,14 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
 
 def estimate_topic_effects(
     topics: NDArray[np.integer], models: NDArray[np.intp], residuals: Floats, slopes: Floats, dispersion: float,
-    shape: tuple[int, ...],
+    min_variances: Array,
 ) -> Floats:  # fmt: skip
     """Return each model's shrunk effect on the score in each topic, beyond what all models share in that topic.
 
-    `slopes` are the derivatives of the rows' quality by their score, and `shape` is (topic count, model count).
+    `slopes` are the derivatives of the rows' quality by their score. The effects' prior variance is fitted, but is
+    at least `min_variances` [topic count, M].
     """
+    shape = min_variances.shape
     residual_sums, precisions = (
         np.bincount(topics * shape[1] + models, values, shape[0] * shape[1]).reshape(shape) / dispersion
         for values in (residuals, slopes)
@@ -65,7 +67,8 @@ def estimate_topic_effects(
     information = math.fsum((precisions * precisions).flat) + 1e-12
     # The moment estimate less two standard errors: a firm that is like the others gets no effect.
     variance = max(math.fsum((scores * scores - precisions).flat) - 2 * math.sqrt(2 * information), 0) / information
-    return np.asarray(variance * scores / (1 + variance * precisions))
+    variances = np.maximum(variance, min_variances.astype(np.float64))
+    return np.asarray(variances * scores / (1 + variances * precisions))
 
 
 def find_current_rows(table: TableData, metric: str, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:

@@ -19,9 +19,16 @@ _GRADER_VARIANCES = np.array([0.5, 0.2, 0.05, 0.1]) ** 2
 # For a table that does not state how firms differ.
 _DEFAULT_PREFERENCE_VARIANCE = 0.1**2
 _MIN_PREFERENCE_VARIANCE = 0.02**2
-# Standard deviations by which an uncertain preference lowers a bound. With feedback, trying a model corrects its
-# estimate. Without, a poor choice would persist, and could leave the firm behind its own router.
-_MARGIN_DEVIATIONS, _MARGIN_DEVIATIONS_WITH_FEEDBACK = 1.0, 0.0
+# With feedback, trying a model corrects its estimate, so an uncertain preference is a bonus of this many deviations.
+_OPTIMISM = 0.5
+# Without, a poor choice would persist, so an untried model is judged by this lower bound on the firm's preference.
+_UNTRIED_DEVIATIONS = 2.3
+# The table's lead over a firm's own router, in log-odds, covers part of that risk. It falls from the first value
+# toward the second as the log grows, and is halfway at `_LEAD_ROW_COUNT`.
+_MAX_LEAD, _MIN_LEAD, _LEAD_ROW_COUNT = 1.0, 0.2, 3000
+_TRIED_ROW_COUNT = 5
+# The table limits each firm's weight, so the firm's rows can still explain this share of its variance in a region.
+_TABLE_VARIANCE_SHARE, _MAX_REGION_VARIANCE = 0.5, 0.2
 # A margin beyond this many standard deviations guards against the errors of other firms. A firm trusts its own rows,
 # and this many of them halve that part.
 _TRUSTED_MARGIN_DEVIATIONS, _TRUSTED_ROW_COUNT = 0.3, 30
@@ -33,32 +40,55 @@ _INVERSION_Z_SCORE = 3
 
 
 def correct_quality(table: TableData, predictions: Predictions, details: RowDetails) -> TableData:
-    arrays, names = table.arrays, [model.name for model in table.header.models]
-    is_current = find_current_rows(table, "quality", predictions, details)
+    arrays, is_current = table.arrays, find_current_rows(table, "quality", predictions, details)
     rows = _reverse_inverted_scores(predictions.select_rows(is_current))
     posterior, residuals, slopes = _fit_preferences(table, rows, details.table_versions[is_current] > 0)
-
-    scores, dispersion = arrays.quality_scores + posterior.effects, _estimate_dispersion(residuals, slopes)
-    for topics in (arrays.slope_groups, np.arange(len(scores))):
-        effects = estimate_topic_effects(
-            topics[rows.table_rows], rows.models, residuals, slopes, dispersion, (topics.max() + 1, len(names))
-        )[topics]
-        scores, residuals = scores + effects, residuals - slopes * effects[rows.table_rows, rows.models]
+    effects = posterior.effects + _fit_topic_effects(arrays, rows, residuals, slopes)
+    scores = (arrays.quality_scores + effects).astype(np.float32)
 
     # Only differences between models matter, so the uncertainty is relative to the mix that the firm has tried.
-    row_counts = np.bincount(rows.models, minlength=len(names))
+    row_counts = np.bincount(rows.models, minlength=len(table.header.models))
     variances = _center_covariance(posterior.covariance, (row_counts + 1) / (row_counts + 1).sum()).diagonal()
-    quality = apply_quality_link(scores.astype(np.float32))
-    deviations = quality * (1 - quality) * np.sqrt(np.maximum(variances, 0))
-    margins = _reduce_margins(arrays, rows)
-    margins += deviations * (_MARGIN_DEVIATIONS_WITH_FEEDBACK if details.table_versions.any() else _MARGIN_DEVIATIONS)
+    quality, score_deviations = apply_quality_link(scores), np.sqrt(np.maximum(variances, 0))
+    deviations = quality * (1 - quality) * score_deviations
+    if details.table_versions.any():
+        # A margin cannot be negative, so the bonus of one model is a margin on the others.
+        added_margins = _OPTIMISM * (deviations.max(axis=1, keepdims=True) - deviations)
+    else:
+        bounds = apply_quality_link((scores - _compute_risks(score_deviations, row_counts)).astype(np.float32))
+        added_margins = np.maximum(quality - bounds, 0)
     arrays = replace(
         arrays,
-        quality_scores=scores.astype(np.float32),
-        quality_margins=margins.astype(np.float32),
+        quality_scores=scores,
+        quality_margins=(_reduce_margins(arrays, rows) + added_margins).astype(np.float32),
         quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(deviations)).astype(np.float32),
     )
     return TableData(table.header, arrays)
+
+
+def _compute_risks(score_deviations: Floats, row_counts: NDArray[np.intp]) -> Floats:
+    """Return the log-odds [M] by which an untried model could leave the firm behind its own router."""
+    lead = _MIN_LEAD + (_MAX_LEAD - _MIN_LEAD) * _LEAD_ROW_COUNT / (_LEAD_ROW_COUNT + int(row_counts.sum()))
+    untried_shares = _TRIED_ROW_COUNT / (_TRIED_ROW_COUNT + row_counts)
+    return np.asarray(untried_shares * np.maximum(_UNTRIED_DEVIATIONS * score_deviations - lead, 0))
+
+
+def _fit_topic_effects(arrays: TableArrays, rows: Predictions, residuals: Floats, slopes: Floats) -> Floats:
+    """Return [K + 1, M]: the effects of groups of regions, plus those of single regions on what remains."""
+    quality = apply_quality_link(arrays.quality_scores)
+    table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), _MIN_SLOPE))
+    levels = (
+        (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
+        (np.arange(len(quality)), np.minimum(_TABLE_VARIANCE_SHARE * table_variances, _MAX_REGION_VARIANCE)),
+    )
+    effects, dispersion = np.zeros(quality.shape), _estimate_dispersion(residuals, slopes)
+    for topics, min_variances in levels:
+        remainders = residuals - slopes * effects[rows.table_rows, rows.models]
+        row_topics = topics[rows.table_rows]
+        effects += estimate_topic_effects(row_topics, rows.models, remainders, slopes, dispersion, min_variances)[
+            topics
+        ]
+    return effects
 
 
 def _reduce_margins(arrays: TableArrays, rows: Predictions) -> Floats:

@@ -27,7 +27,7 @@ def fit_effects(
 ) -> Posterior:  # fmt: skip
     """Fit `targets = effects[models] + coefficients @ covariates`, for `covariates` [C, n] and precisions `weights`.
 
-    The prior covariance of the effects is `effect_covariance` [M, M] times a scale that is fitted too.
+    The prior covariance of the effects is `effect_covariance` [M, M] times a fitted scale of at least 1.
     """
     model_count = len(effect_covariance)
     weighted = weights * np.vstack([covariates, targets])
@@ -48,5 +48,5 @@ def fit_effects(
         # MacKay's update: the squared norm of the effects over the number of them that the rows determine.
         determined_count = model_count - sum_in_order((precision * covariance).ravel()) / scale
         squared_norm = sum_in_order(means * sum_in_order(precision * means))
-        scale = (_DEGREES_OF_FREEDOM + squared_norm) / (_DEGREES_OF_FREEDOM + determined_count)
+        scale = max((_DEGREES_OF_FREEDOM + squared_norm) / (_DEGREES_OF_FREEDOM + determined_count), 1)
     return Posterior(means[effects], means[model_count:], covariance[effects, effects])

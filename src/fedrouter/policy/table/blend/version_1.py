@@ -41,7 +41,7 @@ def correct_arrays(table: TableData, predictions: Predictions) -> TableArrays:
     preferences = np.zeros(len(names))
     preferences[is_tried] = _estimate_preferences(offsets[is_tried], dispersion / (sum_models(slopes) + 1)[is_tried])
 
-    region_effects = estimate_topic_effects(rows, models, residuals, slopes, dispersion, arrays.quality_scores.shape)
+    region_effects = estimate_topic_effects(rows, models, residuals, slopes, dispersion, np.zeros(arrays.costs.shape))
     quality_scores = arrays.quality_scores + preferences + region_effects
     cost_factors = _estimate_cost_factors(sum_models(observed_costs), sum_models(predicted_costs), sum_models(None))
     # A firm that differs on the models that it tried also differs, in an unknown direction, on the others.
