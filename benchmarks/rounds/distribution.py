@@ -34,12 +34,12 @@ from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import CoordinatorConnection, decode_reply
+from fedrouter.http.transport import SILENCE_BACKOFF_SECONDS, CoordinatorConnection, decode_reply
 from fedrouter.router.in_process import Router
 
 CHECK_INTERVAL_SECONDS = 0.02
 PAUSE_SECONDS = 4.0
-TIMEOUT_SECONDS = 300.0
+TIMEOUT_SECONDS = 90.0
 # Adding one of these models to the pool tells the nodes what to do.
 RECONNECT_MODEL = "benchmark-reconnect"
 STOP_MODEL = "benchmark-finished"
@@ -56,7 +56,7 @@ def simulate_node(credentials, name, proofs, record_version):
         node = NodeState(node_id=name, change_digest=digest, is_starting=not has_table, has_table=has_table)
         try:
             poll = TablePoll(name, proof, wait_seconds, node)
-            response = connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=wait_seconds + 6)
+            response = connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=wait_seconds + 10)
         except RetryLaterError:
             wait_seconds = 0.0
             time.sleep(np.random.uniform(0.25, 1))
@@ -163,6 +163,7 @@ def publish_tables(admin, arguments, paused_pid):
         wait_until_current(admin, arguments.nodes)
         measure_reconnection(admin)
         if paused_pid:
+            time.sleep(SILENCE_BACKOFF_SECONDS)
             publish_table(
                 "price change, one coordinator paused", lambda: os.kill(paused_pid, signal.SIGSTOP) or change_price()
             )

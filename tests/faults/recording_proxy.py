@@ -11,6 +11,7 @@ import msgspec
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEXT_SIZE, SET_PRICE
+from fedrouter.formats.messages import PollReply
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import decode_error_reply
@@ -104,15 +105,26 @@ class RecordingProxy(ThreadedServer):
             with self._lock:
                 self.pending_upload_count -= 1
         elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
-            version = decode_table(response.content)[1].version
-            self._writer.record_event(
-                TableRead(version=version, digest=self._writer.record_content(response.content), **times)
-            )
+            self._record_table(response, headers, times)
         elif path.startswith(_POOL_CHANGE_PATHS) and (response is None or not response.is_client_error):
             self._writer.record_event(PoolChange(is_retirement=path.startswith(RETIRE_MODEL.path), **times))
         if response is not None and response.status_code == 500:
             self._record_anomaly(f"{method} {path} returned http_status=500: {response.text[:200]}")
         return response
+
+    def _record_table(self, response, headers, times):
+        """Record the table that a poll returned. For a delta, that is the table which the coordinator holds."""
+        if response.headers["content-type"] == "application/json":
+            if (delta := msgspec.json.decode(response.content, type=PollReply).delta) is None:
+                return
+            try:
+                response = self._client.get(f"/v1/tables/{delta.proof.version}", headers=headers).raise_for_status()
+            except httpx.HTTPError:
+                return
+            if decode_table(response.content)[1] != delta.proof:
+                self._record_anomaly(f"the delta of table version={delta.proof.version} has another digest")
+        version, digest = decode_table(response.content)[1].version, self._writer.record_content(response.content)
+        self._writer.record_event(TableRead(version=version, digest=digest, **times))
 
     def _record_upload(self, round_id, body, response, times):
         outcome = {}

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedrouter.errors import FedRouterError
 from tests.faults.decision_checks import decode_tables
-from tests.faults.history import ManifestEntry, RoundRead, TableRead, Upload
+from tests.faults.history import ManifestEntry, RoundRead, StoreRestore, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_surviving_events, group_by
 
 _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
@@ -157,9 +157,17 @@ def check_tables_come_from_published_rounds(history):
 def check_derived_tables_come_from_published_rounds(history):
     """A republish, a pool change or a recovery repeats the manifest of a round that was published before it."""
     tables = decode_tables(history)
-    built_versions = {read.table_version for read in get_final_reads(history).values()} & tables.keys()
+    # A restore loses a table's round, and a node may return the table. It must then have been read before the restore.
+    restore_time = max((restore.end_time for restore in history.get_events(StoreRestore)), default=-np.inf)
+    adopted_versions = {read.version for read in history.get_events(TableRead) if read.cause == "adopted"}
+    adopted_versions &= {read.version for read in history.get_events(TableRead) if read.start_time < restore_time}
+    built_versions = (
+        {read.table_version for read in get_final_reads(history).values()} | adopted_versions
+    ) & tables.keys()
     first_versions = {tables[version][0].header.manifest_digest: version for version in sorted(built_versions)[::-1]}
-    for version in {read.version for read in get_surviving_events(history, TableRead) if read.is_derived}:
+    for version in {
+        read.version for read in get_surviving_events(history, TableRead) if read.is_derived
+    } - adopted_versions:
         if version in tables and first_versions.get(tables[version][0].header.manifest_digest, version) >= version:
             yield f"table version={version} has the manifest_digest of no earlier published round"
 

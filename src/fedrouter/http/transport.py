@@ -2,7 +2,8 @@
 
 A paused coordinator still accepts connections, and a timeout short enough to notice it would abort slow uploads.
 So a request without incoming bytes triggers a probe of `/readyz`. If the probe fails, it is also sent to the
-next URL, and the first reply counts. See journal/coordinator-failover.md.
+next URL, and the first reply counts. A poll has heartbeats and needs no probe: probes from thousands of nodes would
+keep a busy coordinator from ever catching up. See journal/coordinator-failover.md and journal/table-distribution.md.
 """
 
 import functools
@@ -35,6 +36,9 @@ MAX_BACKOFF_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.3
 MAX_PROBE_INTERVAL_SECONDS = 0.9
 PROBE_TIMEOUT_SECONDS = 0.7
+# Without any byte for this long, a poll also goes to the next URL. Each such event doubles the timeout for a while.
+SILENCE_TIMEOUT_SECONDS = HEARTBEAT_SECONDS + 0.8
+SILENCE_BACKOFF_SECONDS = 60.0
 
 # A 2xx response, or the reason for its absence.
 _Outcome = httpx.Response | Exception
@@ -137,9 +141,10 @@ class _Attempts:
         self._outcomes: queue.SimpleQueue[tuple[str, _Outcome]] = queue.SimpleQueue()
         self._pending_urls: set[str] = set()
         self._probe_times: dict[str, float] = {}
+        self._receiving_url = ""
         self.failure = RetryLaterError("no coordinator answered")
 
-    def try_url(self, url: str, expected_seconds: float) -> tuple[str, _Outcome] | None:
+    def try_url(self, url: str, interval_seconds: float) -> tuple[str, _Outcome] | None:
         """Return a reply, or None once `url` has failed, or has become silent and not ready."""
         if url in self._pending_urls:
             return None
@@ -147,7 +152,6 @@ class _Attempts:
         if self._is_ready is None:
             self._run_attempt(url)
             return self._take_reply(None)
-        interval_seconds = expected_seconds + PROBE_INTERVAL_SECONDS
         self._schedule_probe(url, interval_seconds)
         threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
         while (reply := self._take_reply(self._get_probe_delay(url))) is None and url in self._pending_urls:
@@ -172,8 +176,18 @@ class _Attempts:
         return max(0.0, self._probe_times[url] - time.monotonic())
 
     def _run_attempt(self, url: str) -> None:
-        on_data = functools.partial(self._schedule_probe, url, HEARTBEAT_SECONDS + PROBE_INTERVAL_SECONDS)
-        self._outcomes.put((url, self._send_attempt(url, on_data)))
+        self._outcomes.put((url, self._send_attempt(url, functools.partial(self._record_data, url))))
+
+    def _record_data(self, url: str) -> None:
+        """End the attempt if another one is already receiving, so that a table is not downloaded twice."""
+        if (
+            self._receiving_url not in ("", url)
+            and self._get_probe_delay(self._receiving_url) > 0
+            and self._receiving_url in self._pending_urls
+        ):
+            raise RetryLaterError(f"{url} answered after {self._receiving_url}")
+        self._receiving_url = url
+        self._schedule_probe(url, SILENCE_TIMEOUT_SECONDS)
 
     def _take_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:
         try:
@@ -197,6 +211,7 @@ class CoordinatorConnection:
         self._retry_seconds = retry_seconds
         self._urls = list(dict.fromkeys(map(parse_coordinator_url, credentials.coordinator_urls)))
         self._current_url = random.choice(self._urls)
+        self._silence_seconds = self._backoff_end_time = 0.0
         is_tls = any(url.startswith("https") for url in self._urls)
         context = _get_shared_tls_context(is_tls, credentials.ca_certificate)
         self._clients = {url: httpx.Client(transport=_create_transport(url, context)) for url in self._urls}
@@ -220,7 +235,8 @@ class CoordinatorConnection:
         content = msgspec.json.encode(body) if isinstance(body, msgspec.Struct) else body
         headers = {"content-type": "application/json" if is_message else "application/octet-stream"}
         headers["authorization"] = f"Bearer {self.credentials.token}"
-        timeout = httpx.Timeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS)
+        is_poll = isinstance(body, TablePoll) and body.node is not None
+        timeout = httpx.Timeout(timeout_seconds, connect=timeout_seconds if is_poll else CONNECT_TIMEOUT_SECONDS)
 
         def send_attempt(url: str, on_data: Callable[[], None]) -> _Outcome:
             try:
@@ -236,14 +252,15 @@ class CoordinatorConnection:
                 return error
             return response if response.is_success else decode_error_reply(response.status_code, response.content)
 
-        attempts = _Attempts(send_attempt, self._is_ready if len(self._urls) > 1 else None)
-        expected_seconds = HEARTBEAT_SECONDS if isinstance(body, TablePoll) else 0.0
+        is_ready = self._record_silence if is_poll else self._is_ready
+        attempts = _Attempts(send_attempt, is_ready if len(self._urls) > 1 else None)
         deadline = time.monotonic() + (self._retry_seconds if retry_seconds is None else retry_seconds)
         backoff_seconds = 0.05
         while True:
             start_index = self._urls.index(self._current_url)
             for url in self._urls[start_index:] + self._urls[:start_index]:
-                if (reply := attempts.try_url(url, expected_seconds)) is not None:
+                interval_seconds = self._get_silence_timeout() if is_poll else PROBE_INTERVAL_SECONDS
+                if (reply := attempts.try_url(url, interval_seconds)) is not None:
                     break
             else:
                 is_expired = time.monotonic() + backoff_seconds > deadline
@@ -257,6 +274,15 @@ class CoordinatorConnection:
                     raise outcome
                 return outcome
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def _get_silence_timeout(self) -> float:
+        return self._silence_seconds if time.monotonic() < self._backoff_end_time else SILENCE_TIMEOUT_SECONDS
+
+    def _record_silence(self, url: str) -> bool:
+        """Stand in for a failed probe."""
+        self._silence_seconds = 2 * self._get_silence_timeout()
+        self._backoff_end_time = time.monotonic() + SILENCE_BACKOFF_SECONDS
+        return False
 
     def _is_ready(self, url: str) -> bool:
         try:

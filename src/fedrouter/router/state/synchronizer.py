@@ -24,8 +24,8 @@ from fedrouter.router.state.table_store import SignedTable, TableStore
 from fedrouter.router.state.version_floor import open_floors
 from fedrouter.router.state.version_rules import TrustedVersion, derive_trusted_version
 
-# Covers a coordinator's wait for its members after a start.
-_POLL_TIMEOUT_MARGIN_SECONDS = 6.0
+# Covers a coordinator's wait for its members after a start, and the TLS handshakes of thousands of nodes.
+_POLL_TIMEOUT_MARGIN_SECONDS = 10.0
 
 _logger = logging.getLogger(__name__)
 
