@@ -160,7 +160,9 @@ def test_preference_in_some_topics_stays_in_those_topics(blend_table):
     rows.loc[is_changed, "quality"] = create_rows([1.5, 0, 0]).quality
     shifts = blend_table(rows).data.arrays.quality_scores - TABLE.arrays.quality_scores
     advantages = shifts[:, 0] - shifts[:, 1]
-    assert_allclose([advantages[is_preferred].mean(), advantages[~is_preferred].mean()], [1.5, 0], atol=0.3)
+    # A region has about 150 rows of each model, so its effect is shrunk.
+    assert 1 < advantages[is_preferred].mean() < 1.5
+    assert abs(advantages[~is_preferred].mean()) < 0.15
 
 
 def test_format_version_2_gives_the_recorded_table():
