@@ -6,6 +6,7 @@ Until they are compiled, a node decides with their Python sources and the NumPy 
 import threading
 from collections.abc import Sequence
 
+from fedrouter.embedders.static import KERNEL_LOADERS
 from fedrouter.numerics.compilation import KernelLoader, compile_in_background
 from fedrouter.policy.table.kernels import load_model_choice
 from fedrouter.policy.table.quantization import load_quantization
@@ -19,7 +20,7 @@ from fedrouter.router.state.counters import load_decision_counting
 
 ROUTER_KERNELS = (
     load_token_packing, load_record_packing, load_quantization, load_region_search, load_model_choice,
-    load_decision_counting, load_region_selection, load_record_check,
+    load_decision_counting, *KERNEL_LOADERS, load_region_selection, load_record_check,
 )  # fmt: skip
 SERVER_KERNELS = (load_body_parsing, load_reply_writing, *ROUTER_KERNELS)
 
