@@ -47,6 +47,7 @@ def test_alias_that_also_matches_another_model_is_refused(tmp_path, pool):
         ("*/gpt-4*", "openrouter/openai/gpt-4", 0),
         ("*claude-3-5-sonnet*", "bedrock/us.anthropic.claude-3-5-sonnet-20240620-v1:0", 0),
         ("claude-sonnet-4*", "claude-sonnet-4@20250514", 0),
+        ("other", "\uff47pt\u20114.", 0),
         ("gpt-4-*", "gpt-4-latest", 0),
         ("claude-sonnet-4*", "claude-sonnet-4-5-20250929", -Problem.AMBIGUOUS_MODEL),
         ("gpt-4*", "gpt-4.1", -Problem.AMBIGUOUS_MODEL),

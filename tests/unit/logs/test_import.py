@@ -9,7 +9,7 @@ import pytest
 import fedrouter
 from fedrouter.client.logs import csv_reader, json_reader, open_log
 from fedrouter.client.logs.check import check_log
-from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, parse_numbers, parse_timestamps
+from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, parse_integers, parse_numbers, parse_timestamps
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import hash_identifier
@@ -242,6 +242,13 @@ def test_truncated_gzip_file_is_refused(tmp_path):
 def test_number_and_date_spellings():
     numbers = parse_numbers(pa.array(["$0.004", " 0,004 ", "4e-3 USD", "85%", "TRUE", "N/A", "1,234", "€1"]), 1)
     np.testing.assert_array_equal(numbers, [0.004, 0.004, 0.004, 0.85, 1, np.nan, np.inf, np.inf])
+    assert parse_integers(pa.array(["1,500", "23.000", "1\u202f200\u202f000", "\uff17"])).tolist() == [
+        1500,
+        23000,
+        1200000,
+        7,
+    ]
+    assert parse_integers(pa.array(["23.000", "1500.000"])).tolist() == [23, 1500]
     dates = ["2026-03-20", "20/03/2026", "3/20/2026", "20 Mar 2026", "46101", "1773964800", "2026-03-20T01:00:00+01:00"]
     assert set(parse_timestamps(pa.array(dates))) == {1773964800000}
     assert parse_timestamps(pa.array(["01/02/2026", "01.02.2026"])).tolist() == [INVALID_TIMESTAMP, 1769904000000]

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT
 from fedrouter.errors import InvalidLogError
-from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.arrays import Array, get_exact_product_dtype
 from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
@@ -104,8 +104,7 @@ def _quantize_rows(embeddings: Array, origin: Array) -> tuple[Array, Array, Arra
 
 def _create_weights(matrix: Array) -> Array:
     """Return the transpose of the integer `matrix` in a type that holds each product with a quantized row exactly."""
-    is_float32_exact = matrix.shape[1] * _MAX_VALUE * _MAX_WEIGHT <= 2**24
-    return np.ascontiguousarray(matrix.T, np.float32 if is_float32_exact else np.float64)
+    return np.ascontiguousarray(matrix.T, get_exact_product_dtype(matrix.shape[1]))
 
 
 @cache

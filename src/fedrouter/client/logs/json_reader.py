@@ -20,7 +20,7 @@ from fedrouter.errors import InvalidLogError
 ValueT = TypeVar("ValueT")
 
 BLOCK_SIZE = 8 << 20
-_MAX_BATCH_ROW_COUNT = 8192
+_MAX_BATCH_ROW_COUNT = 4096
 MAX_LINE_LENGTH = 64 << 20
 MAX_ARRAY_LENGTH = 256 << 20
 # Values stay undecoded: most are never needed, and `vectors.py` parses embeddings without the GIL.

@@ -5,6 +5,7 @@ import re
 from collections.abc import Mapping, Sequence
 
 from fedrouter.client.logs.report import Problem
+from fedrouter.formats.identifiers import normalize_label
 
 # What `*` may stand for without changing the model: a provider's prefix, or a date or revision such as
 # `-2024-08-06`, `-0613`, `@20240620`, `-v1:0` or `-latest`. `-mini`, `.1`, `-5` and `-v2` name other models.
@@ -14,13 +15,13 @@ _REVISION_PATTERN = r"(?:[-_@:]?(?:\d{3,8}(?:-\d\d){0,2}|\d\d-\d\d(?:\d\d)?|v\d+
 
 class ModelResolver:
     def __init__(self, models: Sequence[str], aliases: Mapping[str, str]) -> None:
-        self._indices = {name.casefold(): index for index, name in enumerate(models)}
+        self._indices = {normalize_label(name): index for index, name in enumerate(models)}
         self._indices |= {name: index for index, name in enumerate(models)}
-        self._aliases = {pattern.casefold(): target for pattern, target in aliases.items()}
+        self._aliases = {normalize_label(pattern): target for pattern, target in aliases.items()}
 
     def resolve_name(self, name: str) -> int:
         """Return the index of a logged name in `models`, or a negated Problem code."""
-        key = name.casefold()
+        key = normalize_label(name)
         if key in self._aliases:
             return self._find_index(self._aliases[key])
         if key in self._indices:
@@ -45,7 +46,7 @@ class ModelResolver:
         return best_indices.pop() if len(best_indices) == 1 else -Problem.AMBIGUOUS_MODEL
 
     def _find_index(self, name: str) -> int:
-        return self._indices.get(name, self._indices.get(name.casefold(), -Problem.MODEL_NOT_IN_POOL))
+        return self._indices.get(name, self._indices.get(normalize_label(name), -Problem.MODEL_NOT_IN_POOL))
 
 
 def _is_revision(name: str, pattern: str) -> bool:

@@ -8,7 +8,13 @@ from numpy.typing import NDArray
 from fedrouter.client.log_source import NOT_ROUTED, UNKNOWN_TOKEN_COUNT
 from fedrouter.client.logs.columns import RawBatch
 from fedrouter.client.logs.report import Problem, mark_rows
-from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, hash_query_ids, parse_numbers, parse_timestamps
+from fedrouter.client.logs.scalars import (
+    INVALID_TIMESTAMP,
+    hash_query_ids,
+    parse_integers,
+    parse_numbers,
+    parse_timestamps,
+)
 
 MAX_TOKEN_COUNT = 10**9
 # Cells pass through float64, which holds every integer up to this one.
@@ -22,7 +28,7 @@ def convert_optional_columns(
 
     def parse_column(name: str, problem: Problem, max_integer: int | None = None) -> NDArray[np.float64]:
         """Return NaN for a missing or invalid value. With `max_integer`, a valid one is an integer from 0 to it."""
-        values = parse_numbers(batch.cells[name])
+        values = (parse_numbers if max_integer is None else parse_integers)(batch.cells[name])
         is_valid = np.isfinite(values)
         if max_integer is not None:
             is_valid = (values >= 0) & (values <= max_integer) & (values == np.floor(values))

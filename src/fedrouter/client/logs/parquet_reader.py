@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 
 BATCH_BYTE_COUNT = 8 << 20
-_MAX_BATCH_ROW_COUNT = 8192
+_MAX_BATCH_ROW_COUNT = 4096
 
 
 def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:

@@ -119,6 +119,7 @@ class RowConverter:
     config: LogConfig
     models: Sequence[str]
     embedding_space: EmbeddingSpace
+    excluded_hashes: set[int]
     erased_hashes: Sequence[int]
     embedder: Embedder | None
     score_join: ScoreJoin | None
@@ -151,7 +152,7 @@ class RowConverter:
             name_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels.by_kind,
-            set(self.config.exclude.list_hashes()).intersection(np.unique(labels.possible.hashes).tolist()),
+            self.excluded_hashes.intersection(labels.possible.hashes.tolist()),
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
@@ -170,17 +171,17 @@ class RowConverter:
         return self.langfuse_index.add_trace_labels(batch, labels) if self.langfuse_index else labels
 
     def _find_unlabeled_rows(self, labels: RowLabels, row_count: int) -> NDArray[np.bool_]:
-        """Return the rows that lack a kind of label of which `[exclude]` has entries, and have no listed label."""
+        """Return the rows that lack a kind of label of which `[exclude]` has entries, and have no erased label."""
         is_unlabeled = np.zeros(row_count, np.bool_)
         for kind in self.config.exclude.get_labels():
             is_unlabeled |= np.bincount(labels.by_kind[kind].rows, minlength=row_count) == 0
-        is_unlabeled[join_labels(labels.by_kind.values()).find_rows(self.config.exclude.list_hashes())] = False
+        is_unlabeled[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = False
         return is_unlabeled
 
     def _filter_rows(self, batch: RawBatch, labels: RowLabels) -> NDArray[np.uint8]:
         problems = np.zeros(len(batch.row_numbers), np.uint8)
-        if listed_hashes := self.config.exclude.list_hashes():
-            problems[labels.possible.find_rows(listed_hashes)] = Problem.EXCLUDED
+        if self.excluded_hashes:
+            problems[labels.possible.find_rows(self.excluded_hashes)] = Problem.EXCLUDED
             # The ledger must read an erased label's rows: it may have released them before they had the label.
             problems[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = Problem.NONE
         if self.config.exclude.unlabeled_rows == "exclude":

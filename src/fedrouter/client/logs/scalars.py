@@ -1,6 +1,7 @@
 """Converts cells to numbers, times and identifiers. Results are arrays, so no error ever quotes a cell."""
 
 import re
+import unicodedata
 import warnings
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
@@ -24,6 +25,7 @@ _BOOLEANS = {"true": 1.0, "t": 1.0, "yes": 1.0, "false": 0.0, "f": 0.0, "no": 0.
 _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s*(\$|usd|%)?")
 # 1,234 is 1.234 in one locale and 1234 in another.
 _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2},\d{3}")
+_GROUPED_PATTERN = r"^[1-9]\d{0,2}([.,'\p{Zs}]\d{3})+$"
 # Unix times from 1973 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
 _MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
 # A spreadsheet stores a date as days since 1899-12-30. These are the years 1970, 2000 and 2100.
@@ -66,8 +68,18 @@ def parse_numbers(cells: pa.Array, percent_scale: float = np.inf) -> NDArray[np.
     return numbers
 
 
+def parse_integers(cells: pa.Array) -> NDArray[np.float64]:
+    """Return `parse_numbers` of a column of integers, in which `1,500` and `1.500` are not ambiguous."""
+    if pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type):
+        text = convert_to_text(cells)
+        has_fixed_decimals = pc.all(pc.match_substring_regex(text, r"^\d+[.,]000$")).as_py()
+        if not has_fixed_decimals and pc.any(is_grouped := pc.match_substring_regex(text, _GROUPED_PATTERN)).as_py():
+            cells = pc.if_else(is_grouped, pc.replace_substring_regex(text, r"\D", ""), text)
+    return parse_numbers(cells)
+
+
 def _parse_number(text: str, percent_scale: float) -> float:
-    text = text.casefold()
+    text = unicodedata.normalize("NFKC", text).casefold()
     match = _NUMBER_PATTERN.fullmatch(text)
     if match is None or _AMBIGUOUS_NUMBER_PATTERN.fullmatch(match[1]):
         return _BOOLEANS.get(text, np.inf) if text else np.nan

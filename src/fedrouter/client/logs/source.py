@@ -292,6 +292,7 @@ class FileLog:
             config=config,
             models=models,
             embedding_space=space,
+            excluded_hashes=set(config.exclude.list_hashes()),
             erased_hashes=self.erased_hashes,
             embedder=self.embedder,
             score_join=ScoreJoin(part.score_paths, config.scores, config, shared_traces) if config.scores else None,

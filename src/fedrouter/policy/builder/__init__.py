@@ -82,6 +82,7 @@ def build_table_data(
             version=version,
             models=tuple(pool),
             embedding_space=evidence.embedding_space,
+            embedder=previous.header.embedder if previous else None,
             parent_digest=parent_digest,
             manifest_digest=manifest_digest,
             firm_count=len(evidence.firm_ids),
