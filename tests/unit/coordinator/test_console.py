@@ -1,13 +1,23 @@
 """The web console, over HTTP and in Chromium."""
 
+import contextlib
 import shutil
 
+import msgspec
 import pytest
+import trustme
+from playwright.sync_api import sync_playwright
 
+from fedrouter.coordinator.settings import initialize_coordinator
+from fedrouter.coordinator.store import builds, members, rounds
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import TablePoll
+from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
-from tests.support.coordinator import run_coordinator
+from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
+from tests.support.samples import create_table_data
 
 MARKUP_NAME = "<script>alert(1)</script> & Co"
 SECTIONS = ("", "/rounds", "/tables", "/firms", "/nodes")
@@ -31,7 +41,8 @@ def coordinator(tmp_path_factory):
 
 def test_pages_render_before_any_round(coordinator):
     assert [page.status_code for page in coordinator.empty_pages] == [200] * len(SECTIONS)
-    assert "No round yet" in coordinator.empty_pages[0].text
+    assert "Enrol firms" in coordinator.empty_pages[0].text
+    assert "round open" not in coordinator.empty_pages[0].text
 
 
 def test_console_needs_the_admin_token_and_basic_authentication_cannot_write(coordinator):
@@ -42,36 +53,151 @@ def test_console_needs_the_admin_token_and_basic_authentication_cannot_write(coo
     assert coordinator.http.post("/v1/admin/recover", auth=coordinator.login).status_code == 401
 
 
-@pytest.mark.parametrize(("path", "status"), [("/rounds/1", 404), ("/tables/<i>", 400), ("?cost_weight=nan", 400)])
+@pytest.mark.parametrize(
+    ("path", "status"), [("/rounds/1", 404), ("/unknown", 404), ("/tables/<i>", 400), ("?cost_weight=nan", 400)]
+)
 def test_bad_url_gets_an_error_page(coordinator, path, status):
     reply = coordinator.http.get(f"/console{path}", auth=coordinator.login)
     assert (reply.status_code, 'role="alert"' in reply.text) == (status, True)
 
 
-@pytest.mark.skipif(shutil.which("chromium") is None, reason="needs chromium on PATH")
-def test_operator_finds_a_refused_rounds_cause_in_a_browser(coordinator):
-    from playwright.sync_api import sync_playwright
-
-    urls, problems, (user_name, token) = [], [], coordinator.login
+@contextlib.contextmanager
+def open_page(coordinator, **settings):
+    """Yield the overview. No page may run a script, log an error or load anything from elsewhere."""
+    if shutil.which("chromium") is None:
+        pytest.skip("needs chromium on PATH")
+    urls, problems, user_name, token = [], [], "anyone", coordinator.admin.credentials.token
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(http_credentials={"username": user_name, "password": token})
+        page = browser.new_page(http_credentials={"username": user_name, "password": token}, **settings)
         page.on("request", lambda request: urls.append(request.url))
         page.on("console", lambda message: problems.append(message.text))
         page.on("dialog", lambda dialog: problems.append(dialog.message))
         page.goto(coordinator.url)
+        yield page
+        browser.close()
+    assert [problem for problem in problems if "status of 503" not in problem] == []
+    assert all(url.startswith(coordinator.url) for url in urls)
+
+
+def test_operator_finds_a_refused_rounds_cause_in_a_browser(coordinator):
+    with open_page(coordinator) as page:
         assert page.locator("svg circle.model").count() == 3
         page.locator(".notice a").click()
         assert "70 short of 60%" in page.locator(".notice").inner_text()
         assert MARKUP_NAME in page.locator("tr", has_text="enough alone").first.inner_text()
         page.get_by_role("link", name="Tables").click()
         page.locator("td a").first.click()
-        page.get_by_label("cost_weight").fill("300")
+        page.get_by_label("cost_weight").fill(".5")
         page.get_by_role("button", name="Apply").click()
-        page.get_by_role("heading", name="Model mix at cost_weight 300").wait_for()
+        page.get_by_role("heading", name="Estimated model mix at cost_weight 0.5").wait_for()
         assert "<b>new</b>" in page.locator("tr", has_text="added").inner_text()
         page.get_by_role("link", name="Nodes").click()
         assert MARKUP_NAME in page.locator("tr", has_text="lagging").inner_text()
-        browser.close()
-    assert problems == []
-    assert all(url.startswith(coordinator.url) for url in urls)
+
+
+@pytest.fixture
+def tls_coordinator(tmp_path, database_url):
+    authority, pem_path, directory = trustme.CA(), tmp_path / "server.pem", tmp_path / "coordinator"
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem_path)
+    urls, certificate = [f"https://127.0.0.1:{find_free_port()}"], authority.cert_pem.bytes().decode()
+    initialize_coordinator(directory, MODELS, urls, ca_certificate=certificate, database_url=database_url)
+    with run_coordinator(directory, (f"--tls-certificate={pem_path}", f"--tls-key={pem_path}")) as coordinator:
+        coordinator.driver = StoreDriver(directory)
+        coordinator.driver.store.clock = get_time_ms
+        with contextlib.closing(coordinator.driver.store):
+            yield coordinator
+
+
+@pytest.fixture
+def phone(tls_coordinator):
+    with open_page(tls_coordinator, viewport={"width": 390, "height": 844}, ignore_https_errors=True) as page:
+        yield page
+
+
+def read_page(page, coordinator, path):
+    """Return the visible text, after checking that nothing is cut off at the side."""
+    page.goto(f"{coordinator.url}/console{path}")
+    overflows = page.locator("html, section").evaluate_all("list => list.map(box => box.scrollWidth - box.clientWidth)")
+    assert max(overflows) == 0, path
+    return page.locator("main").inner_text()
+
+
+def test_first_round_of_400_firms_on_a_phone(tls_coordinator, phone):
+    coordinator, driver = tls_coordinator, tls_coordinator.driver
+    (credentials,) = coordinator.admin.add_firms({"Zimmer": 1}).values()
+    with CoordinatorConnection(credentials) as connection:
+        connection.send_request("POST", "/v1/tables/poll", TablePoll("node-1"))
+    wait_until(coordinator.admin.list_nodes)
+    for path in ("", "/nodes"):
+        assert "Waiting for a table" in read_page(phone, coordinator, path)
+
+    uploaders = {f"uploader-{index}": 750 - (index == 0) for index in range(8)}
+    driver.add_firms(**uploaders, **{f"firm-{index}": 1 for index in range(389)}, baker=3610, Álvarez=1)
+    round_id = driver.open_round(3600)
+    for name in uploaders:
+        driver.upload(name, round_id)
+    driver.run(members.revoke_member, api.MemberName("firm", "baker"))
+    read_page(phone, coordinator, "/firms")
+    assert phone.locator("td:first-child").all_inner_texts()[:3] == ["Álvarez", "baker", "firm-0"]
+    phone.get_by_label("Name").fill("ALV")
+    phone.get_by_role("button", name="Filter").click()
+    phone.get_by_role("heading", name="Firms (1)").wait_for()
+    assert phone.locator("td").all_inner_texts()[:3] == ["Álvarez", "active", "never"]
+    text = read_page(phone, coordinator, f"/rounds/{round_id}?search=baker")
+    assert ("revoked" in text, "enough alone" in text, "Time left" in text) == (True, False, True)
+    driver.seal_round()
+    phone.get_by_text("Refused:").wait_for()
+    for path in ("", "/rounds", f"/rounds/{round_id}"):
+        text = read_page(phone, coordinator, path)
+        assert ("59.9%" in text, "60.0%" in text, "credited_weight" in text) == (True, False, False)
+    assert "No table yet" in text
+
+
+def test_long_history_on_a_phone(tls_coordinator, phone):
+    coordinator, driver = tls_coordinator, tls_coordinator.driver
+    driver.add_firms(x=100)
+    for _ in range(60):
+        driver.run(rounds.cancel_round, api.RoundSelector(driver.open_round(3600)))
+    read_page(phone, coordinator, "/rounds")
+    phone.get_by_role("link", name="Next page").click()
+    phone.get_by_text("Page 2").wait_for()
+    assert phone.locator("td .badge").count() == 10
+
+    (firm,) = coordinator.admin.add_firms({"y": 800}).values()
+    first_version = coordinator.run_round([firm]).table_version
+    coordinator.admin.add_model("d")
+    last_version = coordinator.admin.add_model("e").table_version
+    read_page(phone, coordinator, f"/tables/{last_version}")
+    phone.get_by_label("Compare with").select_option(str(first_version))
+    phone.get_by_role("button", name="Apply").click()
+    phone.get_by_role("heading", name=f"from version {first_version}").wait_for()
+    assert phone.locator("tr", has_text="added").count() == 2
+    refused = coordinator.run_round([])
+    assert f"Table {last_version} stayed in force" in read_page(phone, coordinator, f"/rounds/{refused.round_id}")
+    for path in SECTIONS:
+        read_page(phone, coordinator, path)
+
+
+def test_changed_and_provisional_models_are_shown(tls_coordinator, phone):
+    driver = tls_coordinator.driver
+    driver.add_firms(x=100)
+    data = create_table_data()
+    change = ModelChange(model="a", metric="quality", since_version=1, detected_version=2, size=-0.2, query_share=0.3)
+    header = msgspec.structs.replace(data.header, model_changes=(change,), provisional_models=("b",))
+    driver.run(builds.publish_round, driver.seal_full_round(), TableData(header, data.arrays), {})
+    read_page(phone, tls_coordinator, "")
+    changed, provisional = phone.locator(".notice").all_inner_texts()
+    assert changed.startswith("a changed: its quality fell by 0.20 on 30.0% of the queries.")
+    assert provisional.startswith("Few firms have tried b.")
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("database_url", ["postgres"], indirect=True)
+def test_page_reports_an_outage_of_the_store(tls_coordinator, phone, postgres_server, database_url):
+    name = database_url.rpartition("/")[2]
+    postgres_server.execute_statement(f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
+    postgres_server.execute_statement(f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname='{name}'")
+    assert "PostgreSQL is unavailable" in read_page(phone, tls_coordinator, "/firms")
+    postgres_server.execute_statement(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
+    wait_until(lambda: "Enrol firms" in read_page(phone, tls_coordinator, "/firms"))

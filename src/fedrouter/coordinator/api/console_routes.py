@@ -25,6 +25,10 @@ _CHALLENGE = {"www-authenticate": 'Basic realm="fedrouter console", charset="UTF
 _LOGIN_MESSAGE = "Sign in with any user name, and the token in the admin credentials file as the password."
 
 
+async def report_missing_page(request: Request) -> Response:
+    return HTMLResponse(render_error("This page does not exist."), 404, _HEADERS)
+
+
 def add_console_routes(application: FastAPI, follower: StoreFollower) -> None:
     console = Console(follower.store)
 
@@ -43,4 +47,6 @@ def add_console_routes(application: FastAPI, follower: StoreFollower) -> None:
 
     for route in console.pages:
         application.add_route(route, partial(serve_page, route))
+    application.add_route("/console/", redirect_to_console)
+    application.add_route("/console/{path:path}", report_missing_page)
     application.add_route("/", redirect_to_console)

@@ -1,14 +1,17 @@
 """The console's pages. Each loads its data in a store thread and renders a template with escaping on."""
 
+import math
 from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from functools import lru_cache
-from typing import Any
+from typing import Annotated, Any
 
 import jinja2
 import msgspec
 
 from fedrouter.coordinator.console import charts
+from fedrouter.coordinator.console.listing import PAGE_SIZE, Listing, filter_entries, normalize_name, select_page
+from fedrouter.coordinator.console.queries import find_version_at, get_round_times
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.members import list_firms
 from fedrouter.coordinator.store.nodes import list_nodes
@@ -24,14 +27,25 @@ from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
 
 Context = dict[str, Any]
 
-LISTED_ENTRY_COUNT = 200
 _MAX_LINEAGE_LENGTH = 10_000
 
 
 class _Parameters(msgspec.Struct, frozen=True):
     round_id: NonNegativeInteger | None = None
     version: NonNegativeInteger | None = None
+    compare_with: NonNegativeInteger | None = None
     cost_weight: float = DEFAULT_COST_WEIGHT
+    search: str = ""
+    page: Annotated[int, msgspec.Meta(ge=1, le=100_000)] = 1
+
+
+def _parse_parameters(values: Mapping[str, str]) -> _Parameters:
+    try:
+        # msgspec accepts only JSON's spelling of a number, and a browser sends ".5" as it was typed.
+        cost_weight = float(values.get("cost_weight", DEFAULT_COST_WEIGHT))
+        return msgspec.convert({**values, "cost_weight": cost_weight}, _Parameters, strict=False)
+    except ValueError as error:
+        raise InvalidInputError(f"invalid URL parameter: {error}") from error
 
 
 def format_duration(seconds: float) -> str:
@@ -51,6 +65,9 @@ _environment = jinja2.Environment(
 _environment.globals.update(charts=charts, min_coverage_percent=MIN_COVERAGE_PERCENT)
 _environment.filters.update(
     count="{:,}".format,
+    # Rounded down, so that a coverage just below the threshold does not print as the threshold.
+    coverage=lambda share: f"{math.floor(round(1000 * share, 10)) / 10:.1f}%",
+    date=lambda time_ms: f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d}",
     duration=format_duration,
     percent="{:.1%}".format,
     time=lambda time_ms: f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d %H:%M:%S}",
@@ -70,26 +87,42 @@ class Console:
         self._get_table = lru_cache(maxsize=2)(self._read_table)
         self.pages: dict[str, tuple[str, str, Callable[[_Parameters], Context]]] = {
             "/console": ("", "overview", self._load_overview),
-            "/console/rounds": ("rounds", "rounds", lambda _: {"rounds": self._list_recent(list_rounds)}),
+            "/console/rounds": ("rounds", "rounds", lambda query: {"rounds": self._load_page(list_rounds, query)}),
             "/console/rounds/{round_id}": ("rounds", "round", self._load_round),
-            "/console/tables": ("tables", "tables", lambda _: {"tables": self._list_recent(list_tables)}),
+            "/console/tables": ("tables", "tables", lambda query: {"tables": self._load_page(list_tables, query)}),
             "/console/tables/{version}": ("tables", "table", self._load_table),
-            "/console/firms": ("firms", "firms", lambda _: {"firms": store.run(list_firms, Request())}),
-            "/console/nodes": ("nodes", "nodes", lambda _: {"nodes": store.run(list_nodes, Request())}),
+            "/console/firms": ("firms", "firms", self._load_firms),
+            "/console/nodes": ("nodes", "nodes", self._load_nodes),
         }
 
     def render_page(self, route: str, values: Mapping[str, str]) -> str:
         """`values` holds the path and query parameters."""
-        try:
-            parameters = msgspec.convert(values, _Parameters, strict=False)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(f"invalid URL parameter: {error}") from error
+        parameters = _parse_parameters(values)
         section, template, load_context = self.pages[route]
         context = {"status": self._store.run(get_status, Request()), "now_ms": self._store.clock(), "section": section}
-        return _environment.get_template(f"{template}.html").render(context | load_context(parameters))
+        return _environment.get_template(f"{template}.html").render(
+            context | load_context(parameters), search=parameters.search
+        )
 
-    def _list_recent(self, target: Any, limit: int = LISTED_ENTRY_COUNT) -> Any:
+    def _list_recent(self, target: Any, limit: int) -> Any:
         return self._store.run(target, Page(limit))
+
+    def _load_page(self, target: Any, parameters: _Parameters) -> Listing[Any]:
+        return select_page(self._list_recent(target, parameters.page * PAGE_SIZE + 1), parameters.page)
+
+    def _load_firms(self, parameters: _Parameters) -> Context:
+        firms = filter_entries(self._store.run(list_firms, Request()), lambda firm: firm.name, parameters.search)
+        firms.sort(key=lambda firm: normalize_name(firm.name))
+        round_times = self._store.run(get_round_times)
+        return {"firms": select_page(firms, parameters.page), "firm_count": len(firms), "round_times": round_times}
+
+    def _load_nodes(self, parameters: _Parameters) -> Context:
+        nodes = self._store.run(list_nodes, Request())
+        nodes = filter_entries(
+            nodes, lambda node: f"{node.firm or ''} {node.member_name} {node.node_name}", parameters.search
+        )
+        nodes.sort(key=lambda node: (node.state == "current", normalize_name(node.firm or node.member_name)))
+        return {"nodes": select_page(nodes, parameters.page), "node_count": len(nodes)}
 
     def _read_table(self, version: int) -> TableData:
         return decode_table(self._store.run(read_table_content, version))[0]
@@ -97,24 +130,33 @@ class Console:
     def _load_overview(self, parameters: _Parameters) -> Context:
         context = {"rounds": self._list_recent(list_rounds, 6), "nodes": self._store.run(list_nodes, Request())}
         if tables := self._list_recent(list_tables, 1):
-            description = describe_table(self._get_table(tables[0].version), parameters.cost_weight)
+            data = self._get_table(tables[0].version)
+            description = describe_table(data, parameters.cost_weight)
+            context["header"] = data.header
             context |= {"description": description, "chart": charts.create_frontier_chart(description)}
         return context
 
     def _load_round(self, parameters: _Parameters) -> Context:
-        return {"round": self._store.run(get_round, RoundSelector(parameters.round_id))}
+        report = self._store.run(get_round, RoundSelector(parameters.round_id))
+        firms = sorted((*report.missing_firms, *report.partly_credited_firms), key=lambda firm: firm.state != "active")
+        return {
+            "round": report,
+            "firms": select_page(filter_entries(firms, lambda firm: firm.name, parameters.search), parameters.page),
+            "previous_version": self._store.run(find_version_at, report.finished_ms or self._store.clock()),
+        }
 
     def _load_table(self, parameters: _Parameters) -> Context:
         assert parameters.version is not None
         data, cost_weight = self._get_table(parameters.version), parameters.cost_weight
         records = self._list_recent(list_tables, _MAX_LINEAGE_LENGTH)
-        parent = next((record for record in records if record.digest == data.header.parent_digest), None)
+        parents = (record.version for record in records if record.digest == data.header.parent_digest)
+        other_version = parameters.compare_with or next(parents, None)
         description = describe_table(data, cost_weight)
         return {
             "record": next((record for record in records if record.version == parameters.version), None),
             "description": description,
             "chart": charts.create_frontier_chart(description),
-            "comparison": None
-            if parent is None
-            else compare_tables(self._get_table(parent.version), data, cost_weight),
+            "records": records,
+            "header": data.header,
+            "comparison": other_version and compare_tables(self._get_table(other_version), data, cost_weight),
         }
