@@ -4,9 +4,10 @@ UV_VERSION := 0.14.1
 INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints requirements.lock
 # "auto" would count cores that this process may not use.
 CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc)
-PYTEST := $(BIN)/pytest --maxprocesses 8 --dist worksteal
+PYTEST_OPTIONS := --maxprocesses 12 --dist worksteal
+PYTEST := $(BIN)/pytest $(PYTEST_OPTIONS)
 
-.PHONY: demo install lint lock test test-replicated
+.PHONY: demo install lint lock test test-lowest test-replicated
 
 demo: .venv/core.stamp .venv/kernels.stamp
 	$(BIN)/fedrouter demo
@@ -21,6 +22,16 @@ lint: install
 
 test: lint
 	$(PYTEST) --numprocesses $(CORE_COUNT) -m "not replicated"
+
+# The unit tests, with the lowest version that pyproject.toml permits of each dependency.
+test-lowest: install
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/lowest
+	$(BIN)/uv pip compile --quiet --python $(BIN)/python --resolution lowest-direct --no-deps pyproject.toml \
+		--output-file build/lowest/constraints.txt
+	$(BIN)/uv pip install --quiet --compile-bytecode --python build/lowest/bin/python \
+		--constraints build/lowest/constraints.txt --editable . --group test
+	NUMBA_CACHE_DIR=$(CURDIR)/build/lowest/kernels build/lowest/bin/pytest $(PYTEST_OPTIONS) \
+		--numprocesses $(CORE_COUNT) -m "not replicated" tests/unit
 
 # A test runs three store machines, so it gets two cores.
 test-replicated: install
