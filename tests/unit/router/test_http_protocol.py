@@ -115,6 +115,9 @@ class Client:
 
     abort = write_eof = close
 
+    def is_closing(self):
+        return self.is_closed
+
     def can_write_eof(self):
         return True
 
@@ -257,6 +260,13 @@ def test_deferred_reply_is_sent_after_the_client_shuts_down_its_output():
     assert client.connection.eof_received()
     client.state.application.finish_replies()
     assert (client.get_replies(), client.is_closed) == ([(200, b"a")], True)
+
+
+def test_deferred_reply_to_a_closed_transport_is_dropped():
+    client = Client().send(encode_request(b"a", b"/ordered") * 2)
+    client.close()
+    client.state.application.finish_replies()
+    assert client.output == b""
 
 
 def test_long_pipeline_yields_to_other_connections():

@@ -1,19 +1,30 @@
-"""A data directory written by the first release: a table, the floor, an audit segment and a feedback file."""
+"""Stored data directories: `data` from the first release, and `data-v2` with audit format 2 and whole decision IDs."""
 
+import functools
 import shutil
 from pathlib import Path
+
+import pytest
 
 from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.router.audit.explanation import explain_decision
+from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.feedback.recorder import FeedbackLog
+from fedrouter.router.messages import Feedback
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import change_blocked_models
-from fedrouter.router.state.table_loader import load_served_table
+from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.version_floor import VersionFloor
+from tests.support.routing import read_feedback_rows
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures/router"
 DATA_DIRECTORY = FIXTURE_DIRECTORY / "data"
 PUBLIC_KEY = (FIXTURE_DIRECTORY / "public_key").read_text().strip()
+CREDENTIALS = Credentials(role="node", name="node", token="", coordinator_urls=(), public_key=PUBLIC_KEY)
 
 
 def test_floor_opens():
@@ -27,10 +38,26 @@ def test_block_list_opens(tmp_path):
     assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "c"]
 
 
-def test_recorded_decisions_replay_bit_for_bit():
-    credentials = Credentials(role="node", name="node", token="", coordinator_urls=(), public_key=PUBLIC_KEY)
-    report = replay_log(DATA_DIRECTORY, lambda *key: load_served_table(DATA_DIRECTORY, credentials, *key))
+@pytest.mark.parametrize("name", ["data", "data-v2"])
+def test_recorded_decisions_replay_bit_for_bit_and_are_explained(name):
+    directory = FIXTURE_DIRECTORY / name
+    load_table = functools.partial(load_served_table, DATA_DIRECTORY, CREDENTIALS)
+    report = replay_log(directory, load_table)
     assert (report.is_verified, report.replayed_count, report.gaps) == (True, 3, [])
+    record = find_record(directory, decision_id := f"{list_segments(directory)[0].stream_id}-0")
+    explanation = explain_decision(decision_id, record, load_table(*record.header.get_table_key()))
+    assert (explanation.models[0].outcome, explanation.input_tokens) == ("chosen", 900 if name == "data-v2" else None)
+
+
+def test_feedback_of_both_versions_is_recognized_and_a_stored_key_decrypts_its_id(tmp_path):
+    for name in ("data", "data-v2"):
+        shutil.copytree(FIXTURE_DIRECTORY / name, tmp_path, dirs_exist_ok=True)
+    settings, (old_row,) = NodeSettings(credentials=CREDENTIALS, data_directory=tmp_path), read_feedback_rows(tmp_path)
+    group = [Feedback(old_row["query_id"], old_row["quality"], old_row["cost"])]
+    group += [Feedback(decision_id, 1, 0) for decision_id in (tmp_path / "decision-ids.txt").read_text().split()]
+    outcomes = FeedbackLog(settings, TableLoader(settings)).record_group(group)
+    assert [getattr(outcome, "code", None) for outcome in outcomes] == [None, None, "erased", None]
+    assert [row.get("matter") for row in read_feedback_rows(tmp_path)] == [None, "0", "2"]
 
 
 def test_feedback_directory_is_an_evaluation_log():

@@ -11,7 +11,8 @@ from fedrouter.errors import FedRouterError, NotFoundError
 from fedrouter.http.server.connection import HttpConnection, ManagedConnection
 from fedrouter.http.server.messages import HttpError, RequestHead, encode_error_reply
 
-# Requests with text have one head for each length.
+# Requests with text have one head for each length. Those share their parsed headers, which take most of the memory.
+_MAX_TEMPLATE_COUNT = 1024
 _MAX_CACHED_HEAD_COUNT = 16384
 _MAX_CACHED_HEAD_SIZE = 2048
 _search_length = re.compile(rb"\r\n[Cc]ontent-[Ll]ength: ([0-9]{1,12})\r\n").search
@@ -101,12 +102,12 @@ class ServerState:
         """Cache an accepted head, unless it needs special treatment."""
         is_plain = head.is_keep_alive and head.content_length >= 0 and not head.expects_continue
         if is_plain and len(content) <= _MAX_CACHED_HEAD_SIZE and not self.is_stopping:
-            if len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT:
+            if len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT or len(self._heads_by_template) >= _MAX_TEMPLATE_COUNT:
                 self.cached_heads.clear()
                 self._heads_by_template.clear()
             self.cached_heads[content] = endpoint.handle, head, head.content_length, endpoint
-            if match := _search_length(content):
-                self._heads_by_template[_remove_length(match)] = head, endpoint
+            match = _search_length(content)
+            self._heads_by_template[_remove_length(match) if match else (content, b"")] = head, endpoint
 
 
 def _remove_length(match: re.Match[bytes]) -> tuple[bytes, bytes]:

@@ -112,9 +112,11 @@ class HttpProtocol(asyncio.Protocol):
         self._is_idle = False
 
     def finish_reply(self, reply: bytes) -> None:
+        if self._transport.is_closing():  # A write could raise until `connection_lost` is called.
+            return
         self.send_reply(reply)
         self._deferred_count -= 1
-        if self._deferred_count or self._is_closing:
+        if self._deferred_count or self._is_closing or self._transport.is_closing():
             return
         if self._is_last_request:
             self._close_output()

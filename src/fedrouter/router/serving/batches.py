@@ -18,6 +18,8 @@ from fedrouter.router.state.counters import RequestCounters
 MAX_BATCH_BODY_SIZE = 128 << 20
 
 _SLICE_SECONDS = 50e-6
+# On a busy worker, a slice lasts this share of the iteration before it. Otherwise single queries would starve batches.
+_SLICE_SHARE = 0.5
 _DECISION_STEP_ROW_COUNT = 128
 _EMBEDDING_STEP_SIZE = 8 << 10
 # A batch is refused if the unfinished ones, without the largest, exceed this size.
@@ -49,9 +51,11 @@ class BatchRouter:
         try:
             while True:
                 async with self._slice_lock:
+                    pause_time = time.perf_counter()
                     await asyncio.sleep(0)
                     self._queue.flush_replies()
-                    end_time = time.perf_counter() + _SLICE_SECONDS
+                    now = time.perf_counter()
+                    end_time = now + max(_SLICE_SECONDS, _SLICE_SHARE * (now - pause_time))
                     while (awaitable := next(steps)) is None and time.perf_counter() < end_time:
                         pass
                 if awaitable is not None:

@@ -1,0 +1,97 @@
+"""One worker's API on fake transports, so that tests control what happens between two event-loop iterations."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from fedrouter.embedders import estimate_token_count
+from fedrouter.http.server.application import HttpLimits, ServerState
+from fedrouter.router.serving import batches
+from fedrouter.router.serving.api import RouterApi
+from fedrouter.router.state.counters import RequestCounters, create_counters
+from tests.support.cluster import wait_until
+from tests.support.embedder import get_test_spec
+from tests.unit.router.test_http_protocol import Client, encode_request
+
+TEXTS = [f"Is clause {index} of lease {index**2} valid?" for index in range(600)]
+
+
+def create_sender(router):
+    """Return a function that sends a request on a new connection."""
+    counters, probes = RequestCounters(create_counters(1)[0]), SimpleNamespace(endpoints={})
+    api = RouterApi(router._get_engine(), router._feedback_log, None, b"token", counters, probes)
+    state, headers = ServerState(api, HttpLimits()), b"Authorization: Bearer token\r\n"
+    return lambda path, **fields: Client(state).send(encode_request(json.dumps(fields).encode(), path, headers))
+
+
+async def read_reply(client):
+    while not client.output:
+        await asyncio.sleep(0)
+    return json.loads(client.get_replies()[0][1])
+
+
+def get_expected_models(router, texts):
+    token_counts = list(map(estimate_token_count, texts))
+    return router.table.route_batch(router.embedder.embed_texts(texts), input_tokens=token_counts).models
+
+
+@pytest.fixture
+def router(publisher, open_router, monkeypatch):
+    monkeypatch.setattr(batches, "_SLICE_SECONDS", 0)
+    monkeypatch.setattr(batches, "_SLICE_SHARE", 0)
+    publisher.publish_table(5, embedder=get_test_spec())
+    return open_router()
+
+
+def test_slow_embedder_delays_no_other_request(router, monkeypatch):
+    expected_models = get_expected_models(router, TEXTS[:20])
+    embedding = router.embedder.embed_texts(TEXTS[:1])[0].tolist()
+    monkeypatch.setattr(router.embedder, "is_inline", False)
+
+    async def send_requests():
+        send_request = create_sender(router)
+        clients = [send_request(b"/v1/route", query=text) for text in TEXTS[:20]]
+        clients += send_request(b"/v1/route", embedding=embedding), send_request(b"/v1/route/batch", queries=TEXTS[:20])
+        assert [index for index, client in enumerate(clients) if client.output] == [20]
+        return await asyncio.gather(*map(read_reply, clients))
+
+    *replies, batch = asyncio.run(send_requests())
+    assert [reply["model"] for reply in replies] == expected_models + expected_models[:1]
+    assert batch["models"] == expected_models
+
+
+@pytest.mark.parametrize("method_name", ["embed_into", "decide"])
+def test_query_overtakes_a_batch_which_then_restarts_on_the_new_table(publisher, router, monkeypatch, method_name):
+    owner, calls = router.table if method_name == "decide" else router.embedder, []
+    method = getattr(owner, method_name)
+    monkeypatch.setattr(owner, method_name, lambda *arguments: calls.append(arguments) or method(*arguments))
+
+    async def send_requests():
+        send_request = create_sender(router)
+        batch_client = send_request(b"/v1/route/batch", queries=TEXTS)
+        while len(calls) < 2:
+            await asyncio.sleep(0)
+        publisher.publish_table(6, embedder=get_test_spec(64, seed=1), dimension=64)
+        wait_until(lambda: router.table.version == 6)
+        client = send_request(b"/v1/route", query=TEXTS[0])
+        assert client.output and not batch_client.output
+        return await read_reply(batch_client)
+
+    batch = asyncio.run(send_requests())
+    assert (batch["table_version"], batch["models"]) == (6, get_expected_models(router, TEXTS))
+    assert batch["first_decision_id"].endswith("-1")
+
+
+def test_batches_beyond_the_waiting_limit_are_refused_until_the_others_end(router, monkeypatch):
+    monkeypatch.setattr(batches, "_MAX_WAITING_SIZE", 100)
+
+    async def send_requests():
+        send_request = create_sender(router)
+        clients = [send_request(b"/v1/route/batch", queries=TEXTS[:5]) for _ in range(3)]
+        await asyncio.gather(*map(read_reply, clients))
+        await read_reply(last_client := send_request(b"/v1/route/batch", queries=TEXTS[:5]))
+        return [status for client in (*clients, last_client) for status in client.get_statuses()]
+
+    assert asyncio.run(send_requests()) == [200, 200, 503, 200]
