@@ -36,7 +36,7 @@ Feedback files get `--feedback-retention-days`, which is off by default. A row t
 ## An exclusion without a query ID
 
 A row that is released, then labeled and excluded, looks to the ledger like a deleted row, and a few deleted rows change
-nothing. So its sums stayed in every upload. Code: `client/exclusion.py`.
+nothing. So its sums stayed in every upload. Code: `client/erasure/exclusion.py`.
 
 | Option | Result |
 |---|---|
@@ -63,3 +63,13 @@ The cost is a second read of the log in each round, for a firm that has exclusio
   take the owner and mode of the file that they replace. Doing so in every atomic write was rejected: a new credentials file
   would inherit the permissions of whatever was at its path. Refusing to run as root would stop containers with a mounted
   state directory. A blend behind a symbolic link also kept its rows, because the link was replaced.
+
+## Asking before an unattributed record is erased
+
+Matching a node's records by embedding, as described above, erased too much: ten matters each asked "Make it shorter.", and
+erasing one destroyed all ten feedback rows and audit records. Records now carry labels, and the embedding only finds those
+that have none. The command asks about them before it changes any node. Erasing the labeled records first was rejected,
+because they can be the only link to the unlabeled ones, so a later "yes" would find nothing.
+
+Root's `erase` also missed the embedding cache of the user who uploads. The state directory now lists every cache that was
+used with it, and the default cache of its owner is searched too.

@@ -61,3 +61,37 @@ keeps reading until it has found one regular row. So a file of 200,000 such rows
 MiB, against 2.8 s and 480 MiB for the regular file. The header is now parsed as the first row and then dropped, which
 gives 9.7 s and 550 MiB. Giving PyArrow the field count of the first rows would also remove the rest of the time, but it was
 not built: one sample line can be a part of a quoted cell.
+
+## `check` as a trial summary
+
+`check` used to count usable rows, so 300 rows with one embedding were "ready" and the upload then failed. Repeating each
+release rule in `check` would have drifted from the summarizer, so it now runs the summarizer on a ledger in memory.
+
+A first version sent a sample of 2,000 texts to a hosted embedder. That was withdrawn: a firm runs `check` to learn whether
+its exclusions work, which must come before any text leaves. A random vector now stands for each distinct truncated text,
+and two fixed sentences test the service.
+
+## Wildcards in aliases
+
+With `"azure/gpt-4o*" = "gpt-4o"`, 100 rows of `azure/gpt-4o-mini-2024-07-18` counted for `gpt-4o`.
+
+| Option | Result |
+|---|---|
+| The most specific pattern wins | Wrong if the firm wrote no second pattern. |
+| Refuse a name that contains another model of the pool | Wrong if the smaller model is not in the pool. |
+| Refuse a pattern that matches several names | Refuses two dates of one model, and makes a file's rows depend on other files. |
+| **`*` stands only for a provider, a date or a revision, and any other match stops the read** | Chosen. Its price is that a name such as `gpt-4o-eastus` needs an alias of its own. |
+
+## Labels
+
+Reading a label from the first column that had one missed a client on a Langfuse trace, in LiteLLM's `requester_metadata`,
+or in `client_id` beside `client`. A list of paths would miss the next location, so the presets search their metadata at any
+depth. Plain tags and user IDs count only for exclusion: excluding too much is reported, but erasing too much cannot be undone.
+
+For a row without a label, keeping it can leak and dropping it can silently lose most of a log, so neither is a default.
+
+Ignoring invisible characters and typographic quotes changes the hash of such a label. Ledgers hold erased labels only as
+hashes, so a label is also looked up under its earlier hash.
+
+A Langfuse export can hold an observation in `observations`, in `observations_v2` or in both. Reading only the second lost
+1,000 of 1,030 rows. Both are now read, and a first pass finds the last version of each ID.

@@ -151,5 +151,7 @@ def _encode_values(values: Iterable[Any]) -> pa.Array:
 def _fill_missing_cells(cells: pa.Array, other_cells: pa.Array) -> pa.Array:
     if cells.null_count == len(cells):
         return other_cells
+    if not cells.null_count and cells.type not in (pa.string(), pa.large_string()):
+        return cells
     pairs = zip(cells.to_pylist(), other_cells.to_pylist(), strict=True)
     return _encode_values(other if value in (None, "", "{}") else value for value, other in pairs)
