@@ -5,10 +5,11 @@ import io
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Annotated
 
 import typer
 
-from fedrouter.cli.output import print_progress, print_result
+from fedrouter.cli.output import JsonOption, print_progress, print_result
 from fedrouter.errors import FedRouterError, convert_os_errors
 
 # Command group -> help. The module `fedrouter.cli.<group>` defines the Typer application `app`.
@@ -27,6 +28,16 @@ _COMMAND_GROUPS = {
 
 def _create_overview_application() -> typer.Typer:
     application = typer.Typer(help="Federated, cost-aware routing of queries to language models.", no_args_is_help=True)
+
+    @application.callback(invoke_without_command=True)
+    def print_version(
+        version: Annotated[bool, typer.Option("--version", help="Print the version.")], as_json: JsonOption = False
+    ) -> None:
+        from importlib import metadata
+
+        number = metadata.version("fedrouter")
+        print_result({"version": number}, as_json, f"fedrouter {number}")
+
     for name, description in _COMMAND_GROUPS.items():
         application.add_typer(typer.Typer(), name=name, help=description)
     return application
@@ -38,10 +49,10 @@ def _run_command(arguments: list[str]) -> None:
         application, program_name = importlib.import_module(f"fedrouter.cli.{group}").app, f"fedrouter {group}"
     else:
         application, program_name = _create_overview_application(), "fedrouter"
-    # Rich tracebacks can print local variables, which may hold queries or tokens.
-    application.pretty_exceptions_enable = False
-    application._add_completion = False
-    application(arguments, prog_name=program_name)
+    # Calling the application would install Rich's tracebacks, which can print variables that hold queries or tokens.
+    command = typer.main.get_command(application)
+    command.params = [option for option in command.params if not str(option.name).endswith("_completion")]
+    command(arguments, prog_name=program_name)
 
 
 @contextmanager

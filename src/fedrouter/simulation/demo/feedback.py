@@ -43,13 +43,14 @@ def run_period(firm: DemoFirm, period: int, version: int, degraded_model: str, f
     with Router(firm.credentials, directory, floor_directory=floor_directory, timeout_seconds=_TIMEOUT_SECONDS) as node:
         poll_until(lambda: node.table.version >= version, _TIMEOUT_SECONDS)
         decisions = node.route_batch(queries.embeddings, min_table_version=version)
+        model_count = len(node.table.models)
         models = get_model_indices(decisions.models)
         grades = world.evaluate_models(firm.index, queries, models, stream)
         entries = map(Feedback, decisions.decision_ids, grades.quality.tolist(), grades.cost.tolist())
         asyncio.run(_send_feedback(node, list(entries)))
     utility, rows = queries.quality - DEFAULT_COST_WEIGHT * queries.cost, np.arange(len(models))
     first_models = get_model_indices(load_table(first_table_path).route_batch(queries.embeddings).models)
-    regrets = (utility.max(axis=1) - utility[rows, [models, first_models]]).mean(axis=1).tolist()
+    regrets = (utility[:, :model_count].max(axis=1) - utility[rows, [models, first_models]]).mean(axis=1).tolist()
     shares = np.bincount(models, minlength=len(world.all_models)) / len(models)
     return PeriodResult(regrets[0], regrets[1], dict(zip(world.all_models, shares.tolist(), strict=True)))
 
