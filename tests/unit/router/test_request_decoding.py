@@ -32,8 +32,23 @@ VALID_BODIES = [
     b'{"input_tokens": 1234, "embedding": [1, 2, 3], "matter": "\\u00e9"}',
     b'{"embedding":[1,2,3],"client":"\\"input_tokens\\":5","input_tokens":70000}',
     b'{"input_tokens":5,"embedding":[1,2,3],"input\\u005ftokens":0}',
+    rb'{"query": "a \"quoted\" text of more than one block, \u00e9\\", "input_tokens": 9}',
+    b'{"cost_weight":2,"query":"\\\\\\"query\\": \xc3\xa9"}',
+    b'{"query":"first","query":"second"}',
 ]
 TOKENS = st.sampled_from([b'"', b"\\", b"[", b"]", b",", b"{", b"}", b":", b"1", b"e", b'"embedding":', b"\xff", b""])
+
+
+class HashEmbedder:
+    is_inline = True
+
+    def embed_into(self, texts, vectors):
+        vectors[: len(texts)] = list(map(hash_text, texts))
+        return list(map(len, texts))
+
+
+def hash_text(text):
+    return list(hashlib.shake_128(text.encode()).digest(3))
 
 
 def pack_options(options):
@@ -52,10 +67,10 @@ def check_bodies(decoder, bodies):
     errors = decoder.decode_bodies(bodies)
     assert all(isinstance(error, InvalidInputError) for error in errors.values())
     for row, fields in enumerate(json.loads(body) for index, body in enumerate(bodies) if index not in errors):
-        value = fields["embedding"]
+        value = hash_text(fields["query"]) if "query" in fields else fields["embedding"]
         expected = np.frombuffer(base64.b64decode(value), "<f4") if isinstance(value, str) else np.float32(value)
         assert decoder.embeddings[row].tobytes() == expected.tobytes()
-        input_tokens = max(fields["input_tokens"], 1) if "input_tokens" in fields else 0
+        input_tokens = max(fields["input_tokens"], 1) if "input_tokens" in fields else len(fields.get("query", ""))
         expected_parameters = hash_fields(fields.get("cost_weight"), fields.get("allowed_models"), input_tokens)
         assert decoder.parameters[row].tobytes() == expected_parameters
         expected_context = pack_context(fields.get("client"), fields.get("matter"), True, 0)
@@ -66,7 +81,7 @@ def check_bodies(decoder, bodies):
 @settings(derandomize=True, deadline=None, max_examples=1500)
 @given(st.sampled_from(VALID_BODIES), st.lists(st.tuples(st.integers(0, 70), st.integers(0, 2), TOKENS), max_size=3))
 def test_mutated_body_is_refused_or_decoded_correctly_with_a_warm_cache(body, edits):
-    decoder, mutated_body = QueryDecoder(3, 5, pack_options, None), bytearray(body)
+    decoder, mutated_body = QueryDecoder(3, 5, pack_options, HashEmbedder), bytearray(body)
     for start, size, token in edits:
         mutated_body[start : start + size] = token
     results = check_bodies(decoder, [body, bytes(mutated_body), body, bytes(mutated_body), body])
@@ -76,8 +91,8 @@ def test_mutated_body_is_refused_or_decoded_correctly_with_a_warm_cache(body, ed
 
 
 def test_truncated_body_is_not_completed_by_the_next_one():
-    decoder = QueryDecoder(3, 3, pack_options, None)
-    for body, size in itertools.product(VALID_BODIES[:2], range(37)):
+    decoder = QueryDecoder(3, 3, pack_options, HashEmbedder)
+    for body, size in itertools.product(VALID_BODIES[:2] + VALID_BODIES[-3:-1], range(37)):
         assert check_bodies(decoder, [body, body[:size], body[size:]])[:2] == [True, False]
 
 
@@ -91,15 +106,30 @@ def test_kernel_decodes_base64_of_any_length_and_refuses_each_other_character(di
 
 
 def test_more_envelopes_than_the_cache_holds_keep_their_own_parameters():
-    decoder = QueryDecoder(3, 100, pack_options, None)
+    decoder = QueryDecoder(3, 100, pack_options, HashEmbedder)
     for first_weight in range(0, 40_000, 80):
         weights = range(first_weight, first_weight + 100)
         assert all(check_bodies(decoder, [b'{"cost_weight":%d,"embedding":[1,2,3]}' % weight for weight in weights]))
 
 
+@pytest.mark.parametrize(
+    "body",
+    [
+        b'{"query":""}',
+        b'{"embedding":{"query":"a"}}',
+        b'{"query":"a","embedding":[1,2,3]}',
+        b'{"query":"\\ud800"}',
+        b"{}",
+    ],
+)
+def test_body_without_exactly_one_valid_input_is_refused(body):
+    valid_body = b'{"query":"a"}'
+    assert check_bodies(QueryDecoder(3, 3, pack_options, HashEmbedder), [valid_body, body, valid_body]) == [1, 0, 1]
+
+
 def test_deeply_nested_body_is_refused():
     body = b'{"embedding":' + b"[" * 100_000 + b"]" * 100_000 + b"}"
-    assert check_bodies(QueryDecoder(3, 1, pack_options, None), [body]) == [False]
+    assert check_bodies(QueryDecoder(3, 1, pack_options, HashEmbedder), [body]) == [False]
 
 
 @pytest.mark.parametrize(

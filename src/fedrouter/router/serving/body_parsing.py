@@ -1,8 +1,8 @@
 """The kernel that parses the usual bodies of single-query requests. See journal/routing-http.md.
 
-A caller's bodies mostly differ in the embedding and in `input_tokens` alone. So the kernel decodes those, and looks up
-the rest of the body, the *envelope*, in a hash table of checked and packed options. It declines whatever is unusual
-or invalid, and every text.
+A caller's bodies mostly differ only in the embedding or the text, and in `input_tokens`. So the kernel cuts those out,
+and looks up the rest of the body, the *envelope*, in a hash table of checked and packed options. It decodes numbers
+itself, and collects the texts in one JSON array. It declines whatever is unusual or invalid.
 """
 
 from typing import Any
@@ -20,24 +20,20 @@ from fedrouter.router.context import INPUT_TOKENS_OFFSET, LABELS_OFFSET, LABELS_
 _MAX_READ_SIZE = 40
 PADDING = bytes(_MAX_READ_SIZE)
 NOT_PARSED = -1
-KEY = b'"embedding"'
-TOKENS_KEY = b'"input_tokens"'
+KEYS = b'"embedding"', b'"query"', b'"input_tokens"'
 MAX_ENVELOPE_SIZE = 2048
 # A slot is 0, or the offset of an entry: the envelope's size as uint16, the envelope, the parameters and the context.
 SLOT_COUNT = 65536
 _PARAMETERS_SIZE = PARAMETER_DTYPE.itemsize
 
-_KEY_CHARACTERS, _TOKENS_KEY_CHARACTERS = (
-    np.frombuffer(KEY + b":", np.uint8),
-    np.frombuffer(TOKENS_KEY + b":", np.uint8),
-)
-_FIRST_QUERY_CHARACTER = ord("q")
+_EMBEDDING_KEY, _QUERY_KEY, _TOKENS_KEY = (np.frombuffer(key + b":", np.uint8) for key in KEYS)
+_SEARCH_BLOCK_SIZE = 32
 _ONES = np.uint64(0x0101010101010101)
 _SCALES = np.array([float(f"1e-{16 + exponent}") for exponent in range(100)])
 # Exceeds the relative error of the five float64 roundings in a bound and in the general parser's result.
 _TOLERANCE = 1e-15
 _ZERO, _MINUS, _POINT, _EXPONENT, _COMMA, _SPACE, _CLOSING_BRACKET = b"0-.e, ]"
-_QUOTE, _OPENING_BRACKET, _EQUALS_SIGN = b'"[='
+_QUOTE, _OPENING_BRACKET, _EQUALS_SIGN, _BACKSLASH = b'"[=\\'
 
 
 @compile_inline
@@ -168,8 +164,8 @@ def _decode_base64(text: bytes, start: int, end: int, digits: Array, output: Arr
 @compile_inline
 def _parse_embedding(text: Any, start: int, end: int, digits: Array, embedding: Array) -> tuple[int, int]:
     """Return the range between the quotes or brackets of a body's embedding. Its end is NOT_PARSED if declined."""
-    if text[start + 2] != _FIRST_QUERY_CHARACTER:
-        position = _find_value(text, start, min(end, start + MAX_ENVELOPE_SIZE), _KEY_CHARACTERS)
+    if text[start + 2] != _QUERY_KEY[1]:  # Spares the search through a text.
+        position = _find_value(text, start, min(end, start + MAX_ENVELOPE_SIZE), _EMBEDDING_KEY)
         if position != NOT_PARSED and text[position] == _QUOTE:
             return position + 1, _decode_base64(text, position + 1, end, digits, embedding.view(np.uint8))
         if position != NOT_PARSED and text[position] == _OPENING_BRACKET:
@@ -178,9 +174,33 @@ def _parse_embedding(text: Any, start: int, end: int, digits: Array, embedding: 
 
 
 @compile_inline
+def _find_query(text: Any, start: int, end: int) -> tuple[int, int]:
+    """Return the range between the quotes of a body's query. Its end is NOT_PARSED if declined."""
+    first = position = _find_value(text, start, min(end, start + MAX_ENVELOPE_SIZE), _QUERY_KEY) + 1
+    if first == NOT_PARSED + 1 or text[first - 1] != _QUOTE or text[first] == _QUOTE:
+        return start, NOT_PARSED
+    while position < end:
+        has_quote = False
+        for offset in range(_SEARCH_BLOCK_SIZE):  # One vector comparison.
+            has_quote |= text[np.uint64(position + offset)] == _QUOTE
+        if not has_quote:
+            position += _SEARCH_BLOCK_SIZE
+            continue
+        while text[np.uint64(position)] != _QUOTE:
+            position += 1
+        backslash_count = 0
+        while text[np.uint64(position - 1 - backslash_count)] == _BACKSLASH:
+            backslash_count += 1
+        if backslash_count % 2 == 0:
+            return first, position
+        position += 1
+    return start, NOT_PARSED
+
+
+@compile_inline
 def _cut_token_count(envelope: Array, size: int) -> tuple[int, int]:
     """Replace a positive `input_tokens` of up to 9 digits by 1. Return its value, or 0, and the envelope's size."""
-    start = end = _find_value(envelope, 0, size, _TOKENS_KEY_CHARACTERS)
+    start = end = _find_value(envelope, 0, size, _TOKENS_KEY)
     if start == NOT_PARSED or envelope[start] == _ZERO:
         return 0, size
     token_count: Any = 0
@@ -213,16 +233,18 @@ def _find_slot(envelope: Array, size: int, slots: Array, entries: Array) -> int:
 
 @define_kernel(
     *((np.float32, 2), (np.uint8, 2), (np.uint8, 2), (np.uint8, 1), (np.uint8, 1), (np.int32, 1), (np.uint8, 1)),
-    *((np.int64, 1), (np.int64, 1), bytes, int, int, int),
+    *((np.int64, 1), (np.int64, 1), (np.uint8, 1), (np.int64, 1), bytes, int, int, int, int, int),
 )
 def load_body_parsing(
     embeddings: Array, parameters: Array, contexts: Array, digits: Array, envelope: Array, slots: Array, entries: Array,
-    declined_rows: Array, body_sizes: Array, text: bytes, body_count: int, first_row: int, declined_count: int,
-) -> tuple[int, int, int, int]:  # fmt: skip
+    declined_rows: Array, query_rows: Array, queries: Array, body_sizes: Array, text: bytes, body_count: int,
+    first_row: int, declined_count: int, query_count: int, queries_size: int,
+) -> tuple[int, int, int, int, int, int]:  # fmt: skip
     """Parse each body from `first_row` on into its row, or add it to `declined_rows`, until an envelope is unknown.
 
-    `text` is all bodies and PADDING, and `digits` scratch space for one base64 string. Return the row at which the
-    kernel stopped or `body_count`, the new `declined_count`, and the slot and the size of the unknown `envelope`.
+    A body with a text is added to `query_rows`, and a comma and its JSON string are added to `queries`. `text` is all
+    bodies and PADDING, and `digits` scratch space for one base64 string. Return the slot and the size of the unknown
+    `envelope`, the row at which the kernel stopped or `body_count`, and the new values of the last three arguments.
     """
     end = 0
     for row in range(body_count):
@@ -230,6 +252,9 @@ def load_body_parsing(
         if row < first_row:
             continue
         cut_start, cut_end = _parse_embedding(text, start, end, digits, embeddings[row])
+        is_query = cut_end == NOT_PARSED and queries_size + body_sizes[row] < len(queries)
+        if is_query:
+            cut_start, cut_end = _find_query(text, start, end)
         size = body_sizes[row] - (cut_end - cut_start)
         if cut_end == NOT_PARSED or cut_end >= end or size > MAX_ENVELOPE_SIZE:
             declined_rows[declined_count], declined_count = row, declined_count + 1
@@ -239,7 +264,10 @@ def load_body_parsing(
         token_count, size = _cut_token_count(envelope, size)
         slot = _find_slot(envelope, size, slots, entries)
         if slots[slot] == 0:
-            return row, declined_count, slot, size
+            return slot, size, row, declined_count, query_count, queries_size
+        if is_query:
+            queries[queries_size], query_rows[query_count], query_count = _COMMA, row, query_count + 1
+            queries_size = copy_bytes(queries, queries_size + 1, text, cut_start - 1, cut_end + 1)
         offset = slots[slot] + 2 + size
         copy_bytes(parameters[row], 0, entries, offset, offset + _PARAMETERS_SIZE)
         for index in range(4 if token_count else 0):
@@ -247,4 +275,4 @@ def load_body_parsing(
         offset += _PARAMETERS_SIZE
         context_end = offset + LABELS_OFFSET + read_uint16(entries, offset + LABELS_SIZE_OFFSET)
         copy_bytes(contexts[row], 0, entries, offset, context_end)
-    return body_count, declined_count, 0, 0
+    return 0, 0, body_count, declined_count, query_count, queries_size

@@ -13,21 +13,20 @@ import simdjson
 
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError, RetryLaterError
-from fedrouter.policy.decision import parse_input_tokens
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.context import MAX_CONTEXT_SIZE, set_input_tokens
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving.body_parsing import (
-    KEY,
+    KEYS,
     MAX_ENVELOPE_SIZE,
     PADDING,
     SLOT_COUNT,
-    TOKENS_KEY,
     load_body_parsing,
 )
 
 MAX_ROUTE_BODY_SIZE = 2 << 20
 
+_MAX_QUERIES_SIZE = 1 << 20
 _MAX_EMBEDDING_SIZE = 256 << 10
 # An entry has over 80 bytes, so at most two thirds of the slots are ever used.
 _MAX_ENTRIES_SIZE = 53 * SLOT_COUNT
@@ -81,85 +80,100 @@ class QueryDecoder:
         parameter_bytes = np.empty((max_row_count, PARAMETER_DTYPE.itemsize), np.uint8)
         self.parameters = np.frombuffer(parameter_bytes.data, PARAMETER_DTYPE)
         self.contexts = np.empty((max_row_count, MAX_CONTEXT_SIZE), np.uint8)
-        # A memoryview is several times faster than NumPy for one row.
-        self._row_views = [
-            (first.data, second.data) for first, second in zip(parameter_bytes, self.contexts, strict=True)
-        ]
+        # A memoryview is several times faster than NumPy for single elements.
         self._token_counts = self.parameters["input_tokens"].data
         self._envelope, self._slots = np.empty(MAX_ENVELOPE_SIZE, np.uint8), np.zeros(SLOT_COUNT, np.int32)
         self._entries, self._entries_size = np.empty(_MAX_ENTRIES_SIZE + 2 * MAX_ENVELOPE_SIZE, np.uint8), 1
         digits = np.empty((4 * dimension + 2) // 3 * 4, np.uint8)
-        declined_rows, sizes = np.empty((2, max_row_count), np.int64)
+        declined_rows, query_rows, sizes = np.empty((3, max_row_count), np.int64)
+        queries = np.empty(_MAX_QUERIES_SIZE, np.uint8)
+        self._queries, self._query_rows = queries.data, query_rows.data
         self._declined_rows, self._sizes = declined_rows.data, sizes.data.cast("B").cast("q")
         self._parse_bodies = functools.partial(
             load_body_parsing(), self.embeddings, parameter_bytes, self.contexts, digits, self._envelope, self._slots,
-            self._entries, declined_rows, sizes,
+            self._entries, declined_rows, query_rows, queries, sizes,
         )  # fmt: skip
 
     def decode_bodies(self, bodies: list[bytes]) -> dict[int, FedRouterError]:
         """Fill one row per valid body, in order, and return the errors of the other bodies by ascending index."""
-        text, body_count, row, declined_count = b"".join([*bodies, PADDING]), len(bodies), 0, 0
+        text, body_count = b"".join([*bodies, PADDING]), len(bodies)
         self._sizes[:body_count] = array("q", map(len, bodies))
-        while True:
-            row, declined_count, slot, envelope_size = self._parse_bodies(text, body_count, row, declined_count)
-            if row == body_count:
-                break
-            if not self._add_entry(slot, self._envelope[:envelope_size].tobytes()):
+        row = declined_count = query_count = queries_size = 0
+        while row < body_count:
+            slot, envelope_size, row, declined_count, query_count, queries_size = self._parse_bodies(
+                text, body_count, row, declined_count, query_count, queries_size
+            )
+            if row < body_count and not self._add_entry(slot, self._envelope[:envelope_size].tobytes()):
                 self._declined_rows[declined_count] = row
                 row, declined_count = row + 1, declined_count + 1
-        errors = self._decode_rows(bodies, self._declined_rows[:declined_count].tolist()) if declined_count else {}
+        if not declined_count and not query_count:
+            return {}
+        declined_rows, text_rows = (
+            self._declined_rows[:declined_count].tolist(),
+            self._query_rows[:query_count].tolist(),
+        )
+        try:
+            texts = msgspec.json.decode(b"".join([b"[", self._queries[1:queries_size], b"]"]))
+        except ValueError:
+            declined_rows, text_rows, texts = sorted(declined_rows + text_rows), [], []
+        errors = self._decode_rows(bodies, declined_rows, text_rows, texts) if declined_rows else {}
+        if texts:
+            self._embed_texts(texts, text_rows, is_in_order=len(texts) == body_count and not declined_rows)
         if errors:
             valid_rows = [row for row in range(body_count) if row not in errors]
             for values in (self.embeddings, self.parameters, self.contexts):
                 values[: len(valid_rows)] = values[valid_rows]
         return errors
 
-    def _decode_rows(self, bodies: list[bytes], rows: list[int]) -> dict[int, FedRouterError]:
+    def _decode_rows(
+        self, bodies: list[bytes], rows: list[int], text_rows: list[int], texts: list[str]
+    ) -> dict[int, FedRouterError]:
+        """Decode `rows` in the general way, and add those with a query to `text_rows` and `texts`."""
         errors: dict[int, FedRouterError] = {}
-        text_rows, texts, token_counts, embedder = [], [], self._token_counts, None
         for row in rows:
             try:
-                request, (parameter_view, context_view) = decode_route_request(bodies[row]), self._row_views[row]
-                parameter_view[:], context = self._pack_options(request)
-                context_view[: len(context)] = context
-                if request.input_tokens is not None:
-                    token_counts[row] = parse_input_tokens(request.input_tokens)
+                parameters, context = self._pack_request(request := decode_route_request(bodies[row]))
+                self.parameters[row : row + 1].view(np.uint8).data[:] = parameters
+                self.contexts[row].data[: len(context)] = context
                 if request.query is None:
                     content = decode_embedding(request.embedding, self.embeddings.shape[1])
                     self.embeddings[row] = np.frombuffer(content, "<f4")
                 else:
-                    embedder = embedder or self._get_inline_embedder()
                     text_rows.append(row)
                     texts.append(request.query)
             except FedRouterError as error:
                 errors[row] = error
-        if embedder is not None:
-            is_mixed = len(texts) < len(bodies)
-            estimates = embedder.embed_into(texts, self._text_embeddings if is_mixed else self.embeddings)
-            if is_mixed:
-                self.embeddings[text_rows] = self._text_embeddings[: len(texts)]
-            for row, token_count in zip(text_rows, estimates, strict=True):
-                token_counts[row] = token_counts[row] or token_count
         return errors
 
-    def _get_inline_embedder(self) -> Embedder:
-        if not (embedder := self._get_embedder()).is_inline:
+    def _embed_texts(self, texts: list[str], rows: list[int], is_in_order: bool) -> None:
+        estimates = self._get_embedder().embed_into(texts, self.embeddings if is_in_order else self._text_embeddings)
+        if not is_in_order:
+            self.embeddings[rows] = self._text_embeddings[: len(texts)]
+        token_counts = self._token_counts
+        for row, token_count in zip(rows, estimates, strict=True):
+            token_counts[row] = token_counts[row] or token_count
+
+    def _pack_request(self, request: RouteRequest) -> tuple[bytes, bytes]:
+        parameters, context = self._pack_options(request)
+        if request.query is not None and not self._get_embedder().is_inline:
             raise RetryLaterError("the embedder changed while the request was waiting", "embedder_changed")
-        return embedder
+        return set_input_tokens(parameters, request.input_tokens), context
 
     def _add_entry(self, slot: int, envelope: bytes) -> bool:
         """Return whether the kernel should try this body again."""
         # With each key at most once and in its plain spelling, the values that were cut out are the request's own.
-        if envelope.count(KEY) > 1 or envelope.count(TOKENS_KEY) > 1 or _search_ambiguous_escape(envelope):
+        if max(map(envelope.count, KEYS)) > 1 or _search_ambiguous_escape(envelope):
             return False
         if self._entries_size > _MAX_ENTRIES_SIZE:
             self._slots[:], self._entries_size = 0, 1
             return True
         try:
-            request = decode_route_request(envelope)
+            request = decode_json(envelope, RouteRequest)
             parameters, context = self._pack_options(request)
             parameters = set_input_tokens(parameters, request.input_tokens)
         except FedRouterError:
+            return False
+        if (request.query, bytes(request.embedding)) not in (("", b""), (None, b'""'), (None, b"[]")):
             return False
         entry = len(envelope).to_bytes(2, "little") + envelope + parameters + context
         self._entries.data[self._entries_size : self._entries_size + len(entry)] = entry
