@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from fedrouter.cli.client_blend import PricesOption
 from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import RetryLaterError
@@ -30,9 +31,6 @@ LogArgument = Annotated[list[Path], typer.Argument(metavar="LOG...", help="Log f
 LogConfigOption = Annotated[Path | None, typer.Option("--log-config", help="TOML file of import settings.")]
 OptionalCredentials = Annotated[
     Path | None, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
-]
-PricesOption = Annotated[
-    str | None, typer.Option(help="The firm's own USD per million input and output tokens, as in a=0.15/0.60,b=2/8.")
 ]
 TableOption = Annotated[Path | None, typer.Option("--table", help="Table file. Default: the latest published table.")]
 CacheOption = Annotated[
@@ -116,7 +114,7 @@ def run_evaluation(
     budget: Annotated[float | None, typer.Option(min=0, help="Find the cost_weight for this USD per query.")] = None,
     min_quality: Annotated[float | None, typer.Option(min=0, max=1, help="Find it for this mean quality.")] = None,
     allowed_models: Annotated[str | None, typer.Option(help="Comma-separated models that may be chosen.")] = None,
-    prices: PricesOption = None,
+    prices: PricesOption = "",
     plot: Annotated[Path | None, typer.Option(help="Write the frontier as a PNG, SVG or PDF file.")] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -166,7 +164,7 @@ def write_blend(
     credentials: OptionalCredentials = None,
     table_path: TableOption = None,
     state_directory: CacheOption = None,
-    prices: PricesOption = None,
+    prices: PricesOption = "",
     as_json: JsonOption = False,
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
@@ -176,7 +174,7 @@ def write_blend(
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
 
 
-def _create_blend(source: "FileLog", table: TableData, prices: str | None) -> "Blend":
+def _create_blend(source: "FileLog", table: TableData, prices: str) -> "Blend":
     from fedrouter.client.evaluation.blend_sample import create_blend
     from fedrouter.policy.table.routing_table import RoutingTable
 
