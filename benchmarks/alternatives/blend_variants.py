@@ -42,7 +42,6 @@ VARIANTS = {
     "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
     "table's margins kept": (quality, "_TRUSTED_ROW_COUNT", 1e18),
     "no margin if untried": (quality, "_UNTRIED_DEVIATIONS", 0),
-    "no optimism": (quality, "_OPTIMISM", 0),
 }
 
 

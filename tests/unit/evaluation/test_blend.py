@@ -144,13 +144,13 @@ def test_rows_are_erased_by_label_and_an_empty_blend_changes_no_estimate(tmp_pat
         table.apply_blend(blend)
 
 
-def test_untried_model_is_avoided_without_feedback_and_favored_with_it(blend_table):
+def test_untried_model_is_avoided_only_without_feedback(blend_table):
     data, rows = change_table(TABLE, firm_covariance=0.25 * np.eye(4), quality_margins=0), create_rows()
     margins, feedback_margins = (
         blend_table(log, data).data.arrays.quality_margins.mean(axis=0) for log in (rows, rows.assign(table_version=1))
     )
     assert margins[3] > 0.15 and not margins[:3].any()
-    assert feedback_margins[3] == 0 and feedback_margins[:3].min() > 0.04
+    assert not feedback_margins.any()
 
 
 def test_preference_in_some_topics_stays_in_those_topics(blend_table):
@@ -171,4 +171,4 @@ def test_format_version_2_gives_the_recorded_table():
     assert blend.to_bytes() == (FIXTURE_DIRECTORY / "blend-v2.blend").read_bytes()
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
-    assert compute_digest(np.array(values).tobytes())[:16] == "b5a46d9e0aa40c5e"
+    assert compute_digest(np.array(values).tobytes())[:16] == "11d1504cf7242c7a"

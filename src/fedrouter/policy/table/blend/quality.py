@@ -19,9 +19,8 @@ _GRADER_VARIANCES = np.array([0.5, 0.2, 0.05, 0.1]) ** 2
 # For a table that does not state how firms differ.
 _DEFAULT_PREFERENCE_VARIANCE = 0.1**2
 _MIN_PREFERENCE_VARIANCE = 0.02**2
-# With feedback, trying a model corrects its estimate, so an uncertain preference is a bonus of this many deviations.
-_OPTIMISM = 0.5
-# Without, a poor choice would persist, so an untried model is judged by this lower bound on the firm's preference.
+# With feedback, trying a model corrects its estimate. Without, a poor choice would persist, so an untried model is
+# judged by a lower bound on the firm's preference, this many standard deviations below the estimate.
 _UNTRIED_DEVIATIONS = 2.3
 # The table's lead over a firm's own router, in log-odds, covers part of that risk. It falls from the first value
 # toward the second as the log grows, and is halfway at `_LEAD_ROW_COUNT`.
@@ -51,16 +50,14 @@ def correct_quality(table: TableData, predictions: Predictions, details: RowDeta
     variances = _center_covariance(posterior.covariance, (row_counts + 1) / (row_counts + 1).sum()).diagonal()
     quality, score_deviations = apply_quality_link(scores), np.sqrt(np.maximum(variances, 0))
     deviations = quality * (1 - quality) * score_deviations
-    if details.table_versions.any():
-        # A margin cannot be negative, so the bonus of one model is a margin on the others.
-        added_margins = _OPTIMISM * (deviations.max(axis=1, keepdims=True) - deviations)
-    else:
+    margins = _reduce_margins(arrays, rows)
+    if not details.table_versions.any():
         bounds = apply_quality_link((scores - _compute_risks(score_deviations, row_counts)).astype(np.float32))
-        added_margins = np.maximum(quality - bounds, 0)
+        margins += np.maximum(quality - bounds, 0)
     arrays = replace(
         arrays,
         quality_scores=scores,
-        quality_margins=(_reduce_margins(arrays, rows) + added_margins).astype(np.float32),
+        quality_margins=margins.astype(np.float32),
         quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(deviations)).astype(np.float32),
     )
     return TableData(table.header, arrays)
