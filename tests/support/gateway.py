@@ -19,6 +19,7 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.integrations.shared_memory import get_map_path
 from tests.support.cluster import run_cluster, wait_until
 
+_SHARED_MAP_NAMES = "circuits", "conversations"
 LITELLM_KEY = "sk-local-test-key-5d1c9a7e30b84f62"
 
 
@@ -96,11 +97,13 @@ def run_gateway(directory, federation, config_text, *arguments, environment=None
             if is_ready:
                 wait_until(lambda: gateway.http.get("/readyz").is_success)
             yield gateway
+    for name in _SHARED_MAP_NAMES:
+        get_map_path(gateway.data_directory, name).unlink(missing_ok=True)
 
 
 def clear_shared_memory(data_directory):
     """Close every circuit and forget every conversation, so that tests can share one gateway or Router."""
-    for name in ("circuits", "conversations"):
+    for name in _SHARED_MAP_NAMES:
         with contextlib.suppress(FileNotFoundError), get_map_path(data_directory, name).open("r+b") as file:
             # Touching only the used pages keeps the file sparse.
             indices = np.frombuffer(file.read(), np.uint64).nonzero()

@@ -54,6 +54,7 @@ class _PendingAttempt(msgspec.Struct):
     routing: RoutedRequest
     attempt: Attempt
     has_failed: bool = False
+    retried_refusal: tuple[Any, int] | None = None  # The exception, and its real status.
 
 
 class RoutingPlugin(CustomLogger):
@@ -161,8 +162,9 @@ class RoutingPlugin(CustomLogger):
         ):
             return None
         model, pending = str(kwargs.get("model")), self._find_attempt(kwargs)
+        chosen_model = None if pending is None or pending.has_failed else self._models[pending.attempt.decision.model]
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.
-        if pending is None or self._models[pending.attempt.decision.model].split("/")[-1] != model.split("/")[-1]:
+        if chosen_model is None or chosen_model.split("/")[-1] != model.split("/")[-1]:
             with _convert_errors(model):
                 is_node_restricted = call.get("is_routed") and self._text_router.node.allowed_models is not None
                 is_undecided = call.get("is_routed") and model in self._models.values()
@@ -192,6 +194,7 @@ class RoutingPlugin(CustomLogger):
         retry_after = (getattr(error, "litellm_response_headers", None) or {}).get("retry-after", "")
         pending.routing.record_failure(pending.attempt, status, parse_retry_after(retry_after))
         if is_refusal(status) and pending.routing.has_untried_model():
+            pending.retried_refusal = error, status
             error.status_code, error.num_retries = _RETRIED_STATUS, len(self._models)
 
     async def async_post_call_response_headers_hook(
@@ -218,6 +221,10 @@ class RoutingPlugin(CustomLogger):
         try:
             attempt = routing.start_attempt()
         except NoEligibleModelError:
+            if previous is not None and previous.retried_refusal is not None:
+                error, status = previous.retried_refusal
+                error.status_code = status
+                raise error from None
             # Every eligible model has been tried, and LiteLLM has retries left for those that did not refuse.
             routing.refusals_by_model = dict(entry for entry in routing.refusals_by_model.items() if entry[1])
             attempt = routing.start_attempt()

@@ -43,12 +43,12 @@ from fedrouter.integrations.rules.stalls import PendingCall, StallDetector
 from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.integrations.usage.costs import create_usage_record, get_prices
 from fedrouter.integrations.usage.recorder import UsageRecorder
-from fedrouter.integrations.usage.store import UsageRecord, open_usage_store
+from fedrouter.integrations.usage.store import UsageRecord, find_usage_record
 from fedrouter.policy.decision import MAX_COST_WEIGHT, MAX_INPUT_TOKENS, Decision, check_parameters
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
-from fedrouter.router.options import AnnotatedOptions, DecisionReason, RouteOptions
+from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 from fedrouter.router.serving.request_decoding import decode_json
 
 _EMBEDDER_NAME = "embedder"
@@ -144,8 +144,7 @@ class TextRouter:
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
 
     def _find_usage(self, feedback: Feedback) -> UsageRecord:
-        with open_usage_store(self.node.data_directory) as store:
-            record = store.find_record(get_short_decision_id(feedback.decision_id))
+        record = find_usage_record(self.node.data_directory, get_short_decision_id(feedback.decision_id))
         if record is None or feedback.model not in (None, record.model):
             raise NotFoundError("this data directory has no usage for that decision_id and model, so cost is needed")
         return record
@@ -321,11 +320,12 @@ class RoutedRequest:
         return should_hold_model(turn.model, estimates, saving, self._cost_weight)
 
     def _create_options(self, preference: "_Preference") -> RouteOptions:
-        fields = msgspec.structs.asdict(self._options)
-        fields["explore"] &= self._previous_turn is None and self._cost_weight < MAX_COST_WEIGHT
-        fields["input_tokens"] = min(self._profile.input_tokens, MAX_INPUT_TOKENS)
-        fields["cost_weight"], fields["allowed_models"] = self._cost_weight, preference.models
-        return AnnotatedOptions(**fields, reasons=preference.reasons)
+        options = replace(
+            self._options, cost_weight=self._cost_weight, allowed_models=preference.models,
+            input_tokens=min(self._profile.input_tokens, MAX_INPUT_TOKENS),
+            explore=self._options.explore and self._previous_turn is None and self._cost_weight < MAX_COST_WEIGHT,
+        )  # fmt: skip
+        return annotate_options(options, preference.reasons) if preference.reasons else options
 
 
 class _Preference(msgspec.Struct, frozen=True, gc=False):

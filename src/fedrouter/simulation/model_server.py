@@ -19,7 +19,8 @@ from fedrouter.http.server.messages import RequestHead, encode_json_reply, encod
 from fedrouter.http.server.worker import serve_http
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
 from fedrouter.integrations.gateway.errors import encode_openai_error_reply
-from fedrouter.integrations.gateway.event_stream import DONE_DATA, encode_event
+from fedrouter.integrations.gateway.event_stream import encode_event
+from fedrouter.integrations.rules.answers import DONE_DATA
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.request_profile import create_profile
 from fedrouter.router.serving.request_decoding import decode_json

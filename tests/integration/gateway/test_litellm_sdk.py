@@ -238,11 +238,15 @@ def test_refusal_leads_to_another_model_and_is_learned(create_caller, upstream, 
     assert decisions[-1].skipped_models == services.models[:3]
 
 
-def test_request_that_every_model_refuses_keeps_its_status(create_caller, upstream, services):
+@pytest.mark.parametrize("model_count", [2, 4])
+def test_request_that_every_eligible_model_refuses_keeps_its_status(create_caller, upstream, services, model_count):
+    call_router, models = create_caller(), list(services.models[:model_count])
+    max_cost = 1.01 * call_router(allowed_models=models[-1:])[1].expected_cost
+    upstream.reset()
     upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
     with pytest.raises(litellm.BadRequestError, match="rejected") as caught:
-        create_caller()()
-    assert caught.value.status_code == 400 and upstream.requested_models == list(services.models)
+        call_router(max_cost=max_cost)
+    assert caught.value.status_code == 400 and upstream.requested_models == models
 
 
 def test_retry_after_is_shared_by_all_routers_of_a_node(create_caller, upstream, services):

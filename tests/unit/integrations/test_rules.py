@@ -1,5 +1,7 @@
 """The rules without any process or clock."""
 
+import json
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -147,7 +149,9 @@ def test_switch_must_be_worth_more_than_the_cache(age_seconds, other_quality, is
 def test_any_json_is_read_without_an_exception(api, document):
     answer = Answer(api)
     answer.read_reply(document)
-    assert answer.read_event(document) in EventKind and all(isinstance(part, str) for part in answer.text_parts)
+    assert answer.read_event(json.dumps(document).encode()) in EventKind and all(
+        isinstance(part, str) for part in answer.text_parts
+    )
     assert create_profile(api, document).input_tokens >= 1
 
 

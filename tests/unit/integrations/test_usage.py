@@ -13,7 +13,7 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
-from fedrouter.integrations.usage.store import Prices, UsageRecord, erase_usage, open_usage_store
+from fedrouter.integrations.usage.store import Prices, UsageRecord, erase_usage, find_usage_record
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 
 FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
@@ -73,6 +73,7 @@ def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):
     recorder = UsageRecorder(tmp_path, None)
     for count, record in enumerate(RECORDS[1:], 1):
         recorder.append_record(record)
+        assert find_usage_record(tmp_path, record.decision_id) == record
         assert create_report(tmp_path, "2027-02").total.request_count == count
     with next(tmp_path.glob("usage/*.spool")).open("ab") as file:
         file.write(b'\n["d-4",17')
@@ -90,8 +91,7 @@ def test_record_waits_in_memory_while_it_cannot_be_written(tmp_path):
 
 def test_requests_expire_after_31_days_and_totals_stay(directory):
     write_records(directory, [UsageRecord("d-4", FEBRUARY + 31 * 86_400, "small", "", "", 1, 0, 1, 1.0, False)])
-    with open_usage_store(directory) as store:
-        assert [store.find_record(decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
+    assert [find_usage_record(directory, decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
     assert create_report(directory, "2027-01").total.cost == 8
 
 

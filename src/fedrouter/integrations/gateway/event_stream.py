@@ -3,9 +3,9 @@
 import re
 
 from fedrouter.http.client import TransferError
+from fedrouter.integrations.rules.answers import DONE_DATA
 
 MAX_EVENT_SIZE = 64 << 20
-DONE_DATA = b"[DONE]"
 EVENT_END = b"\n\n"
 
 _DATA_FIELD = re.compile(rb"^data: ?(.*)", re.MULTILINE)
@@ -39,7 +39,7 @@ class EventBuffer:
 
 def get_event_data(event: bytes) -> bytes:
     """A comment has no data."""
-    if event.startswith(b"data: ") and b"\n" not in event:
+    if event.startswith(b"data: ") and event.find(b"\n") < 0:
         return event[6:]
     return b"\n".join(_DATA_FIELD.findall(event))
 

@@ -13,10 +13,10 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.http.client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
 from fedrouter.http.transport import create_client_tls_context
 from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import DONE_DATA, EventBuffer, get_event_data
+from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
 from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
 from fedrouter.integrations.gateway.settings import UpstreamSettings
-from fedrouter.integrations.rules.answers import Answer, EventKind
+from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API
 from fedrouter.integrations.rules.capabilities import is_refusal
 
@@ -28,7 +28,6 @@ _MAX_ANNOUNCEMENT_COUNT = 16
 _DISCARD_TIMEOUT_SECONDS = 0.25
 _JSON_TYPE = b"application/json"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
-_decode_json = msgspec.json.Decoder().decode
 
 
 class UpstreamError(Exception):
@@ -109,7 +108,7 @@ class UpstreamCall:
                 await self._read_first_events()
             else:
                 self.body = await self._reply.read_body()
-                self._check_reply(_decode_json(self.body))
+                self._check_reply(msgspec.json.decode(self.body))
         except ConnectError as error:
             body = self._encode_error(502, "upstream_unreachable", str(error))
             raise UpstreamError(str(error), 502, body, b"", retry_after_seconds=_RECONNECT_SECONDS) from None
@@ -129,7 +128,7 @@ class UpstreamCall:
         if not chunk and not events:
             raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
         for event in events:
-            kind = self._classify_event(event)
+            kind = self.answer.read_event(get_event_data(event))
             if kind is EventKind.CONTENT:
                 # The time that the caller takes to read this event does not count.
                 self._has_content, self._deadline = True, math.inf
@@ -192,13 +191,6 @@ class UpstreamCall:
         if isinstance(document, dict) and document.get("error"):
             raise UpstreamError("error object with status=200", 502, self.body, self.header_lines)
         raise self._create_error(502, "upstream_invalid_reply", f'the reply has no "{self._request.api.answer_field}"')
-
-    def _classify_event(self, event: bytes) -> EventKind:
-        data = get_event_data(event)
-        try:
-            return self.answer.read_event(_decode_json(data))
-        except (ValueError, RecursionError):
-            return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
 
     def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
         """The provider may have billed the call, so the caller's client must not repeat it."""

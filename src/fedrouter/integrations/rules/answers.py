@@ -1,9 +1,13 @@
 """Reads a model's answer, whole or event by event, in any of the three APIs."""
 
 import enum
-from typing import Any
+from typing import Annotated, Any
+
+import msgspec
 
 from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API, RESPONSES_API, Api
+
+DONE_DATA = b"[DONE]"
 
 _MAX_TOKEN_COUNT = 2**31 - 1
 _MAX_COST = 1e6
@@ -20,6 +24,26 @@ class EventKind(enum.Enum):
     USAGE = enum.auto()  # The chunk that `stream_options.include_usage` adds to a chat stream.
     LAST = enum.auto()
     ERROR = enum.auto()
+
+
+class _TextDelta(msgspec.Struct, gc=False):
+    content: Annotated[str, msgspec.Meta(min_length=1)]
+    tool_calls: None = None
+
+
+class _TextChoice(msgspec.Struct, gc=False):
+    delta: _TextDelta
+
+
+class _TextChunk(msgspec.Struct, gc=False):
+    """Nearly every event of a chat stream has this form, and needs none of the general reader's work."""
+
+    choices: tuple[_TextChoice]
+    usage: None = None
+    error: None = None
+
+
+_decode_text_chunk = msgspec.json.Decoder(_TextChunk).decode
 
 
 class Answer:
@@ -59,7 +83,17 @@ class Answer:
         self._read_usage(document.get("usage"))
         return True
 
-    def read_event(self, document: object) -> EventKind:
+    def read_event(self, data: bytes) -> EventKind:
+        if self.api is CHAT_API:
+            try:
+                self.text_parts.append(_decode_text_chunk(data).choices[0].delta.content)
+                return EventKind.CONTENT
+            except (ValueError, RecursionError):
+                pass
+        try:
+            document = msgspec.json.decode(data)
+        except (ValueError, RecursionError):
+            return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
         if not isinstance(document, dict):
             return EventKind.EMPTY
         if document.get("error"):

@@ -105,10 +105,6 @@ class UsageStore:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
 
-    def find_record(self, decision_id: str) -> UsageRecord | None:
-        row = self._execute("SELECT * FROM requests WHERE decision_id = ?", (decision_id,)).fetchone()
-        return None if row is None else msgspec.convert(row, UsageRecord, strict=False)
-
     def list_totals(self, month: str) -> list[UsageTotal]:
         return [UsageTotal(*row[1:]) for row in self._execute("SELECT * FROM totals WHERE month = ?", (month,))]
 
@@ -163,25 +159,28 @@ class UsageStore:
 @contextlib.contextmanager
 def open_usage_store(data_directory: PathLike) -> Iterator[UsageStore]:
     """Move the spooled records into the database, run the block, and commit durably."""
-    directory = Path(data_directory) / DIRECTORY_NAME
-    if not directory.is_dir():
-        raise NotFoundError(f"data_directory={str(data_directory)!r} has no usage record of a gateway or plug-in")
-    try:
-        with contextlib.closing(_open_database(directory / "usage.sqlite3")) as connection:
-            connection.execute("BEGIN IMMEDIATE")
-            store, closed_paths = UsageStore(connection), []
-            for path in directory.glob(f"*{SPOOL_SUFFIX}"):
-                with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
-                    # A writer holds the lock for as long as it may append.
-                    closed_paths += [path] * try_lock_file(file, fcntl.LOCK_SH)
-                    if records := list(_decode_spool(file.readall())):
-                        store.insert_records(records)
-            yield store
-            connection.commit()
+    with _connect_database(data_directory) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        store, closed_paths = UsageStore(connection), []
+        for path, is_closed, content in _read_spools(data_directory):
+            closed_paths += [path] * is_closed
+            if records := list(_decode_lines(content.splitlines())):
+                store.insert_records(records)
+        yield store
+        connection.commit()
         for path in closed_paths:
             path.unlink(missing_ok=True)
-    except (OSError, sqlite3.Error) as error:
-        raise RetryLaterError(f"the usage record in {directory} is unavailable: {error}", "usage_failed") from error
+
+
+def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord | None:
+    """This writes nothing. It reads the spool files first, because a record leaves them only after its commit."""
+    prefix = b"\n[%b," % msgspec.json.encode(decision_id)
+    with _connect_database(data_directory) as connection:
+        for _, _, content in _read_spools(data_directory):
+            if start := content.find(prefix) + 1:
+                return next(_decode_lines([content[start:].partition(b"\n")[0]]), None)
+        row = connection.execute("SELECT * FROM requests WHERE decision_id = ?", (decision_id,)).fetchone()
+    return None if row is None else msgspec.convert(row, UsageRecord, strict=False)
 
 
 def erase_usage(
@@ -194,20 +193,35 @@ def erase_usage(
         return store.erase_labels(is_erased, is_dry_run)
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
-    connection = sqlite3.connect(path, _LOCK_TIMEOUT_SECONDS, isolation_level=None)
-    # Erased labels must not stay in free pages, and a spool file is deleted right after the commit.
-    connection.executescript("PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA")
-    version = connection.execute("PRAGMA user_version").fetchone()[0]
-    if version == 0:
-        connection.executescript(_SCHEMA)
-    elif version != FORMAT_VERSION:
-        raise InvalidInputError(f"{path} has format_version={version}, expected {FORMAT_VERSION}")
-    return connection
+@contextlib.contextmanager
+def _connect_database(data_directory: PathLike) -> Iterator[sqlite3.Connection]:
+    path = Path(data_directory, DIRECTORY_NAME, "usage.sqlite3")
+    if not path.parent.is_dir():
+        raise NotFoundError(f"data_directory={str(data_directory)!r} has no usage record of a gateway or plug-in")
+    try:
+        with contextlib.closing(sqlite3.connect(path, _LOCK_TIMEOUT_SECONDS, isolation_level=None)) as connection:
+            # Erased labels must not stay in free pages, and a spool file is deleted right after the commit.
+            connection.executescript("PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA")
+            version = connection.execute("PRAGMA user_version").fetchone()[0]
+            if version == 0:
+                connection.executescript(_SCHEMA)
+            elif version != FORMAT_VERSION:
+                raise InvalidInputError(f"{path} has format_version={version}, expected {FORMAT_VERSION}")
+            yield connection
+    except (OSError, sqlite3.Error) as error:
+        raise RetryLaterError(f"the usage record {path} is unavailable: {error}", "usage_failed") from error
 
 
-def _decode_spool(content: bytes) -> Iterator[UsageRecord]:
-    for line in content.splitlines():
+def _read_spools(data_directory: PathLike) -> Iterator[tuple[Path, bool, bytes]]:
+    """Yield each spool file, whether its writer has closed it, and its content."""
+    for path in Path(data_directory, DIRECTORY_NAME).glob(f"*{SPOOL_SUFFIX}"):
+        with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+            # A writer holds the lock for as long as it may append.
+            yield path, try_lock_file(file, fcntl.LOCK_SH), file.readall()
+
+
+def _decode_lines(lines: list[bytes]) -> Iterator[UsageRecord]:
+    for line in lines:
         # A full disk or a power loss can cut a line short.
         with contextlib.suppress(ValueError):
             yield _decode_record(line)
