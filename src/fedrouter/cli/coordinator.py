@@ -64,6 +64,7 @@ def serve_coordinator(
     directory: DirectoryOption,
     host: Annotated[str, typer.Option(help="Any address but loopback needs TLS.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535)] = DEFAULT_PORT,
+    workers: Annotated[int, typer.Option(min=1, max=64, help="Processes; one per 1,000 routing nodes.")] = 1,
     tls_certificate: Annotated[Path | None, typer.Option(help="PEM certificate chain.")] = None,
     tls_key: Annotated[Path | None, typer.Option(help="PEM private key.")] = None,
     as_json: JsonOption = False,
@@ -74,7 +75,7 @@ def serve_coordinator(
 
     configure_logging()
     server.serve_coordinator(
-        directory, host, port, tls_certificate, tls_key, report_url=lambda url: print_result({"url": url}, as_json)
+        directory, host, port, tls_certificate, tls_key, lambda url: print_result({"url": url}, as_json), workers
     )
 
 

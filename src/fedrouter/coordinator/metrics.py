@@ -80,7 +80,8 @@ def _read_federation_metrics(transaction: Transaction) -> list[Metric]:
 
 
 class CoordinatorMetrics:
-    def __init__(self, follower: StoreFollower, distributor: TableDistributor) -> None:
+    def __init__(self, follower: StoreFollower, distributor: TableDistributor, worker_index: int | None) -> None:
+        self._worker_labels = {} if worker_index is None else {"worker": str(worker_index)}
         self._follower = follower
         self._distributor = distributor
         self._federation_metrics: list[Metric] = []
@@ -91,17 +92,23 @@ class CoordinatorMetrics:
             f"{PREFIX}_request_seconds", "HTTP request time.", ["route"], registry=registry, buckets=_DURATION_BUCKETS
         )
         ProcessCollector(registry=registry)
-        registry.register(self)
 
     def record_request(self, route: str, code: str, duration_seconds: float) -> None:
         self._requests.labels(route, code).inc()
         self._durations.labels(route).observe(duration_seconds)
 
     def collect(self) -> Iterator[Metric]:
+        for metric in self._collect_process_metrics():
+            for sample in metric.samples:
+                sample.labels.update(self._worker_labels)
+            yield metric
+        yield from self._federation_metrics
+
+    def _collect_process_metrics(self) -> Iterator[Metric]:
+        yield from self._registry.collect()
         yield _create_gauge("store_up", "1 if the store answered within the last second.", self._follower.is_current)
         yield _create_gauge("waiting_polls", "Long polls in progress.", self._distributor.waiting_poll_count)
         yield CounterMetricFamily(f"{PREFIX}_snapshot_reads", "Shared store reads.", self._follower.read_count)
-        yield from self._federation_metrics
 
     async def render_text(self) -> bytes:
         now_ms = self._follower.store.clock()
@@ -109,4 +116,4 @@ class CoordinatorMetrics:
             self._read_time_ms = now_ms
             with suppress(FedRouterError):
                 self._federation_metrics = await self._follower.run_procedure(_read_federation_metrics)
-        return generate_latest(self._registry)
+        return generate_latest(self)

@@ -1,12 +1,12 @@
-"""Runs one coordinator process."""
+"""Runs one coordinator, in one process or in several that share its port."""
 
 import asyncio
 import gc
 import logging
 import resource
 import socket
-import ssl
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import uvicorn
@@ -18,13 +18,15 @@ from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler, enforce_retention
-from fedrouter.coordinator.settings import load_settings
-from fedrouter.errors import InvalidInputError
-from fedrouter.http.transport import is_loopback_host
+from fedrouter.coordinator.settings import Settings, load_settings, open_store
+from fedrouter.http.server.listeners import create_tls_context
+from fedrouter.http.server.supervisor import Heartbeat, supervise_workers
 
 LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_SECONDS = 2
 MAX_OPEN_FILE_COUNT = 65536
+# With the default of 700, thousands of long polls cause a full collection every few seconds.
+GC_THRESHOLD = 50_000
 
 logger = logging.getLogger(__name__)
 
@@ -46,37 +48,55 @@ def serve_coordinator(
     tls_certificate: Path | None,
     tls_key: Path | None,
     report_url: Callable[[str], None],
+    worker_count: int = 1,
 ) -> None:
     """Call `report_url` once listening, and serve until SIGTERM or SIGINT. Killing the process is safe too."""
-    if (tls_certificate is None) != (tls_key is None):
-        raise InvalidInputError("--tls-certificate and --tls-key must be given together")
-    if tls_certificate is None and not is_loopback_host(host):
-        raise InvalidInputError(f"host={host} is not a loopback address, so it needs --tls-certificate and --tls-key")
     # Every routing node holds a connection, and a default soft limit is 1,024.
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     target_limit = MAX_OPEN_FILE_COUNT if hard_limit == resource.RLIM_INFINITY else hard_limit
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, target_limit), hard_limit))
-    uvloop.run(_serve(directory.absolute(), host, port, tls_certificate, tls_key, report_url))
+    # A wrong option or directory must end the command, and not each of its workers.
+    create_tls_context(host, tls_certificate, tls_key)
+    settings = load_settings(directory := directory.absolute())
+    open_store(directory, settings).close()
+    listeners = []
+    for _ in range(worker_count):
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        listeners.append(socket.create_server((host, port), family=family, reuse_port=worker_count > 1))
+        port = listeners[0].getsockname()[1]
+    logger.info("coordinator_listening", extra={"host": host, "port": port})
+    report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
+    gc.set_threshold(GC_THRESHOLD)
+
+    def run_worker(index: int, heartbeat: Heartbeat | None = None) -> None:
+        if heartbeat is not None:
+            heartbeat.start_in_thread()
+        uvloop.run(
+            _serve(directory, settings, listeners[index], tls_certificate, tls_key, index if heartbeat else None)
+        )
+
+    if worker_count == 1:
+        run_worker(0)
+    else:
+        supervise_workers({f"worker-{index}": partial(run_worker, index) for index in range(worker_count)})
 
 
 async def _serve(
     directory: Path,
-    host: str,
-    port: int,
+    settings: Settings,
+    listener: socket.socket,
     tls_certificate: Path | None,
     tls_key: Path | None,
-    report_url: Callable[[str], None],
+    worker_index: int | None,
 ) -> None:
-    settings = load_settings(directory)
     follower = StoreFollower(directory, settings)
     distributor, committer = TableDistributor(follower), UploadCommitter(follower)
-    scheduler = RoundScheduler(follower, directory, settings.build_timeout_seconds)
 
     class HttpProtocol(LimitedHttpProtocol):
         header_timeout_seconds = settings.header_timeout_seconds
 
     config = uvicorn.Config(
-        create_application(follower, distributor, committer, settings.body_timeout_seconds),
+        create_application(follower, distributor, committer, settings.body_timeout_seconds, worker_index),
         http=HttpProtocol,
         ws="none",
         lifespan="off",
@@ -90,17 +110,15 @@ async def _serve(
         ssl_certfile=tls_certificate,
         ssl_keyfile=tls_key,
     )
-    try:
-        config.load()
-    except (ssl.SSLError, FileNotFoundError) as error:
-        raise InvalidInputError(f"cannot load tls_certificate={tls_certificate}, tls_key={tls_key}: {error}") from error
-    listener = socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
-    port = listener.getsockname()[1]
-    logger.info("coordinator_listening", extra={"host": host, "port": port})
-    report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
     gc.freeze()
     services = [_Server(config, follower).serve([listener])]
-    services += [follower.run(), distributor.run(), committer.run(), scheduler.run(), enforce_retention(follower)]
+    services += [follower.run(), distributor.run(), committer.run()]
+    # One worker runs the rounds, because a scheduler holds all uploads in memory.
+    if not worker_index:
+        services += [
+            RoundScheduler(follower, directory, settings.build_timeout_seconds).run(),
+            enforce_retention(follower),
+        ]
     tasks = [asyncio.create_task(service) for service in services]
     try:
         # A failed background task ends the process: a coordinator must not answer without following the store.

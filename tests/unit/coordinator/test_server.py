@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import shutil
 import sqlite3
 from unittest.mock import Mock
@@ -118,3 +119,14 @@ def test_old_disk_is_detected_and_members_continue_after_recovery(directory, tmp
         replies = [connection.send_request("POST", *request) for request in requests]
         assert decode_table(replies[0].content)[1].version == version > proof.version
         assert coordinator.run_round([firm], ledger_sequence=3, latest_receipt=receipt).state == "published"
+
+
+def test_workers_share_a_port_and_label_their_metrics(tmp_path):
+    with run_coordinator(tmp_path / "coordinator", ["--workers=2"]) as coordinator:
+        assert coordinator.run_round([coordinator.admin.add_firm("x", 100)]).state == "published"
+
+        def has_metric(line):
+            return line in coordinator.http.get("/metrics", headers={"connection": "close"}).text
+
+        for index in range(2):
+            wait_until(functools.partial(has_metric, f'store_up{{worker="{index}"}} 1'))

@@ -28,11 +28,15 @@ logger = logging.getLogger(__name__)
 
 
 def create_application(
-    follower: StoreFollower, distributor: TableDistributor, committer: UploadCommitter, body_timeout_seconds: float
+    follower: StoreFollower,
+    distributor: TableDistributor,
+    committer: UploadCommitter,
+    body_timeout_seconds: float,
+    worker_index: int | None = None,
 ) -> FastAPI:
     # FastAPI's own documentation pages load scripts from other hosts, and its schema cannot describe msgspec types.
     application = FastAPI(openapi_url=None, exception_handlers={HTTPException: _handle_routing_error})
-    metrics = CoordinatorMetrics(follower, distributor)
+    metrics = CoordinatorMetrics(follower, distributor, worker_index)
     endpoints = MemberApi(follower, distributor, committer, body_timeout_seconds).endpoints
     endpoints += create_admin_endpoints(follower, body_timeout_seconds)
     get_document = cache(lambda: create_openapi_document(endpoints))
