@@ -79,7 +79,7 @@ def find_questions(texts: Sequence[str], dimension: int) -> tuple[bytes, Array, 
     """Return `content`, `ranges` and `fingerprints` for n texts.
 
     `ranges` [2 * n, 2] holds the offsets in the UTF-8 `content` of each text's question, and then of the context next
-    to it. `fingerprints` [n, dimension] holds signed counts of the remainder's word triples.
+    to it. `fingerprints` [n, dimension] holds signed counts of the remainder's word sequences.
     """
     samples = [
         (text if len(text) <= _MAX_UNSAMPLED_LENGTH else _sample_text(text)).strip().encode("utf-8", "replace")
@@ -216,10 +216,11 @@ def load_question_kernel(
                 _weigh_sentences(sentences, last)
             first, after = _select_run(sentences, last, size)
             start, end = sentences[first + START], sentences[after + START]
-            for word in range(2, sentences[last + FIRST_WORD]):
-                if word < sentences[first + FIRST_WORD] or word - 2 >= sentences[after + FIRST_WORD]:
-                    triple_hash = extend_hash(extend_hash(words[word - 2] >> 1, words[word - 1]), words[word])
-                    slot = get_slot(triple_hash, 2 * fingerprints.shape[1])
+            window_hash = 0  # Of the last eight words. Shorter windows recur in documents from one template.
+            for word in range(sentences[last + FIRST_WORD]):
+                if word < sentences[first + FIRST_WORD] or word >= sentences[after + FIRST_WORD]:
+                    window_hash = window_hash >> 4 ^ words[word]
+                    slot = get_slot(extend_hash(window_hash, 0), 2 * fingerprints.shape[1])
                     fingerprints[row, slot >> 1] += 2 * (slot & 1) - 1
         ranges[2 * row, 0], ranges[2 * row, 1] = start, end
         # The context lies on the side with more text. It starts and ends at whole characters.

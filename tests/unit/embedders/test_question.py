@@ -97,9 +97,8 @@ def test_different_questions_in_the_same_surroundings_are_distinct_queries(form,
 
 
 def test_one_request_about_different_documents_gives_distinct_queries(default_embedder, tmp_path):
-    rng, words = np.random.default_rng(0), PREAMBLES["firm-profile"].lower().split()
-    request = "Summarize the main events of the following history in five lines, for a newly hired trainee."
-    texts = [f"{request}\n\n{' '.join(rng.choice(words, 2000))}" for _ in range(40)]
+    request = "Summarize the main risks of the following contract in five lines, for a newly hired trainee."
+    texts = [f"{request}\n\n{create_document('contract', seed)}" for seed in range(40)]
     assert count_released_queries(default_embedder.embed_texts(texts), tmp_path) == 40
 
 

@@ -70,7 +70,7 @@ def test_default_space_keeps_its_name_and_vectors(default_embedder):
     surroundings = [*PREAMBLES.values(), *map(create_document, DOCUMENT_NAMES)]
     vectors = default_embedder.embed_texts([*SAMPLES, *surroundings, *(f"{text}\nWho pays?" for text in surroundings)])
     identity = default_embedder.embedding_space.name, hashlib.sha256(vectors.astype("<f4")).hexdigest()[:16]
-    assert identity == ("minishlab/potion-base-8M@9a8627f69c28", "e5b8ba8680a3a0a7")
+    assert identity == ("minishlab/potion-base-8M@9a8627f69c28", "010c0e7ee6bab7e9")
 
 
 def test_default_model_embeds_by_meaning(default_embedder):
