@@ -1,5 +1,6 @@
 """Embeddings of query texts on disk, so that each text is embedded once and keeps the same vector in every round."""
 
+import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
@@ -12,7 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.base import Embedder, EmbedderError
-from fedrouter.embedders.model_files import get_default_cache_directory as get_default_cache_directory
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import create_private_directory
 
@@ -27,6 +27,10 @@ _SETUP_SCRIPT = """
     CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS identifiers (hash BLOB, key BLOB, PRIMARY KEY (hash, key)) WITHOUT ROWID;
 """
+
+
+def get_default_cache_directory() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedrouter"
 
 
 def read_cached_embeddings(

@@ -1,12 +1,12 @@
 """Model files in a local cache, named by their SHA-256. A cached file needs no network call."""
 
 import hashlib
-import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.embedders.base import EmbedderError
+from fedrouter.embedders.cache import get_default_cache_directory
 from fedrouter.errors import NotFoundError
 from fedrouter.formats.embedder import EmbedderFile, EmbedderSpec
 from fedrouter.formats.files import create_private_directory, lock_directory, write_file_atomically
@@ -14,10 +14,6 @@ from fedrouter.formats.signatures import compute_digest
 
 # Returns the content of the file with the given digest, or raises NotFoundError.
 FileFetcher = Callable[[str], bytes]
-
-
-def get_default_cache_directory() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedrouter"
 
 
 def fetch_embedder_files(
