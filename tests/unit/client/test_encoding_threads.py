@@ -18,6 +18,7 @@ from fedrouter.client.summarize import windows
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import EmbeddingSpaceError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.numerics.matrix_product import create_onnx_product
 from fedrouter.numerics.ordered_tasks import map_ordered_tasks
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
 
@@ -101,6 +102,15 @@ def test_other_dimension_from_a_custom_source_is_refused():
         summarize_with_ledger(
             Ledger(), ROWS, firm_id="firm", models=MODELS, embedding_space=EmbeddingSpace(dimension=64)
         )
+
+
+@pytest.mark.parametrize("row_count", [1, 7, 256])
+def test_product_is_exact_at_the_largest_weights(row_count):
+    """A CPU without VNNI saturates with larger weights."""
+    matrix = np.repeat(np.int8([[63], [-63], [1]]), 257, axis=1)
+    quantized = np.repeat(np.uint8([[255], [1]] * 128), 257, axis=1)[:row_count]
+    products = create_onnx_product(matrix, is_signed=True)(quantized)
+    np.testing.assert_array_equal(products, (quantized.astype(int) - 128) @ matrix.T.astype(int))
 
 
 def test_sections_run_in_order_and_the_earliest_failure_is_raised():

@@ -13,13 +13,15 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT
 from fedrouter.errors import InvalidLogError
-from fedrouter.numerics.arrays import Array, get_exact_product_dtype
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
+from fedrouter.numerics.matrix_product import MatrixProduct, create_onnx_product
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
 SIGNATURE_BIT_COUNT = 64 * SIGNATURE_WORD_COUNT
 # Subtracting the origin magnifies the angle between two copies of a query by at most 1 / (1 - _MAX_ORIGIN_NORM).
 _MAX_ORIGIN_NORM = 0.6
+# Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to _MAX_WEIGHT, that cannot saturate.
 _MAX_VALUE, _MAX_WEIGHT = 127, 63
 _ORIGIN_SAMPLE_SIZE = 1024
 # The arrays of these rows stay in the cache between NumPy's passes.
@@ -59,7 +61,7 @@ def compute_origin(parts: list[Array]) -> NDArray[np.int16]:
 
 def encode_rows(parts: list[Array], origin: NDArray[np.int16], executor: Executor | None = None) -> EncodedRows:
     """Encode the rows of consecutive float32 matrices."""
-    row_count, projection = sum(map(len, parts)), _get_projection(len(origin))
+    row_count, project_rows = sum(map(len, parts)), _get_projection(len(origin))
     embeddings = np.empty((row_count, len(origin)), np.int16)
     signatures = np.empty((row_count, SIGNATURE_WORD_COUNT), np.uint64)
 
@@ -67,7 +69,7 @@ def encode_rows(parts: list[Array], origin: NDArray[np.int16], executor: Executo
         rows, factors = slice(start, start + len(values)), FIXED_POINT_SCALE / _compute_norms(values)[:, None]
         is_float32_factor = factors.max() < np.finfo(np.float32).max
         embeddings[rows] = np.rint(values * (factors.astype(np.float32) if is_float32_factor else factors))
-        products = _quantize_rows(embeddings[rows], origin)[0] @ projection
+        products = project_rows(_quantize_rows(embeddings[rows], origin)[0])
         signatures[rows] = np.packbits(products < 0, axis=1).view(np.uint64)
 
     tiles = [part[start : start + _TILE_ROW_COUNT] for part in parts for start in range(0, len(part), _TILE_ROW_COUNT)]
@@ -91,29 +93,25 @@ def _compute_norms(values: Array) -> NDArray[np.float64]:
 
 
 def _quantize_rows(embeddings: Array, origin: Array) -> tuple[Array, Array, Array]:
-    """Return integers [n, dimension] as float32, scales [n] and squared norms [n].
+    """Return uint8 values [n, dimension], scales [n] and squared norms [n].
 
-    A row's integers times its scale approximate its unit embedding minus the origin, which has that squared norm.
+    A row's values times its scale approximate its unit embedding minus the origin, which has that squared norm.
     """
     offsets = np.subtract(embeddings, origin, dtype=np.float32)
     squared_norms = compute_squared_norms(offsets) / np.float32(FIXED_POINT_SCALE**2)
     largest = np.abs(offsets).max(axis=1, initial=1)
     offsets *= (_MAX_VALUE / largest)[:, None]
-    return np.rint(offsets, out=offsets), largest / (_MAX_VALUE * FIXED_POINT_SCALE), squared_norms
-
-
-def _create_weights(matrix: Array) -> Array:
-    """Return the transpose of the integer `matrix` in a type that holds each product with a quantized row exactly."""
-    return np.ascontiguousarray(matrix.T, get_exact_product_dtype(matrix.shape[1]))
+    values = np.rint(offsets, out=offsets).astype(np.int8).view(np.uint8) ^ QUERY_ZERO_POINT
+    return values, largest / (_MAX_VALUE * FIXED_POINT_SCALE), squared_norms
 
 
 @cache
-def _get_projection(dimension: int) -> Array:
-    """Return the weights of random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
+def _get_projection(dimension: int) -> MatrixProduct:
+    """Return the product with random hyperplanes. SHAKE-256 keeps them fixed across NumPy releases."""
     content = hashlib.shake_256(b"fedrouter signature hyperplanes 1").digest(4 * SIGNATURE_BIT_COUNT * dimension)
     # A sum of four uniform variates is close to normal, so the directions are close to isotropic.
     variates = np.frombuffer(content, np.uint8).reshape(SIGNATURE_BIT_COUNT, dimension, 4) % 32
-    return _create_weights(variates.sum(axis=2, dtype=np.int32) - 62)
+    return create_onnx_product((variates.sum(axis=2, dtype=np.int32) - 62).astype(np.int8), is_signed=True)
 
 
 class CenterAssigner:
@@ -123,7 +121,7 @@ class CenterAssigner:
         offsets = centers - origin / FIXED_POINT_SCALE
         self._scale = max(float(np.abs(offsets).max()), 1e-12) / _MAX_WEIGHT
         matrix = np.rint(offsets / self._scale)
-        self._origin, self._weights = origin, _create_weights(matrix)
+        self._origin, self._multiply_rows = origin, create_onnx_product(matrix.astype(np.int8), is_signed=True)
         self._biases = (compute_squared_norms(matrix * self._scale) / 2).astype(np.float32)
 
     def assign_rows(self, embeddings: Array, indices: NDArray[np.intp], executor: Executor | None) -> Assignment:
@@ -133,7 +131,7 @@ class CenterAssigner:
         def assign_tile(rows: slice) -> Array:
             tile = embeddings[indices[rows]]
             values, scales, squared_norms = _quantize_rows(tile, self._origin)
-            scores = values @ self._weights
+            scores = self._multiply_rows(values).astype(np.float32)
             scores *= (scales * self._scale)[:, None]
             scores -= self._biases
             labels[rows] = scores.argmax(axis=1)
