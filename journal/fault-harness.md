@@ -261,3 +261,45 @@ while publications are under 17 minutes apart, so the clock never caught up, and
 - Leaks in the campaign are checked on totals. The search over all linear combinations runs without process faults, in
   `tests/unit/client/test_release_privacy.py`.
 - That each region draws on 3 firms. A table does not show it, so only the builder's tests do.
+
+## The runs of release 0.2.1
+
+No run lost data or gave a wrong decision. One found a version with two contents, after a clock step and a restore. The
+runs below are from commit 2a37204, which lacks the fix; `faults/test_version_reuse.py` checks it.
+
+### Separate machines
+
+**No violation in 110.7 million decisions under 34 faults.** The 25 x86-64 virtual machines were 3 store nodes with a
+coordinator each (3 cores), 8 servers with 3 workers (6 cores), a gateway, an application, 2 machines with 3 clients
+each, 1 for `rounds` and 9 for `routing`, with `--requests-per-second 46000 --processes 3` for each server. Five nodes
+had a blend, and five explored. The link between the firms and the store nodes had a round trip of 80 to 100 ms and lost
+0.2% of its packets. Every link but the application's had TLS.
+
+| Measure | Result |
+|---|---|
+| Faults, in 312 s | 15 power losses, 6 partitions, 4 full disks, 4 pauses, 3 clock steps of an hour and 2 kills, many of them on several machines. After the power losses, 2 disks were old and 4 empty, and once the clients' clocks were an hour behind. |
+| Decisions per second | Mean 346,000. It was below 300,000 in 7 seconds, and 287,000 in the worst. |
+| Blended and explored decisions | 53.4 million and 213,000 |
+| Calls of the failover clients | None failed, for 4.4 million decisions. The slowest took 0.12 s. |
+| Acknowledged uploads | 1,005, of which 312 from real clients; 645 requests had an unknown outcome. Five erased matters left the uploads. |
+| Rounds | 42 published, 49 refused |
+| Audit records, acknowledged feedback | 111.0 million, 5,725 |
+| Longest time without an acknowledged upload | 25 s: all store nodes cut off from each other for 12 s, then one lost its power and its disk. Another run of this schedule had 41 s, when a pause and that partition followed each other. |
+
+The tables had 256 dimensions and 3 or 4 models, and the requests repeated 1,024 queries in pipelined bursts of 64. So
+this is a check of answers at that rate. [Performance](../docs/performance.md) has the speed figures.
+
+### Campaigns
+
+| Run | Seeds | Faults | Decisions replayed | Uploads acknowledged | Rounds published, refused | Violations |
+|---|---|---|---|---|---|---|
+| SQLite, `--faults 50` | 927 to 936 in steps of 3 | 485 | 3,434,535 | 3,875 | 247, 167 | None |
+| Replicated, `--packet-filter`, `--faults 12` | 928, 931, 934 | 181 | 2,916,789 | 2,440 | 176, 100 | None |
+| Replicated, `--packet-filter`, `machine:stacked` three times | 926 to 935 in steps of 3 | 102 | 2,834,750 | 2,094 | 155, 89 | None |
+| SQLite, `--faults 40` or 24, with `--only` node faults of the gateway | 937 to 948, without 943 | 911 | 5,479,071 | 8,865 | 562, 387 | The reused version, with seed 941 |
+
+A `stacked` series counts as one fault. The runs included 39 erasures that changed an upload, 19 erasures on a node, and
+243 streams that a fault cut. Each had 4 cores of an x86-64 virtual machine, and 2 from seed 944 on.
+
+Random faults rarely hit a window of milliseconds. `integration/test_replicated_store.py` and
+`integration/test_store_promotion.py` force the store's known interleavings.

@@ -21,7 +21,36 @@ Marking backups was the cheapest and strongest step. A backup is a row-by-row co
 ## Recovery
 
 - Clearing the alarm is not enough, because members present the same lost proofs again. Recovery records an identifier (the highest of the clock, the store and every proof seen) and ignores unknown proofs up to it. It refuses the unfinished round, so every later receipt has a higher round ID, and a second restore is still detected.
-- Not republishing would keep running nodes on their newer table, but a node with an empty disk would get an older version. Recovery republishes, and accepts that the content is older until the next round.
+- Not republishing would keep running nodes on their newer table, but a node with an empty disk would get an older version. Recovery republishes the latest estimates that it has or that a node returns.
 - During the alarm, polls and firms' status requests fail. A 204 would tell a starting node that the old table is current, and an old ledger number could match an old ledger.
 - After recovery each firm may advance once from a number above the stored one. A lower number is still refused. If the firm's ledger and the store are both restored, neither can tell.
 - Pool changes are allowed during the alarm but publish nothing. Otherwise `recover` would briefly bring back a model that was retired after the backup.
+
+## Catching up
+
+Detection alone left five reproduced faults: a retired model and a revoked token came back after `recover`; the version fell when store and node were both restored; a block was lost when a node rebooted on an old disk; and a version ahead of the clock could get two contents.
+
+| Option | Verdict |
+|---|---|
+| The operator repeats every lost change | The earlier design. It fails silently when one is forgotten |
+| Adopt the pool from the highest table | A table names no firm, so it proves no revocation. And a restored store that has published once has the highest version with the oldest pool |
+| One signed document of all settings and revocations | Two diverged documents cannot be merged. At about 100 bytes per revocation, 1,000 of them sent to 8,000 nodes are 800 MB per change |
+| A log of signed changes, merged as a set, in which the latest entry of each key counts | Chosen. The merge is independent of order, so evidence may arrive before or after `recover`. A poll carries one digest, and the reply only the new entries |
+
+The store derives the entries by comparing its state before and after each update, so a new procedure cannot forget to log. Entries only revoke tokens. If they could also enrol, a leaked signing key would be enough to become the admin. The admin command keeps a copy too, because a federation may have no running node.
+
+### The start-up rule
+
+A node already distrusted its disk until a floor in memory-backed storage or a coordinator confirmed it. The coordinator now has the same floor. Without it, the store cannot know whether a later version exists, so it issues a new one from the clock before it answers a starting node.
+
+- Republishing at every start was simpler, but every restart would add a table and make every node prepare it.
+- Republishing only for a starting node, without the floor, still changed the version after a plain restart of both, and raised no alarm for a store restored without a reboot. An existing fault test showed the first.
+- With PostgreSQL the floor can raise the alarm but cannot confirm, because a coordinator on another machine may have published since.
+
+### Versions ahead of the clock
+
+Such versions used to be congruent to the clock modulo 10,007, so a restored store reused a lost one with a chance of 1 in 10,007, and fell below it about half the time. A random step only lowers the first number. A constant offset from the clock makes the version a rising function of time on every branch of history, but never returns to the clock. Half the elapsed time keeps that property, and the clock catches up after twice the step. After the clock is set back, time counts from the latest stored publication that has passed.
+
+### Blocks
+
+The later of two whole files used to count, so a change on a stopped node needed a pointer file to find the other copy. With one timestamp per model, any copy is a valid start and the pointer is gone. The third copy is at the coordinator. Its key is derived from the node's name and path: a random ID in the data directory would be lost with an empty disk, and shared by cloned ones.

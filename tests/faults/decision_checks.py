@@ -17,7 +17,7 @@ from tests.faults.history import (
     StoreRestore,
     TableRead,
 )
-from tests.faults.timeline import find_decreases, get_surviving_events, group_by, overlaps_fault
+from tests.faults.timeline import find_decreases, get_adopted_versions, get_surviving_events, group_by, overlaps_fault
 
 # A node must answer every request during these faults. `partition` cuts it off from the coordinators only.
 HARMLESS_KINDS = {"partition", "full_disk", "clock_step", "erase_queries", "block_model"}
@@ -50,18 +50,26 @@ def check_tables_are_whole_and_immutable(history):
 
 
 def check_tables_form_one_chain(history):
-    """Each table of the surviving store names the table before it as its parent."""
+    """Each table of the surviving store names the table before it as its parent.
+
+    A table that a node returned after a restore may have a lost parent, and may have arrived after its successor.
+    """
     tables = decode_tables(history)
     versions = sorted({read.version for read in get_surviving_events(history, TableRead)} & tables.keys())
-    for parent_version, version in itertools.pairwise(versions):
-        if tables[version][0].header.parent_digest != tables[parent_version][1].digest:
-            yield f"table version={version} does not have version={parent_version} as its parent"
+    adopted_versions, parent_versions = get_adopted_versions(history), []
+    for version in versions:
+        if version not in adopted_versions:
+            digests = [tables[parent_version][1].digest for parent_version in parent_versions]
+            if digests and tables[version][0].header.parent_digest not in digests:
+                yield f"table version={version} has none of versions={parent_versions} as its parent"
+            parent_versions = []
+        parent_versions.append(version)
 
 
 def check_only_pool_changes_alter_the_pool(history):
     """Neither a round that was open meanwhile nor a republish undoes a model's addition, retirement or price.
 
-    A recovery publishes a change of EXTRA_MODEL only if the operator has asked for it since the restore.
+    A recovery publishes a change of EXTRA_MODEL only if the operator has asked for it since the backup or snapshot.
     """
     tables, reads = decode_tables(history), get_surviving_events(history, TableRead)
     causes = {read.version: read.cause for read in reads if read.cause}
@@ -75,9 +83,9 @@ def check_only_pool_changes_alter_the_pool(history):
 
 
 def _is_change_requested(history, version, is_retirement):
-    """Return whether such a change may have taken effect between the preceding restore and the first read."""
+    """Return whether such a change may have taken effect between the restored copy and the first read."""
     read_time = min(read.end_time for read in history.get_events(TableRead) if read.version == version)
-    restore_times = [restore.end_time for restore in history.get_events(StoreRestore) if restore.end_time < read_time]
+    restore_times = [restore.start_time for restore in history.get_events(StoreRestore) if restore.end_time < read_time]
     return any(
         change.is_retirement == is_retirement and change.end_time > max(restore_times, default=np.inf)
         for change in history.get_events(PoolChange)

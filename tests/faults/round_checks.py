@@ -4,8 +4,8 @@ import numpy as np
 
 from fedrouter.errors import FedRouterError
 from tests.faults.decision_checks import decode_tables
-from tests.faults.history import ManifestEntry, RoundRead, StoreRestore, TableRead, Upload
-from tests.faults.timeline import find_decreases, get_surviving_events, group_by
+from tests.faults.history import ManifestEntry, RoundRead, TableRead, Upload
+from tests.faults.timeline import find_decreases, get_adopted_versions, get_surviving_events, group_by
 
 _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
 
@@ -157,10 +157,7 @@ def check_tables_come_from_published_rounds(history):
 def check_derived_tables_come_from_published_rounds(history):
     """A republish, a pool change or a recovery repeats the manifest of a round that was published before it."""
     tables = decode_tables(history)
-    # A restore loses a table's round, and a node may return the table. It must then have been read before the restore.
-    restore_time = max((restore.end_time for restore in history.get_events(StoreRestore)), default=-np.inf)
-    adopted_versions = {read.version for read in history.get_events(TableRead) if read.cause == "adopted"}
-    adopted_versions &= {read.version for read in history.get_events(TableRead) if read.start_time < restore_time}
+    adopted_versions = get_adopted_versions(history)
     built_versions = (
         {read.table_version for read in get_final_reads(history).values()} | adopted_versions
     ) & tables.keys()

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.faults.history import Fault, StoreRestore
+from tests.faults.history import Fault, StoreRestore, TableRead
 
 
 def group_by(events, *field_names):
@@ -29,6 +29,14 @@ def get_surviving_events(history, event_type):
         for event in history.get_events(event_type)
         if all(event.end_time < restore.start_time or event.start_time > restore.end_time for restore in restores)
     ]
+
+
+def get_adopted_versions(history):
+    """Return the versions that were read before a restore, and that a node returned after it. Their rounds are lost."""
+    restore_time = max((restore.end_time for restore in history.get_events(StoreRestore)), default=-np.inf)
+    reads = history.get_events(TableRead)
+    earlier_versions = {read.version for read in reads if read.start_time < restore_time}
+    return earlier_versions & {read.version for read in reads if read.cause == "adopted"}
 
 
 def find_decreases(start_times, end_times, values):

@@ -108,7 +108,7 @@ def test_nodes_stay_current_while_their_firms_token_is_replaced(create_cluster, 
         admin.add_firm(old.name, 10).save(tmp_path / "firm.json")
         change_price(4, updated)
         wait_until(lambda: list_nodes() == [(old.name, "current", False), (old.name, "refused", False)])
-        assert outdated.table.version < updated.table.version
+        wait_until(lambda: (updated.get_sync_state(), outdated.get_sync_state()) == ("current", "refused"))
 
 
 def test_embedder_is_changed_under_text_traffic(create_cluster, tmp_path):

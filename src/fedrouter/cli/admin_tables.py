@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from fedrouter.cli.admin_context import create_admin_client, print_reply
@@ -68,12 +69,14 @@ def show_table(
     cost_weight: CostWeightOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show a table's model mix, quality-cost frontier and thin regions."""
+    """Show a table's model mix, quality-cost frontier, thin regions, and changed and provisional models."""
+    from fedrouter.coordinator.model_report import list_changed_models
     from fedrouter.policy.comparison import describe_table
 
     client = create_admin_client(context)
     _, data = _download_table(client, _get_recent_version(client, 0) if version is None else version)
-    print_reply(describe_table(data) if cost_weight is None else describe_table(data, cost_weight), as_json)
+    description = describe_table(data) if cost_weight is None else describe_table(data, cost_weight)
+    print_reply({**msgspec.structs.asdict(description), "changed_models": list_changed_models(data.header)}, as_json)
 
 
 @app.command("diff")

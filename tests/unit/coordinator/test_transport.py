@@ -9,6 +9,7 @@ import pytest
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.messages import NodeState, TablePoll
 from fedrouter.http import transport
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
@@ -136,3 +137,11 @@ def test_proxy_variables_work_or_give_a_clear_error(start_server, monkeypatch, n
     CoordinatorConnection(create_credentials("https://127.0.0.1:8600")).close()
     with pytest.raises(InvalidInputError, match="ALL_PROXY"):
         CoordinatorConnection(create_credentials("https://coordinator.example"))
+
+
+def test_silent_poll_moves_to_the_next_coordinator_without_a_probe(start_server):
+    paused, healthy = start_server(OK, is_paused=True), start_server(OK)
+    with CoordinatorConnection(create_credentials(paused.url, healthy.url), retry_seconds=0) as connection:
+        poll = TablePoll("node", wait_seconds=500, node=NodeState(node_id="1"))
+        connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=500)
+    assert (len(paused.paths), len(healthy.paths), paused.probe_count) == (1, 1, 0)

@@ -5,13 +5,13 @@ from typing import Any
 import msgspec
 from sqlalchemy import Row, func, insert, literal, select, update
 
+from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
 from fedrouter.coordinator.rounds.rules import RoundAction, RoundProgress
 from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.admin_messages import (
-    ChangedModel,
     FirmWeight,
     FlaggedFirm,
     Manifest,
@@ -190,11 +190,7 @@ def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
 def _report_models(transaction: Transaction, version: int) -> dict[str, Any]:
     content = transaction.execute(select(routing_tables.c.content).filter_by(version=version)).scalar_one()
     header = decode_table(bytes(content))[0].header
-    changes = (
-        ChangedModel(entry.model, entry.metric, entry.size, entry.query_share, entry.detected_version == version)
-        for entry in header.model_changes
-    )
-    return {"changed_models": tuple(changes), "provisional_models": header.provisional_models}
+    return {"changed_models": list_changed_models(header), "provisional_models": header.provisional_models}
 
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
