@@ -5,7 +5,7 @@ when a table or its delta has arrived. One in `--router-interval` is a real `Rou
 loads the table, and stops the clock at its first decision. Real nodes alone would measure the load machines' CPUs.
 
 A version is its publication time, so each node computes its delay from its own clock. Without a subcommand, everything
-runs on this machine. On several machines with synchronized clocks, publish two rounds, run `follow` on the firms'
+runs on this machine. On several machines with synchronized clocks, run `prepare` once, then `follow` on the firms'
 machines and `publish` beside a coordinator, and then `report` on the files of both.
 """
 
@@ -206,9 +206,9 @@ def measure_locally(arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("subcommand", nargs="?", choices=["follow", "publish", "report"])
+    parser.add_argument("subcommand", nargs="?", choices=["prepare", "follow", "publish", "report"])
     parser.add_argument("files", nargs="*", type=Path, help="for `report`: the output of `publish`, then of `follow`")
-    parser.add_argument("--credentials", help="a node's for `follow`, the admin's for `publish`")
+    parser.add_argument("--credentials", help="a node's for `follow`, else the admin's")
     parser.add_argument("--firms", type=int, default=400)
     parser.add_argument("--nodes", type=int, default=1000, help="on this machine for `follow`, else in all")
     parser.add_argument("--router-interval", type=int, default=100)
@@ -217,6 +217,10 @@ def main():
     arguments = parser.parse_args()
     if arguments.subcommand is None:
         measure_locally(arguments)
+    elif arguments.subcommand == "prepare":
+        summaries = workload.load_summaries(arguments.firms)
+        with workload.join_federation(summaries, arguments.credentials) as (_, admin, credentials):
+            prepare_tables(admin, credentials, summaries)
     elif arguments.subcommand == "follow":
         print(json.dumps(follow_tables(load_credentials(arguments.credentials), arguments)))
     elif arguments.subcommand == "publish":

@@ -116,7 +116,7 @@ def send_uploads(round_id, uploads, thread_count, start_time=0.0):
 
 def publish_round(admin, credentials, summaries):
     round_id = admin.open_round().round_id
-    send_uploads(round_id, [(credentials[entry.firm_id], encode_upload(entry, round_id)) for entry in summaries], 8)
+    send_uploads(round_id, [(credentials[entry.firm_id], encode_upload(entry, round_id)) for entry in summaries], 128)
     return require_published(admin.close_round(round_id))
 
 
