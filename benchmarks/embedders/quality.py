@@ -51,7 +51,7 @@ def score_vectors(data: DataSet, cooperative: str, seed: int, logged: np.ndarray
 
 
 def iterate_prompt_forms() -> Iterator[tuple[str, Callable[[int, str], object]]]:
-    """Yield a name and a function from a row and its question to a request. None was used for tuning."""
+    """Yield a name and a function from a row and its question to a request. Preambles and documents are held out."""
     for name in sorted(PREAMBLES.keys() & HELD_OUT_NAMES):
         for label, separator in ("a blank line", "\n\n"), ("a line break", "\n"), ("a space", " "):
             yield (
