@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import njit
+from fedrouter.numerics.compilation import compile_inline, njit
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
 # About cosine 0.997.
@@ -39,17 +39,17 @@ def allocate_table(entry_count: int, executor: Executor | None) -> NDArray[np.ui
     return slots
 
 
-@njit(cache=True)
+@compile_inline
 def _compute_key(word: np.uint64, word_index: int) -> np.uint64:
     return ((word ^ np.uint64(word_index)) * _HASH_MULTIPLIER) & _KEY_MASK
 
 
-@njit(cache=True)
+@compile_inline
 def _compute_slot(table_size: int, key: np.uint64) -> np.int64:
     return np.int64(((key >> np.uint64(32)) * np.uint64(table_size)) >> np.uint64(32))
 
 
-@njit(cache=True)
+@compile_inline
 def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     """Return the number of entries added: 0 if the entry exists or its chain is full."""
     entry, slot, chain_length = key | np.uint64(query + 1), int(_compute_slot(len(table), key)), 0
@@ -62,7 +62,7 @@ def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     return 1
 
 
-@njit(cache=True)
+@compile_inline
 def _locate_filter_bits(key: np.uint64) -> tuple[np.uint64, np.uint64]:
     """Return the index of the filter's word for `key`, and the mask of its bits."""
     mask = np.uint64(0)
@@ -127,7 +127,7 @@ def compute_keys(signatures: Array, id_hashes: Array) -> Array:
     return np.asarray(keys)
 
 
-@njit(cache=True)
+@compile_inline
 def _find_query(table: Array, known: Array, signatures: Array, keys: Array, row: int) -> int:
     """Return the oldest query that matches the row, or NO_INDEX."""
     match: int = MAX_QUERY_COUNT

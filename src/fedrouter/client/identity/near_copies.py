@@ -10,7 +10,7 @@ import numpy as np
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import njit
+from fedrouter.numerics.compilation import compile_inline, njit
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
 MIN_COPY_COSINE = 0.985
@@ -43,7 +43,7 @@ def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
     return int(max(copy_distance, min(copy_distance + margin, _MAX_SHARE_OF_TYPICAL_DISTANCE * typical_distance)))
 
 
-@njit(cache=True, nogil=True, fastmath=True)
+@compile_inline
 def find_group_copies(rows: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array) -> int:
     """Mark the `rows` that copy an earlier one. Return their count, or 0 if `min_size` others remain."""
     copy_count = 0
@@ -63,7 +63,6 @@ def find_group_copies(rows: Array, signatures: Array, max_distance: int, min_siz
     return 0 if len(rows) - copy_count >= min_size else copy_count
 
 
-@njit(cache=True, nogil=True)
 def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
     """Mark the start of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
 
@@ -74,6 +73,16 @@ def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_dista
     counted_queries = np.empty((len(max_distances), min_size), np.int32)
     has_copy = np.zeros((len(max_distances), min_size), np.bool_)
     counts, starts = np.zeros(len(max_distances), np.int64), np.zeros(len(max_distances), np.int64)
+    _mark_cell_roles(signatures, queries, buckets, max_distances, (roles, counted_queries, has_copy, counts, starts))
+    return roles
+
+
+@njit(cache=True, nogil=True)
+def _mark_cell_roles(
+    signatures: Array, queries: Array, buckets: Array, max_distances: Array, state: tuple[Array, ...]
+) -> None:
+    roles, counted_queries, has_copy, counts, starts = state
+    min_size = counted_queries.shape[1]
     for position in range(len(queries)):
         query, bucket = queries[position], buckets[position]
         count, original = counts[bucket], NO_INDEX
@@ -92,4 +101,3 @@ def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_dista
             counted_queries[bucket, count], counts[bucket] = query, count + 1
             if count + 1 == min_size:
                 roles[starts[bucket]], counts[bucket] = CELL_START, 0
-    return roles

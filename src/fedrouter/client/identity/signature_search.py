@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import njit
+from fedrouter.numerics.compilation import compile_inline, njit
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
 # A match is clear if the second nearest signature is this many times as far.
@@ -66,7 +66,7 @@ class PartitionedSignatures:
         return neighbors
 
 
-@njit(cache=True)
+@compile_inline
 def _count_bits(word: np.uint64) -> int:
     """LLVM compiles these steps to a popcount instruction, but not a loop over bits."""
     word -= (word >> np.uint64(1)) & _BIT_MASK
@@ -75,7 +75,7 @@ def _count_bits(word: np.uint64) -> int:
     return int(np.int64((word * _BYTE_MASK) >> np.uint64(56)))
 
 
-@njit(cache=True, forceinline=True)
+@compile_inline
 def compute_distance(known: Array, query: int, signatures: Array, row: int) -> int:
     """Return the Hamming distance."""
     distance = 0
@@ -84,7 +84,7 @@ def compute_distance(known: Array, query: int, signatures: Array, row: int) -> i
     return distance
 
 
-@njit(cache=True, forceinline=True)
+@compile_inline
 def _compute_distances(words: Array, start: int, signatures: Array, row: int, distances: Array, count: int) -> int:
     """Fill `distances` for `count` columns of `words` [SIGNATURE_WORD_COUNT, n] from `start`. Return the minimum."""
     first, second, third, fourth = signatures[row, 0], signatures[row, 1], signatures[row, 2], signatures[row, 3]

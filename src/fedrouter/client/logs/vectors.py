@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.scalars import convert_to_text, convert_type, get_string_buffers
 from fedrouter.formats.federation import MAX_DIMENSION
-from fedrouter.numerics.compilation import njit
+from fedrouter.numerics.compilation import compile_inline, njit
 
 # Statuses that replace a length.
 _MISSING, _INVALID, _ELIDED, _NON_FINITE, _ZERO, _NOT_A_LIST = -1, -2, -3, -4, -5, -6
@@ -112,7 +112,7 @@ def _parse_lists(
         lengths[row] = _parse_list(data[offsets[row] : offsets[row + 1]], values[row])
 
 
-@njit(cache=True, nogil=True)
+@compile_inline
 def _parse_list(text: NDArray[np.uint8], output: NDArray[np.float32]) -> int:
     """Parse `[1, 2]`, `{1,2}`, `(1, 2)`, `[ 1. 2.]`, `[np.float32(1)]`, `1 2` or `{1:0.5}/2`; return the length."""
     size, position, length, depth = len(text), 0, 0, 0
@@ -170,7 +170,7 @@ def _parse_list(text: NDArray[np.uint8], output: NDArray[np.float32]) -> int:
     return _MISSING if length == 0 else length if has_list_syntax else _NOT_A_LIST
 
 
-@njit(cache=True, nogil=True)
+@compile_inline
 def _skip_word(text: NDArray[np.uint8], position: int) -> int:
     while position < len(text) and (
         97 <= text[position] | 32 <= 122 or 48 <= text[position] <= 57 or text[position] == 46
@@ -179,7 +179,7 @@ def _skip_word(text: NDArray[np.uint8], position: int) -> int:
     return position
 
 
-@njit(cache=True, nogil=True, forceinline=True)
+@compile_inline
 def _parse_number(text: NDArray[np.uint8], position: int) -> tuple[float, int]:
     """Return a decimal number and the position after it, or -1.
 
