@@ -27,7 +27,9 @@ from fedrouter.policy.table.packing import pack_table
 from fedrouter.policy.table.quantization import load_quantization
 from fedrouter.policy.table.region_search import bind_region_search
 from fedrouter.policy.table.routing_table import ALL_MODELS_MASK, RoutingTable
+from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.audit.writer import AuditWriter
+from fedrouter.router.context import LABELS_OFFSET
 from fedrouter.router.settings import NodeSettings
 from tests.support.routing import TablePublisher
 
@@ -62,8 +64,10 @@ def time_steps(table, embeddings, settings, row_count=256):
     steps = {"quantize": (load_quantization(), rows, row_count, queries, inverse_norms, decisions)}
     steps["search"] = bind_region_search(packed), *region_arguments
     steps["product"] = region_products.bind_region_products(packed, rows.shape[1]), *region_arguments
-    steps["choose"] = kernels.bind_model_choice(packed, len(table.models)), features, parameters, row_count, decisions
-    steps["audit"] = writer.append_records, table, parameters, decisions, queries, row_count
+    choose_models, outcomes = kernels.bind_model_choice(packed, len(table.models)), np.empty_like(packed.model_values)
+    steps["choose"] = choose_models, queries, features, parameters, row_count, decisions, outcomes
+    records = DecisionRows(0, 0, parameters, np.zeros((1, LABELS_OFFSET), np.uint8), decisions, queries)
+    steps["audit"] = writer.append_records, table, records, row_count
     steps["reply"] = (lambda: msgspec.json.encode(table.create_batch_decision(decisions)),)
     durations = {name: [] for name in steps}
     # A node runs either `search` or `product`. The other is timed apart, so that it evicts nothing from the cache.
@@ -104,7 +108,7 @@ def measure_workload(name, data, embeddings, peak_rate, arguments):
             with federation.run_node() as node:
                 for run in range(arguments.repeats):
                     figures = run_load(
-                        node, traffic, seconds=arguments.seconds, connection_count=4, get_table_data=lambda _: data
+                        node, traffic, seconds=arguments.seconds, connection_count=4, get_table_data=lambda *_: data
                     )
                     http_ns[run] = 1e9 / figures["decisions_per_second"]
                     with pin_cpus(cpus):

@@ -5,14 +5,12 @@ from sklearn.cluster import KMeans
 
 from benchmarks.routing.federation import LOG_SCALE, open_federation
 from benchmarks.routing.traffic import sample_embeddings
-from fedrouter.formats.table import TableArrays, TableData, decode_table
+from fedrouter.formats.table import ARRAY_SPECS, TableArrays, TableData, decode_table
 from fedrouter.simulation.world import create_world
 
 QUERY_COUNT = 16384
 # `minimal` leaves only the costs that no region search can remove.
 _REGION_COUNTS = {"large": 2048, "minimal": 1}
-_REGION_ARRAYS = ("region_vectors", "min_region_scores", "region_centers", "region_weights", "region_ages")
-_GROUP_ARRAYS = ("feature_vectors", "quality_slopes", "cost_slopes", "curvature_directions", "quality_curvatures")
 
 
 def load_default_table(path):
@@ -30,8 +28,9 @@ def replace_regions(table, embeddings, region_count):
     )
     directions, old_count = centers / np.linalg.norm(centers, axis=1, keepdims=True), len(table.arrays.region_vectors)
     rows = np.arange(region_count) % old_count
+    selections = {"K": rows, "K+1": np.append(rows, old_count)}
     arrays = {
-        name: array if name in _GROUP_ARRAYS else array[rows if name in _REGION_ARRAYS else np.append(rows, old_count)]
+        name: array[selections.get(ARRAY_SPECS[name].axes[0], slice(None))]
         for name, array in table.arrays.get_mapping().items()
     }
     arrays["region_vectors"] = np.rint(127 * directions / np.abs(directions).max()).astype(np.int8)
