@@ -116,7 +116,9 @@ def wait_until_current(admin, node_count):
     while True:
         # Listing the nodes occupies a coordinator, so it stays out of the first seconds after a publication.
         time.sleep(PAUSE_SECONDS)
-        if sum(node.state == "current" for node in admin.list_nodes()) >= node_count:
+        current_count = sum(node.state == "current" and node.poll_age_seconds < 15 for node in admin.list_nodes())
+        print(f"{time.strftime('%X')} current_count={current_count}", file=sys.stderr)
+        if current_count >= node_count:
             return
         if time.monotonic() > deadline:
             raise TimeoutError(f"fewer than node_count={node_count} nodes have the latest table")

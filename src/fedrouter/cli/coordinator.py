@@ -65,6 +65,9 @@ def serve_coordinator(
     host: Annotated[str, typer.Option(help="Any address but loopback needs TLS.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535)] = DEFAULT_PORT,
     workers: Annotated[int, typer.Option(min=1, max=64, help="Processes; one per 1,000 routing nodes.")] = 1,
+    table_mbit_s: Annotated[
+        float, typer.Option(min=1, help="Rate of sending a new table; just below the uplink's.")
+    ] = 950,
     tls_certificate: Annotated[Path | None, typer.Option(help="PEM certificate chain.")] = None,
     tls_key: Annotated[Path | None, typer.Option(help="PEM private key.")] = None,
     as_json: JsonOption = False,
@@ -75,7 +78,14 @@ def serve_coordinator(
 
     configure_logging()
     server.serve_coordinator(
-        directory, host, port, tls_certificate, tls_key, lambda url: print_result({"url": url}, as_json), workers
+        directory,
+        host,
+        port,
+        tls_certificate,
+        tls_key,
+        lambda url: print_result({"url": url}, as_json),
+        workers,
+        table_mbit_s,
     )
 
 

@@ -86,8 +86,10 @@ class _CallCache:
 
 
 class TableDistributor:
-    def __init__(self, follower: StoreFollower) -> None:
+    def __init__(self, follower: StoreFollower, bytes_per_second: float) -> None:
         self._follower = follower
+        self._bytes_per_second = bytes_per_second
+        self._next_download_time = 0.0
         self._store = follower.store
         self._public_key = derive_public_key(follower.store.private_key)
         self._contents = _CallCache(follower, capacity=2)
@@ -260,6 +262,13 @@ class TableDistributor:
         # The node's next poll gets the error, or the whole table.
         with suppress(FedRouterError):
             answer = await self._create_answer(await self._follower.get_recent_snapshot(), caller, poll, {})
+        if isinstance(answer, TableContent):
+            # Thousands of downloads at once overflow the uplink's queue, and then wait for retransmission timeouts.
+            start_time = max(self._next_download_time, time.monotonic())
+            self._next_download_time = start_time + len(answer.gzip_content) / self._bytes_per_second
+            while (delay_seconds := start_time - time.monotonic()) > 0:
+                yield b"\n"
+                await asyncio.sleep(min(delay_seconds, HEARTBEAT_SECONDS))
         yield msgspec.json.encode(answer if isinstance(answer, PollReply) else PollReply())
 
     async def _wait_for_change(self, snapshot: Snapshot, timeout_seconds: float) -> bool:

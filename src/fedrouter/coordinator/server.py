@@ -48,7 +48,8 @@ def serve_coordinator(
     tls_certificate: Path | None,
     tls_key: Path | None,
     report_url: Callable[[str], None],
-    worker_count: int = 1,
+    worker_count: int,
+    table_mbit_s: float,
 ) -> None:
     """Call `report_url` once listening, and serve until SIGTERM or SIGINT. Killing the process is safe too."""
     # Every routing node holds a connection, and a default soft limit is 1,024.
@@ -66,13 +67,22 @@ def serve_coordinator(
         port = listeners[0].getsockname()[1]
     logger.info("coordinator_listening", extra={"host": host, "port": port})
     report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
+    bytes_per_second = 1e6 / 8 * table_mbit_s / worker_count
     gc.set_threshold(GC_THRESHOLD)
 
     def run_worker(index: int, heartbeat: Heartbeat | None = None) -> None:
         if heartbeat is not None:
             heartbeat.start_in_thread()
         uvloop.run(
-            _serve(directory, settings, listeners[index], tls_certificate, tls_key, index if heartbeat else None)
+            _serve(
+                directory,
+                settings,
+                listeners[index],
+                tls_certificate,
+                tls_key,
+                index if heartbeat else None,
+                bytes_per_second,
+            )
         )
 
     if worker_count == 1:
@@ -88,9 +98,10 @@ async def _serve(
     tls_certificate: Path | None,
     tls_key: Path | None,
     worker_index: int | None,
+    bytes_per_second: float,
 ) -> None:
     follower = StoreFollower(directory, settings)
-    distributor, committer = TableDistributor(follower), UploadCommitter(follower)
+    distributor, committer = TableDistributor(follower, bytes_per_second), UploadCommitter(follower)
 
     class HttpProtocol(LimitedHttpProtocol):
         header_timeout_seconds = settings.header_timeout_seconds
