@@ -16,7 +16,7 @@ TABLE = change_table(
     quality_scores=[1.0, 0.8, 0.8, -1.0],
     quality_margins=0,
     costs=[0.001, 0.001, 0.001, 0.002],
-    sample_counts=1000,
+    sample_counts=20_000,
 )
 
 
@@ -36,13 +36,13 @@ def test_well_known_models_are_monitored_only_where_an_improvement_would_make_th
     shares = compute_shares(TABLE)
     assert shares == pytest.approx({"near": 0.5, "also-near": 0.5}, abs=0.03)
     # The gap is 0.731 - 0.690, and an improvement of 0.9 in log-odds is worth 0.193: (1 - 0.041 / 0.193) ** 2 = 0.62.
-    data = change_table(TABLE, recent_sample_counts=200)
+    data = change_table(TABLE, recent_sample_counts=[5000, 200, 0, 0])
     assert compute_shares(data, allowed_models=["best", "near"])["near"] == pytest.approx(0.62, abs=0.03)
 
 
 def test_model_that_got_worse_is_monitored_for_a_recovery():
     change = ModelChange(model="poor", metric="quality", since_version=1, detected_version=1, size=-0.5, query_share=1)
-    assert compute_shares(change_table(TABLE, model_changes=(change,)), allowed_models=["best", "poor"])["poor"] > 0.2
+    assert compute_shares(change_table(TABLE, model_changes=(change,)), allowed_models=["best", "poor"])["poor"] > 0.1
 
 
 def test_model_with_recent_traffic_needs_no_monitoring():

@@ -28,8 +28,11 @@ _FULL_PRIORITY = 2.0
 _DOUBLING_LOSS = 0.15
 # With more evaluations per period, a cooperative needs a smaller share of them for monitoring.
 _SMALL_COOPERATIVE_SAMPLE_COUNT = 20_000
-# Before any feedback, a period is assumed to bring this share of the first logs.
-_PERIOD_SHARE = 0.1
+# With fewer, explored rows seldom fill a cell, so monitoring costs more than it can find.
+_MIN_MONITORING_SAMPLE_COUNT = 5000
+# Before any feedback, a period is assumed to bring this share of the first logs, and each model to have this
+# multiple of the sufficient count.
+_PERIOD_SHARE, _INITIAL_SAMPLE_RATIO = 0.1, 3.0
 
 
 def compute_priorities(table: TableData) -> NDArray[np.float32]:
@@ -37,12 +40,14 @@ def compute_priorities(table: TableData) -> NDArray[np.float32]:
     counts = table.arrays.recent_sample_counts.astype(np.float64)
     period_count = math.fsum(counts) or _PERIOD_SHARE * math.fsum(table.arrays.sample_counts[-1])
     intensity = _FULL_PRIORITY / math.sqrt(max(period_count / _SMALL_COOPERATIVE_SAMPLE_COUNT, 1))
+    intensity *= min(period_count / _MIN_MONITORING_SAMPLE_COUNT, 1)
     losses = dict.fromkeys((model.name for model in table.header.models), 0.0)
     for change in table.header.model_changes:
         if change.metric == "quality" and change.model in losses:
             losses[change.model] = max(losses[change.model] - change.size, 0)
     factors = intensity * (1 + np.array(list(losses.values())) / _DOUBLING_LOSS)
-    return np.asarray(factors * _SUFFICIENT_SAMPLE_COUNT / (_SUFFICIENT_SAMPLE_COUNT + counts), np.float32)
+    ratios = counts / _SUFFICIENT_SAMPLE_COUNT if counts.any() else _INITIAL_SAMPLE_RATIO
+    return np.asarray(factors / (1 + ratios * ratios), np.float32)
 
 
 def compute_weight(utility_gap: Any, quality: Any, margin: Any, deviation: Any, priority: Any) -> Any:
@@ -54,10 +59,12 @@ def compute_weight(utility_gap: Any, quality: Any, margin: Any, deviation: Any, 
     gap = np.maximum(utility_gap, 0.0)
     error = np.maximum(deviation, np.minimum(margin, _MAX_MARGIN_DEVIATION)) + 1e-9
     error_overlap = np.maximum(1 - gap / (2 * error), 0.0)
-    improvement = _MONITORED_IMPROVEMENT * np.maximum(priority / _FULL_PRIORITY, 1.0)
+    # Priority beyond the full value widens the monitored range, at a lower rate.
+    widening = np.maximum(priority / _FULL_PRIORITY, 1.0)
+    improvement, rate = _MONITORED_IMPROVEMENT * widening, priority / (widening * widening)
     change_overlap = np.maximum(1 - gap / (improvement * quality * (1 - quality) + 1e-9), 0.0)
     scale = error / _FULL_WEIGHT_DEVIATION
-    weight = scale * scale * scale * error_overlap * error_overlap + priority * change_overlap * change_overlap
+    weight = scale * scale * scale * error_overlap * error_overlap + rate * change_overlap * change_overlap
     return weight + _NEW_MODEL_WEIGHT * (margin >= NO_EVIDENCE_MARGIN)
 
 
