@@ -128,20 +128,23 @@ class Summary:
         _require((norms > 0) & (norms <= 1 + _ROUNDING_TOLERANCE), "centroid norm", norms, "above 0 and at most 1")
         _require((sizes >= min_size) & (sizes <= MAX_COUNT), "sizes", sizes, f"{min_size} to {MAX_COUNT}")
         _check_sums("", self.counts, self.quality_sums, self.cost_sums, min_count)
-        self._check_period_sums(min_count)
-        _check_sums("totals less period_sums: ", *self._compute_unlisted_sums(), min_count)
+        if len(self.period_sums):
+            self._check_period_sums(min_count)
+            _check_sums("totals less period_sums: ", *self._compute_unlisted_sums(), min_count)
 
     def list_entries(self) -> NDArray[Any]:
         """Return `period_sums` and the rest of the totals as entries, which cover each evaluation once."""
-        counts, quality_sums, cost_sums = self._compute_unlisted_sums()
-        indices = np.nonzero(counts)
-        entries = np.zeros(len(indices[0]), PERIOD_SUM_DTYPE)
-        entries["centroid"], entries["model"] = indices
-        for name, values in (("count", counts), ("quality", quality_sums), ("cost", cost_sums)):
-            entries[name] = values[indices]
+        totals = self.counts, self.quality_sums, self.cost_sums
+        unlisted_sums = self._compute_unlisted_sums() if len(self.period_sums) else totals
+        indices = np.flatnonzero(unlisted_sums[0])
+        entries = np.zeros(len(indices) + len(self.period_sums), PERIOD_SUM_DTYPE)
+        unlisted, entries[len(indices) :] = entries[: len(indices)], self.period_sums
+        unlisted["centroid"], unlisted["model"] = np.divmod(indices, len(self.models))
+        for name, values in zip(("count", "quality", "cost"), unlisted_sums, strict=True):
+            unlisted[name] = values.take(indices)
         for name in OPTIONAL_SUM_FIELDS:
-            entries[name] = np.nan
-        return np.concatenate([entries, self.period_sums])
+            unlisted[name] = np.nan
+        return entries
 
     def _compute_unlisted_sums(self) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any]]:
         """Return the counts, quality sums and cost sums [k, model_count] that `period_sums` does not cover."""

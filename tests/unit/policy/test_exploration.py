@@ -33,21 +33,27 @@ def test_model_without_evidence_gets_every_exploring_request_within_the_limits()
 
 
 def test_well_known_models_are_monitored_only_where_an_improvement_would_make_them_win():
-    shares = compute_shares(TABLE)
+    shares = compute_shares(change_table(TABLE, recent_sample_counts=[5000, 0, 0, 0]))
     assert shares == pytest.approx({"near": 0.5, "also-near": 0.5}, abs=0.03)
     # The gap is 0.731 - 0.690, and an improvement of 0.9 in log-odds is worth 0.193: (1 - 0.041 / 0.193) ** 2 = 0.62.
-    data = change_table(TABLE, recent_sample_counts=[5000, 200, 0, 0])
+    data = change_table(TABLE, recent_sample_counts=[5000, 346, 0, 0])  # The priority of "near" is 1.
     assert compute_shares(data, allowed_models=["best", "near"])["near"] == pytest.approx(0.62, abs=0.03)
 
 
 def test_model_that_got_worse_is_monitored_for_a_recovery():
     change = ModelChange(model="poor", metric="quality", since_version=1, detected_version=1, size=-0.5, query_share=1)
-    assert compute_shares(change_table(TABLE, model_changes=(change,)), allowed_models=["best", "poor"])["poor"] > 0.1
+    assert (
+        compute_shares(
+            change_table(TABLE, model_changes=(change,), recent_sample_counts=[5000, 0, 0, 0]),
+            allowed_models=["best", "poor"],
+        )["poor"]
+        > 0.1
+    )
 
 
 def test_model_with_recent_traffic_needs_no_monitoring():
     shares = compute_shares(change_table(TABLE, recent_sample_counts=[5000, 10_000, 0, 0]))
-    assert shares["near"] < 0.03 < 0.5 < shares["also-near"]
+    assert shares.get("near", 0) < 0.02 < 0.5 < shares["also-near"]
 
 
 def test_uncertain_model_is_explored_despite_a_low_estimate():

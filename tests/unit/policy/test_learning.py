@@ -69,7 +69,7 @@ def test_traffic_follows_a_changed_model(running_loop, model, column, change, sh
 
     assert loop.measure_share(model) == pytest.approx(share, abs=0.1)
     (reported,) = loop.table.header.model_changes
-    assert (reported.model, reported.metric) == (model, "quality") and reported.since_version >= version
+    assert (reported.model, reported.metric) == (model, "quality") and reported.detected_version > version
     assert reported.size == pytest.approx(change, rel=0.4)
 
 

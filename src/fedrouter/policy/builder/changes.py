@@ -21,7 +21,7 @@ from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.residuals import TableResiduals
 
 # The prior odds that one model changes in one period.
-_CHANGE_LOG_ODDS = np.log(0.02)
+_CHANGE_LOG_ODDS = np.log(0.05)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
 _MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
 # The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import INITIAL_PERIOD, SUM_FIELDS, SumFlag, has_flag
+from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
@@ -20,6 +21,7 @@ _MAX_CLAIM_RATIO = 4.0
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
 _MIN_FIRMS_PER_PERIOD, _MAX_PERIOD_COUNT = 3, 1024
+_BATCH_FIRM_COUNT = 32
 _MEAN_FIELDS = ("cell_quality", "cell_costs", "cell_input_tokens", "cell_quality_offsets", "cell_cost_offsets")
 
 
@@ -27,7 +29,7 @@ _MEAN_FIELDS = ("cell_quality", "cell_costs", "cell_input_tokens", "cell_quality
 class Evidence:
     """N centroids and their C nonempty cells. Firms are in the order of their IDs.
 
-    A centroid can have several cells of one model. `merge_periods` sorts the cells by model and centroid.
+    A centroid can have several cells of one model.
     """
 
     firm_ids: tuple[str, ...]
@@ -66,35 +68,20 @@ def stack_summaries(
     indices_by_name = {model.name: index for index, model in enumerate(models)}
     centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
 
-    credits = _compute_credits(ordered, sample_weights)
+    credits = _compute_credits(ordered, sample_weights)[firms]
     token_costs = np.array([model.input_price or np.nan for model in models]) / 1e6
+    starts = firms.searchsorted(range(len(ordered) + 1))
 
-    def convert_summary(summary: Summary, start: int, credit: float) -> dict[str, NDArray[Any]]:
-        try:
-            summary.validate()
-        except InvalidSummaryError as error:
-            raise InvalidSummaryError(f"summary of firm_id={summary.firm_id!r}: {error}") from error
-        centroids[start : start + summary.sizes.size] = summary.centroids
-        entries = summary.list_entries()
-        indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
-        means = {name: entries[name] / entries["count"] for name in SUM_FIELDS}
-        input_tokens = (means["cost"] - means["net_cost"]) / token_costs[indices]
-        cells = {
-            "cell_centroids": entries["centroid"].astype(np.intp) + start,
-            "cell_models": indices,
-            "cell_counts": entries["count"] * credit,
-            "cell_quality": np.minimum(means["quality"], 1),
-            "cell_costs": means["cost"],
-            "cell_input_tokens": np.minimum(input_tokens, MAX_INPUT_TOKENS),
-            "cell_quality_offsets": np.nan_to_num(means["quality_offset"]),
-            "cell_cost_offsets": np.nan_to_num(means["cost_offset"]),
-            "cell_is_routed": has_flag(entries, SumFlag.ROUTED),
-            "cell_periods": entries["period"],
-        }
-        return {name: values[indices >= 0] for name, values in cells.items()}
+    def convert_batch(first_firm: int) -> dict[str, NDArray[Any]]:
+        batch = ordered[first_firm : first_firm + _BATCH_FIRM_COUNT]
+        parts = list(map(_list_pool_entries, batch, starts[first_firm:], repeat(indices_by_name)))
+        rows = slice(starts[first_firm], starts[first_firm + len(batch)])
+        np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
+        return _convert_entries(np.frombuffer(b"".join(parts), PERIOD_SUM_DTYPE), credits, token_costs)
 
-    parts = list(executor.map(convert_summary, ordered, firms.searchsorted(range(len(ordered))), credits))
-    cells = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+    batches = list(executor.map(convert_batch, range(0, len(ordered), _BATCH_FIRM_COUNT)))
+    columns = executor.map(np.concatenate, ([batch[name] for batch in batches] for name in batches[0]))
+    cells = dict(zip(batches[0], columns, strict=True))
     if len(cells["cell_counts"]) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
     return Evidence(
@@ -102,22 +89,58 @@ def stack_summaries(
         model_count=len(models),
         embedding_space=ordered[0].embedding_space,
         centroids=centroids,
-        sizes=np.concatenate([summary.sizes for summary in ordered]) * credits[firms],
+        sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
         **cells,
     )
 
 
+def _list_pool_entries(summary: Summary, first_centroid: int, indices_by_name: Mapping[str, int]) -> bytes:
+    """Validate `summary`. Return its records for the pool's models, with the round's centroid and model indices."""
+    try:
+        summary.validate()
+    except InvalidSummaryError as error:
+        raise InvalidSummaryError(f"summary of firm_id={summary.firm_id!r}: {error}") from error
+    entries = summary.list_entries()
+    indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
+    entries["centroid"], entries["model"] = entries["centroid"] + first_centroid, indices
+    return (entries if (indices >= 0).all() else entries[indices >= 0]).tobytes()
+
+
+def _convert_entries(
+    entries: NDArray[Any], credits: NDArray[Any], token_costs: NDArray[Any]
+) -> dict[str, NDArray[Any]]:
+    """Return the cell arrays of Evidence. `credits` are per centroid, and `token_costs` per model."""
+    centroids, models = entries["centroid"].astype(np.intp), entries["model"].astype(np.intp)
+    means = {name: entries[name] / entries["count"] for name in SUM_FIELDS}
+    return {
+        "cell_centroids": centroids,
+        "cell_models": models,
+        "cell_counts": entries["count"] * credits[centroids],
+        "cell_quality": np.minimum(means["quality"], 1),
+        "cell_costs": means["cost"],
+        "cell_input_tokens": np.minimum((means["cost"] - means["net_cost"]) / token_costs[models], MAX_INPUT_TOKENS),
+        "cell_quality_offsets": np.nan_to_num(means["quality_offset"]),
+        "cell_cost_offsets": np.nan_to_num(means["cost_offset"]),
+        "cell_is_routed": has_flag(entries, SumFlag.ROUTED),
+        "cell_periods": entries["period"].copy(),
+    }
+
+
 def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
     """Return the sorted periods after the first logs that several firms report. One firm cannot invent one."""
-    periods, firm_count = np.unique(evidence.cell_periods), len(evidence.firm_ids)
-    pairs = periods.searchsorted(evidence.cell_periods) * firm_count + evidence.firms[evidence.cell_centroids]
+    cells, firm_count = np.flatnonzero(evidence.cell_periods != INITIAL_PERIOD), len(evidence.firm_ids)
+    periods = np.unique(evidence.cell_periods[cells])
+    pairs = periods.searchsorted(evidence.cell_periods[cells]) * firm_count
+    pairs += evidence.firms[evidence.cell_centroids[cells]]
     is_common = np.bincount(np.unique(pairs) // firm_count) >= min(_MIN_FIRMS_PER_PERIOD, (firm_count + 1) // 2)
-    return np.asarray(periods[is_common & (periods > INITIAL_PERIOD)][-_MAX_PERIOD_COUNT:])
+    return np.asarray(periods[is_common][-_MAX_PERIOD_COUNT:])
 
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     """Merge the cells that differ only in their periods and have equal `cell_epochs`."""
+    if not evidence.cell_periods.any():
+        return evidence
     keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
     keys.append(np.isnan(evidence.cell_input_tokens))
     first_cells, counts, means = average_by_keys(

@@ -12,7 +12,7 @@ from fedrouter.numerics.arrays import Array
 
 _WINDOW_SIZES = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)
 # The prior variance of a shift, in logits or log cost.
-_SHIFT_VARIANCE = 0.8**2
+_SHIFT_VARIANCE = 1.0
 # An estimate is the sum of this many windows. Each but the first is absent with probability 0.9.
 _COMPONENT_COUNT, _ABSENCE_LOG_ODDS = 4, np.log(9)
 _SWEEP_COUNT = 3

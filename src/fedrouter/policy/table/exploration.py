@@ -23,7 +23,7 @@ _MAX_MARGIN_DEVIATION = 0.15
 _MONITORED_IMPROVEMENT = 0.9
 # This many evaluations in a period show such an improvement, so they halve a model's priority.
 _SUFFICIENT_SAMPLE_COUNT = 200
-_FULL_PRIORITY = 2.0
+_FULL_PRIORITY = 4.0
 # A loss of this much quality doubles a model's priority and the monitored improvement, because it may be undone.
 _DOUBLING_LOSS = 0.15
 # With more evaluations per period, a cooperative needs a smaller share of them for monitoring.
