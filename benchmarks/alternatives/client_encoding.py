@@ -171,7 +171,10 @@ def main():
         scoring = (products[1].handle, np.float32(1), biases)
         kernels.encode_rows(rows, origin, products[0].handle, scoring, outputs, assignment)
 
-    designs = {"encoding, NumPy (chosen)": encode_with_numpy, "encoding, C API, 256 rows": encode_through_c_api}
+    designs = {
+        "encoding, NumPy and Python binding (chosen)": encode_with_numpy,
+        "encoding, C API, 256 rows": encode_through_c_api,
+    }
     for count in (256, 2048):
         designs[f"encoding, Python binding, {count} rows"] = lambda rows, count=count: encode_through_python_binding(
             rows, origin, sessions, biases, count

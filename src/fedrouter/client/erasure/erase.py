@@ -225,6 +225,6 @@ def bar_existing_queries(
     ledger.queries.values["is_barred"] = True
     erase_frozen_sums(ledger, np.arange(ledger.queries.count))
     ledger.cluster_masses.values[:] = 1
-    ingest_log(ledger, source, pool, settings, get_time_ms(), bar_queries=True)
+    ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:
         raise LedgerError("the log has no usable row; a reset needs every row that may have been released")

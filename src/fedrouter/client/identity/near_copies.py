@@ -10,7 +10,7 @@ import numpy as np
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import compile_inline, njit
+from fedrouter.numerics.compilation import njit
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
 MIN_COPY_COSINE = 0.985
@@ -43,7 +43,7 @@ def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
     return int(max(copy_distance, min(copy_distance + margin, _MAX_SHARE_OF_TYPICAL_DISTANCE * typical_distance)))
 
 
-@compile_inline
+@njit(cache=True, nogil=True, fastmath=True)
 def find_group_copies(rows: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array) -> int:
     """Mark the `rows` that copy an earlier one. Return their count, or 0 if `min_size` others remain."""
     copy_count = 0

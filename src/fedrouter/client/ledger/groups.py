@@ -112,7 +112,7 @@ def _gather_rows(embeddings: Array, waiting_embeddings: Array, sources: Array, o
                 output[position, column] = waiting_embeddings[-1 - source, column]
 
 
-@compile_inline
+@njit(cache=True, nogil=True, fastmath=True, error_model="numpy")
 def _find_close_members(rows: Array, mean: Array, is_close: Array) -> int:
     """Fill `mean`, mark the rows within MAX_MEMBER_COSINE of it, and return their count."""
     for column in range(len(mean)):
@@ -134,8 +134,7 @@ def _find_close_members(rows: Array, mean: Array, is_close: Array) -> int:
     return close_count
 
 
-# The inlined functions inherit `fastmath`, which lets their sums vectorize.
-@njit(cache=True, nogil=True, fastmath=True)
+@compile_inline
 def _find_violations(rows: Array, signatures: Array, origin: Array, min_size: int, mean: Array, is_close: Array) -> int:
     """Fill `mean`, mark the rows that are too close to it or else to each other, and return their count."""
     close_count = _find_close_members(rows, mean, is_close)

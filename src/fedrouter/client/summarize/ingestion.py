@@ -49,11 +49,11 @@ def ingest_log(
     now_ms: int,
     *,
     predictor: Predictor | None = None,
-    bar_queries: bool = False,
+    withhold_queries: bool = False,
 ) -> int:
     """Bring `ledger.rows` up to date with `source`, and return the number of rows read.
 
-    With `bar_queries`, new queries are only recorded, as never to be released.
+    With `withhold_queries`, new queries are only recorded, as never to be released.
     """
     header = ledger.header
     assert header.embedding_space is not None
@@ -68,7 +68,7 @@ def ingest_log(
     ):
         fit_executor = executor if thread_count > 1 else None
         ingestion = _Ingestion(
-            ledger, pool, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, bar_queries
+            ledger, pool, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, withhold_queries
         )
         kept_row_count = ledger.rows.count
         windows = ingestion.read_windows(batches)
@@ -104,10 +104,10 @@ class _Ingestion:
         total_row_count: int,
         executor: Executor | None,
         predictor: Predictor | None,
-        bar_queries: bool,
+        withhold_queries: bool,
     ) -> None:
         self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
-        self._bar_queries, self._executor = bar_queries, executor
+        self._withhold_queries, self._executor = withhold_queries, executor
         self._predictor = predictor
         # The rows of a first log are of unknown age.
         self._period = predictor.table_version if predictor and ledger.evaluations.count else INITIAL_PERIOD
@@ -171,7 +171,7 @@ class _Ingestion:
         query_indices = self._index.identify_rows(signatures, window.query_id_hashes)
         is_new = self._append_rows(window, query_indices)
         self._append_identifiers(window, query_indices, is_new)
-        if self._bar_queries:
+        if self._withhold_queries:
             ledger.queries.values["is_barred"][query_indices] = True
         return select_candidates(ledger, query_indices, is_new)
 
