@@ -24,6 +24,7 @@ from fedrouter.policy.builder.flags import describe_flags
 from fedrouter.policy.builder.prices import separate_input_costs
 from fedrouter.policy.builder.regions import fit_regions
 from fedrouter.policy.builder.regression import CostRegression, QualityRegression, Regression
+from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.succession import Succession
@@ -90,7 +91,8 @@ def build_table_data(
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
             previous = _fit_table(evidence, None, header, settings, executor).data
-        return _fit_table(evidence, previous, header, settings, executor)
+        result = _fit_table(evidence, previous, header, settings, executor)
+    return BuildResult(round_table(result.data), result.flagged_firms)
 
 
 def _fit_table(
