@@ -104,6 +104,7 @@ def run_nodes(credentials, node_count, router_interval):
 
 
 def follow_tables(credentials, arguments):
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # As in `router serve`.
     process_count = min(arguments.nodes, len(os.sched_getaffinity(0)))
     counts = [len(range(index, arguments.nodes, process_count)) for index in range(process_count)]
     with workload.create_process_pool(process_count) as executor:
