@@ -40,7 +40,7 @@ CHANGES = {
     "No selection term": {"has_selection_term": False},
     "Equal correlations between models": {"covariance_prior_count": 1000.0},
     "One tree": {"tree_count": 1},
-    "No smoothing": {"has_smoothing": False},
+    "No smoothing": {"smoothing_scale": 0.0},
     "No whitening": {"whitening_ratio": 1e9},
     "No merging": {"merge_distance": 0.0},
     "No search for missed topics": {"max_outlier_count": 0},

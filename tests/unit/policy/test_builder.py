@@ -224,18 +224,22 @@ def test_invalid_summaries_are_refused_with_the_cause():
         build_table([summary], ["a"], "table.bin")
 
 
-def test_smoothing_is_chosen_for_a_continuum_of_topics_and_not_for_distinct_ones():
-    def measure_change(cooperative, counts):
-        summaries = cooperative.create_summaries(4, counts=counts)
-        tables = (
-            build_table_data(summaries, MODELS, None, version=1, settings=PolicySettings(has_smoothing=flag)).data
-            for flag in (False, True)
+def test_smoothing_applies_to_a_continuum_of_topics_within_the_uncertainty_and_not_to_distinct_ones():
+    def measure_shift(summaries):
+        """Return the root mean square of the changes in quality, in posterior standard deviations."""
+        fitted, smoothed = (
+            build_table_data(summaries, MODELS, None, version=1, settings=settings).data.arrays
+            for settings in (PolicySettings(smoothing_scale=0.0), PolicySettings())
         )
-        errors = [np.std(estimate_topics(data, cooperative).quality - cooperative.quality) for data in tables]
-        return errors[1] / errors[0]
+        assert smoothed.quality_scores.std(axis=0).sum() <= fitted.quality_scores.std(axis=0).sum() + 1e-4
+        changes = expit(smoothed.quality_scores) - expit(fitted.quality_scores)
+        return np.sqrt(np.mean((changes / fitted.quality_deviations) ** 2))
 
-    assert measure_change(create_cooperative(), 1000) == pytest.approx(1, abs=0.05)
-    continuum, angles = create_cooperative(), np.linspace(0, 2 * np.pi, 24, endpoint=False)
-    continuum.centers = np.column_stack([np.cos(angles), np.sin(angles)]) @ continuum.centers[:2]
-    continuum.quality = expit(np.sin(angles[:, None] + [0, 2, 4]))
-    assert measure_change(continuum, 7) < 0.95
+    assert measure_shift(create_cooperative().create_summaries(4, counts=7)) < 0.001
+    continuum = create_cooperative()
+    positions = continuum.rng.normal(size=(240, 6))
+    positions /= np.linalg.norm(positions, axis=1, keepdims=True)
+    continuum.centers, continuum.quality = positions @ continuum.centers[:6], expit(positions[:, :3])
+    for count, min_shift in ((7, 0.3), (7000, 0.0)):
+        summaries = [continuum.create_summary(index, count, range(index, 240, 8)) for index in range(8)]
+        assert min_shift <= measure_shift(summaries) < 1.1

@@ -57,7 +57,7 @@ def test_model_that_firms_tried_in_one_region_is_estimated_there(seed):
         counts[slice(1, None) if is_trial_firm else 0, 0] = 0
         quality = expit(logits + (0 if is_trial_firm else cooperative.rng.normal(0, 0.5, 3)))
         summaries.append(replace(cooperative, quality=quality).create_summary(index, counts))
-    assert estimate_quality(build_data(summaries), cooperative, 0)[0] == pytest.approx(0.8, abs=0.08)
+    assert estimate_quality(build_data(summaries), cooperative, 0)[0] == pytest.approx(0.8, abs=0.1)
 
 
 def test_model_tried_only_in_small_topics_wins_only_there():

@@ -109,7 +109,7 @@ def _fit_table(
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
     list(executor.map(Regression.fit, (quality, cost)))
-    arrays, is_provisional = assemble_arrays(regions, pool, input_costs, (quality, cost), executor)
+    arrays, is_provisional = assemble_arrays(evidence.centroids, regions, pool, input_costs, (quality, cost), executor)
     if previous and not succession.is_sequential:
         arrays = carry_over_regions(
             arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor

@@ -6,7 +6,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
@@ -15,9 +14,9 @@ from fedrouter.policy.builder.curvature import fit_curvatures
 from fedrouter.policy.builder.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.prices import InputCosts, complete_costs
 from fedrouter.policy.builder.regions import Metric, Regions
-from fedrouter.policy.builder.regression import Regression
+from fedrouter.policy.builder.regression import QualityRegression, Regression
 from fedrouter.policy.builder.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
-from fedrouter.policy.builder.smoothing import fit_smoothing_matrix
+from fedrouter.policy.builder.smoothing import Smoother
 from fedrouter.policy.table.reference import invert_quality_link
 
 # A query is unfamiliar if its score is below this share of the mean score of its region's queries.
@@ -43,23 +42,24 @@ class Assembly(NamedTuple):
 
 
 def assemble_arrays(
+    centroids: NDArray[np.float32],
     regions: Regions,
     pool: Sequence[ModelSpec],
     input_costs: InputCosts,
-    regressions: tuple[Regression, Regression],
+    regressions: tuple[QualityRegression, Regression],
     executor: Executor,
 ) -> Assembly:
     (quality, cost), design = regressions, regressions[0].design
     weights = np.bincount(regions.labels, design.centroid_sizes) / design.centroid_sizes.sum()
     sample_counts, firm_counts = design.sample_counts, design.firm_counts
     tree_averages = executor.map(_average_trees, regressions)
-    smoothing = executor.submit(fit_smoothing_matrix, quality, regions.centers, weights)
     firm_covariance = executor.submit(_fit_firm_covariance, quality)
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = tree_averages
-    uncertainty, smoothing_matrix = compute_uncertainty(quality, variances, weights, executor), smoothing.result()
+    smoother = executor.submit(Smoother, centroids, regions, weights, quality)
+    uncertainty = compute_uncertainty(quality, variances, weights, executor)
     qualities, bounds, lower_qualities, upper_qualities = (
-        smoothing_matrix @ expit(scores + shifts)
+        smoother.result().compute_qualities(scores + shifts)
         for shifts in (0, -uncertainty.margins, -uncertainty.deviations, uncertainty.deviations)
     )
     is_extrapolated = find_extrapolated_estimates(design, weights)
@@ -68,18 +68,19 @@ def assemble_arrays(
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
     costs, is_price_missing = complete_costs(fitted_costs, design, pool, input_costs.token_costs)
-    grader_counts, payer_counts = (np.count_nonzero(fit.get_included_sources().precisions, 0) for fit in regressions)
+    grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     # With this many sources, the suspect ones are a minority. A small federation needs half of its firms at most.
     min_source_count = min(2 * max(design.suspect_count, 1) + 1, design.firm_count / 2)
     is_price_provisional = is_price_missing | ((payer_counts < min_source_count) & (payer_counts > 0))
-    is_provisional = (firm_counts[-1] > 0) & (is_price_provisional | (grader_counts < min_source_count))
+    is_provisional = is_price_provisional | uncertainty.is_disputed | (grader_counts < min_source_count)
+    is_provisional &= firm_counts[-1] > 0
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
     feature_vectors = np.rint(design.feature_directions * scales)
     region_vectors, min_region_scores = quantize_regions(regions.centers, regions.metric)
 
     def convert_slopes(regression: Regression) -> NDArray[np.float32]:
-        return _append_zero_group(regression.slopes.compute_query_slopes().transpose(0, 2, 1) / scales)
+        return _append_zero_group((regression.slopes.slopes * design.feature_gains).mT / scales)
 
     arrays = TableArrays(
         region_vectors=region_vectors,
@@ -135,4 +136,7 @@ def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
         for index in range(len(regression.design.trees))
     ]
     scores, variances = np.mean(posteriors, axis=0)
-    return scores + regression.initial_scores, variances
+    # The covariances are fitted on the first tree, and can be far too narrow for another.
+    errors = np.sqrt(regression.regions.variances)
+    scores = np.clip(scores, posteriors[0][0] - errors, posteriors[0][0] + errors)
+    return scores + regression.initial_scores + regression.trend, variances

@@ -7,14 +7,15 @@ from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
+from scipy.special import chdtrc
 
 from fedrouter.policy.builder.design import Design, sum_cells
 from fedrouter.policy.builder.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
-from fedrouter.policy.builder.joint_fit import Contributions, fit_jointly
-from fedrouter.policy.builder.regression import Regression
-from fedrouter.policy.builder.screening import SourceMeans
+from fedrouter.policy.builder.joint_fit import Contributions, SourcePrior, fit_jointly
+from fedrouter.policy.builder.regression import QualityRegression
+from fedrouter.policy.builder.screening import MIN_SCREENED_FIRM_COUNT, SourceMeans
 from fedrouter.policy.builder.shrinkage import Floats, TreePosterior
 
 # Thin evidence is at most this share of all samples, because it is all that most regions of a small cooperative have.
@@ -22,52 +23,63 @@ _MAX_THIN_SHARE = 0.08
 # Thin evidence is left out whole below this share of the threshold strength, and in part above it.
 _MIN_STRENGTH_SHARE = 0.6
 _MIN_TRIED_SHARE = 0.02
+_FULL_FEEDBACK_SHARE = 0.2
 # A source with this prior variance has no say in its model's level.
 _FREE_VARIANCE = 1e4
 # Stands for the rest of the tree when a source's share of a region's evidence is measured.
 _PRIOR_PRECISION = 10.0
+# A disputed model has this many times the suspects, as long as MIN_SCREENED_FIRM_COUNT sources remain.
+_DISPUTED_SUSPECT_FACTOR, _MAX_DISPUTED_P_VALUE = 3, 0.02
 
 
 class Uncertainty(NamedTuple):
-    """Both are [K, M] and in logits."""
+    margins: Floats  # [K, M]; logits.
+    deviations: Floats  # [K, M]; logits.
+    is_disputed: NDArray[np.bool_]  # [M]; whether a model has few sources, and they disagree.
 
-    margins: Floats
-    deviations: Floats
 
-
-def compute_uncertainty(quality: Regression, variances: Floats, weights: Floats, executor: Executor) -> Uncertainty:
+def compute_uncertainty(
+    quality: QualityRegression, variances: Floats, weights: Floats, executor: Executor
+) -> Uncertainty:
     """`variances` [K, M] are posterior variances given the firm effects, and `weights` [K] the regions' traffic."""
     design, settings = quality.design, quality.settings
     contributions, prior = quality.compute_contributions(), quality.firms.get_prior()
-    levels = quality.estimate_levels()
-    precisions = levels.precisions * ~quality.is_excluded
-    is_favorable = _select_favorable_sources(SourceMeans(levels.means, precisions), design.suspect_count)
-    is_dominant = _select_dominant_sources(design, contributions, weights)
+    means, precisions = quality.estimate_levels()
+    levels = SourceMeans(means, precisions * ~quality.is_excluded)
+    # A source that screening has excluded as too favorable counts as one of the suspects.
+    suspect_counts = design.suspect_count - np.count_nonzero(quality.quality_errors.means > 0, axis=0)
+    is_disputed, spare_counts = _find_disputed_models(levels), levels.count_sources() - MIN_SCREENED_FIRM_COUNT
+    disputed_counts = is_disputed * np.minimum(_DISPUTED_SUSPECT_FACTOR * design.suspect_count, spare_counts)
+    is_favorable = _select_favorable_sources(levels, np.maximum(suspect_counts, disputed_counts))
+    is_dominant = _select_dominant_sources(design, contributions, weights, suspect_counts)
+    free_prior = prior._replace(source_variances=np.where(is_favorable, _FREE_VARIANCE, prior.source_variances))
 
-    def refit(shares: Floats | NDArray[np.bool_] | float, is_free: NDArray[np.bool_] | bool = False) -> TreePosterior:
-        source_variances = np.where(is_free, _FREE_VARIANCE, prior.source_variances)
-        return fit_jointly(
-            design,
-            quality.regions,
-            prior._replace(source_variances=source_variances),
-            Contributions(*(values * shares for values in contributions)),
-            quality.firms.source_effects,
-        ).posterior
+    def refit(source_prior: SourcePrior, shares: ArrayLike) -> TreePosterior:
+        remaining = Contributions(*(np.multiply(values, shares) for values in contributions))
+        return fit_jointly(design, quality.regions, source_prior, remaining, quality.firms.source_effects).posterior
 
+    # The favorable sources lose their say in the level, and for a disputed model also in the regions.
     futures = (
-        executor.submit(refit, 1.0),
-        executor.submit(refit, 1.0, is_favorable),
-        executor.submit(refit, ~is_dominant.ravel()[design.contribution_firm_models]),
-        executor.submit(refit, _compute_trusted_shares(design).ravel()[design.contribution_region_models]),
+        executor.submit(refit, prior, 1.0),
+        executor.submit(refit, free_prior, ~(is_favorable & is_disputed).ravel()[design.contribution_firm_models]),
+        executor.submit(refit, prior, ~is_dominant.ravel()[design.contribution_firm_models]),
+        executor.submit(refit, prior, _compute_trusted_shares(design).ravel()[design.contribution_region_models]),
     )
     full, *partial_fits = (future.result() for future in futures)
     level_gains, dominant_gains, thin_gains = (np.maximum(full.means - fit.means, 0) for fit in partial_fits)
     # The firms that tried a model are a sample too. Without any but the favorable ones, the bound is 0.
-    variances = variances + 1 / ((precisions * ~is_favorable).sum(axis=0) + 1 / ROOT_VARIANCE)
-    margins = settings.variance_penalty * (variances + np.maximum(partial_fits[-1].variances - full.variances, 0))
+    level_variances = 1 / ((levels.precisions * ~is_favorable).sum(axis=0) + 1 / ROOT_VARIANCE)
+    # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
+    feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
+    region_variances = (1 - feedback) * (variances + np.maximum(partial_fits[-1].variances - full.variances, 0))
+    margins = settings.variance_penalty * (level_variances + region_variances) + level_gains
     # Honest evidence moves a region a little, which the third power ignores. A large move is more than undone.
-    margins += level_gains + (dominant_gains / settings.dominant_scale) ** 3 + (thin_gains / settings.thin_scale) ** 3
-    return Uncertainty(margins, np.sqrt(variances + level_gains**2))
+    margins += (dominant_gains / settings.dominant_scale) ** 3 + (
+        thin_gains / settings.thin_scale / (1 + feedback)
+    ) ** 3
+    return Uncertainty(
+        margins, np.sqrt(variances + level_variances + level_gains**2), is_disputed & (disputed_counts == spare_counts)
+    )
 
 
 def find_extrapolated_estimates(design: Design, weights: Floats) -> NDArray[np.bool_]:
@@ -79,24 +91,46 @@ def find_extrapolated_estimates(design: Design, weights: Floats) -> NDArray[np.b
     return np.asarray(~is_tried & (weights @ is_tried < _MIN_TRIED_SHARE))
 
 
-def _select_favorable_sources(levels: SourceMeans, count: int) -> NDArray[np.bool_]:
-    """Return [firm_count, M]: for each model, the `count` sources without which its level is lowest, greedily."""
+def _find_disputed_models(levels: SourceMeans) -> NDArray[np.bool_]:
+    """Return [M]: whether a model's sources differ more than firms usually do, by Cochran's Q test."""
+    means = (levels.precisions * levels.means).sum(axis=0) / np.maximum(levels.precisions.sum(axis=0), 1e-9)
+    squares = (levels.precisions * (levels.means - means) ** 2).sum(axis=0)
+    freedoms = np.maximum(levels.count_sources() - 1, 1)
+    return np.asarray(chdtrc(freedoms, squares) < _MAX_DISPUTED_P_VALUE)
+
+
+def _select_favorable_sources(levels: SourceMeans, counts: NDArray[np.intp]) -> NDArray[np.bool_]:
+    """Return [firm_count, M]: for each model, the `counts` sources without which its level is lowest, greedily."""
     is_selected = np.zeros(levels.means.shape, bool)
-    for _ in range(count):
+    for step in range(counts.max()):
         precisions = levels.precisions * ~is_selected
         sums, totals = (values.sum(axis=0) - values for values in (precisions * levels.means, precisions))
         remaining_levels = np.where(precisions > 0, sums / np.maximum(totals, 1e-9), np.inf)
-        np.put_along_axis(is_selected, remaining_levels.argmin(axis=0)[None], True, axis=0)
+        is_selected[remaining_levels.argmin(axis=0), np.arange(len(counts))] |= step < counts
     return is_selected
 
 
-def _select_dominant_sources(design: Design, contributions: Contributions, weights: Floats) -> NDArray[np.bool_]:
+def _select_dominant_sources(
+    design: Design, contributions: Contributions, weights: Floats, counts: NDArray[np.intp]
+) -> NDArray[np.bool_]:
     """Return [firm_count, M]: for each model, the sources with the largest share of its evidence on the traffic."""
     indices = design.contribution_region_models
     totals = sum_cells(indices, contributions.precisions, design.region_count, design.model_count)
     shares = contributions.precisions * (weights[:, None] / (totals + _PRIOR_PRECISION)).ravel()[indices]
     source_shares = sum_cells(design.contribution_firm_models, shares, design.firm_count, design.model_count)
-    return np.asarray(np.argsort(np.argsort(-source_shares, axis=0), axis=0) < design.suspect_count)
+    return np.asarray(np.argsort(np.argsort(-source_shares, axis=0), axis=0) < counts)
+
+
+def _compute_routed_shares(design: Design) -> Floats:
+    """Return [K, M]: the routed share of the samples of the region or of the model, whichever is larger.
+
+    Every firm weighs the same, whatever counts it claims.
+    """
+    routed, totals = (np.bincount(design.contributions, design.counts * values) for values in (design.is_routed, 1))
+    counts = design.firm_counts[:-1]
+    sums = sum_cells(design.contribution_region_models, routed / totals, *counts.shape)
+    by_model, by_region = (sums.sum(axis) / np.maximum(counts.sum(axis), 1) for axis in (0, 1))
+    return np.asarray(np.maximum(by_model, by_region[:, None]))
 
 
 def _compute_trusted_shares(design: Design) -> Floats:

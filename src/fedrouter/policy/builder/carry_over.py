@@ -208,7 +208,7 @@ def _find_contradictions(
         weights = regression.capped_weights * is_compared.ravel()[region_models]
         precisions = sum_cells(region_models, weights, *shape) + 1e-12
         differences = regression.regions.values + regression.slopes.values - predicted[design.centroids, design.models]
-        differences += regression.initial_scores[design.models]
+        differences += (regression.initial_scores + regression.trend).ravel()[design.region_models]
         fitted, observed = (
             scale * sum_cells(region_models, weights * values, *shape) / precisions
             for values in (differences, differences + regression.residuals)

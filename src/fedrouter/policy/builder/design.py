@@ -32,6 +32,7 @@ class Design:
     region_groups: NDArray[np.intp]  # [K]
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
+    region_features: NDArray[np.float32]  # [K, F]; relative to the mean region.
     centroid_firms: NDArray[np.intp]  # [N]
     centroid_regions: NDArray[np.intp]  # [N]
     centroid_firm_regions: NDArray[np.intp]  # [N]; one index per firm and region.
@@ -117,6 +118,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
+        region_features=(regions.centers - regions.centers.mean(axis=0)) @ directions.T / deviations,
         centroid_firms=evidence.firms,
         centroid_regions=regions.labels,
         centroid_firm_regions=firm_regions,

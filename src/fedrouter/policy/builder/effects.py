@@ -17,6 +17,7 @@ from fedrouter.policy.builder.shrinkage import (
     TreePosterior,
     TreeSolver,
     create_covariance,
+    limit_contrasts,
     update_covariance,
 )
 
@@ -24,6 +25,7 @@ from fedrouter.policy.builder.shrinkage import (
 Cells = NDArray[np.floating[Any]]
 
 ROOT_VARIANCE = 25.0
+_MAX_SOURCES_PER_SUSPECT, _MAX_CONTRAST_RATIO = 5, 1.5
 # With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 
@@ -33,11 +35,15 @@ class RegionEffects:
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         self._design, self._settings = design, settings
-        self.covariances = [create_covariance(design.model_count, 0.1, 0.03) for _ in range(LEVEL_COUNT)]
+        # They start wide. Otherwise the only source of a model with strong and weak topics would pass for noisy.
+        self.covariances = [create_covariance(design.model_count, 0.1, 0.2) for _ in range(LEVEL_COUNT)]
         self.scores: Floats = np.zeros((design.region_count, design.model_count))
         self.variances: Floats = np.zeros_like(self.scores)
         # Prior variances of deviations that belong to one region and model alone. They make the prior heavy-tailed.
         self.outlier_variances: Floats = np.zeros_like(self.scores)
+        # A few firms could otherwise make their model look so uneven that it explains anything that they report.
+        is_rare = design.firm_counts[-1] <= _MAX_SOURCES_PER_SUSPECT * design.suspect_count
+        self._max_contrast_ratios = np.where(is_rare, _MAX_CONTRAST_RATIO, np.inf)
         self._is_well_observed = (design.sample_counts[:-1] >= _MIN_OUTLIER_SAMPLE_COUNT) & (
             design.firm_counts[:-1] >= _MIN_OUTLIER_FIRM_COUNT
         )
@@ -48,8 +54,9 @@ class RegionEffects:
         return TreeSolver(self._design.trees[tree_index], covariances, precisions, self.outlier_variances)
 
     def update(self, posterior: TreePosterior, precisions: Floats, weighted_sums: Floats) -> None:
+        prior_count = self._settings.covariance_prior_count
         self.covariances = [
-            update_covariance(covariance, statistics, self._settings.covariance_prior_count)
+            limit_contrasts(update_covariance(covariance, statistics, prior_count), self._max_contrast_ratios)
             for covariance, statistics in zip(self.covariances, posterior.statistics[:-1], strict=True)
         ]
         self.scores, self.variances = posterior.means, posterior.variances
@@ -74,7 +81,9 @@ class SlopeEffects:
             slice(*bounds) for bounds in zip(design.block_starts[:-1], design.block_starts[1:], strict=True)
         ]
         self.slopes = np.zeros((group_count, design.model_count, feature_count))
-        self._global_slopes, self._reliabilities = np.zeros(self.slopes.shape[1:]), np.zeros(2)
+        self.global_slopes = np.zeros(self.slopes.shape[1:])
+        # Most features have no effect and a few have a large one, so each scales the prior of each level.
+        self._scales = np.ones((2, feature_count))
         self.parameter_count = 0.0
         self.values: Cells = np.zeros_like(design.counts)
 
@@ -92,27 +101,25 @@ class SlopeEffects:
         for feature in range(feature_count):
             self.slopes[:, :, feature] = 0
             weighted_sums = moments[:, :, feature] - np.einsum("gmf,gmf->gm", grams[:, :, feature], self.slopes)
-            solver = TreeSolver(tree, self._covariances, grams[:, :, feature, feature])
+            solver = TreeSolver(
+                tree, list(self._scales[:, feature, None, None] * self._covariances), grams[:, :, feature, feature]
+            )
             posterior = solver.compute_posterior(weighted_sums)
             self.slopes[:, :, feature] = posterior.means
-            self._global_slopes[:, feature] = posterior.root_means
+            self.global_slopes[:, feature] = posterior.root_means
             statistics.append(posterior.statistics)
         self.parameter_count = 0.0
         for level, covariance in enumerate(self._covariances):
-            total = CovarianceStatistics(*np.sum([entry[level] for entry in statistics], axis=0))
-            deviation_count = feature_count * (1 if level else group_count)
-            self.parameter_count += float(np.vdot(total.information, covariance))
-            explained = np.trace(covariance @ total.information @ covariance)
-            self._reliabilities[level] = explained / (deviation_count * np.trace(covariance))
+            scales = self._scales[level]
+            scatters, informations = (
+                np.array(values) for values in zip(*(entry[level] for entry in statistics), strict=True)
+            )
+            informations *= scales[:, None, None]
+            counts = np.einsum("fij,ij->f", informations, covariance)
+            self.parameter_count += float(counts.sum())
+            squares = np.einsum("fij,ij->f", scatters, np.linalg.inv(covariance))
+            scales[:] = (squares + self._settings.slope_freedom) / (counts + self._settings.slope_freedom)
+            total = CovarianceStatistics((scatters / scales[:, None, None]).sum(axis=0), informations.sum(axis=0))
             self._covariances[level] = update_covariance(covariance, total, self._settings.covariance_prior_count)
         for slopes, block in zip(self.slopes.astype(np.float32).reshape(-1, feature_count), self._blocks, strict=True):
             self.values[block] = features[block] @ slopes
-
-    def compute_query_slopes(self) -> Floats:
-        """Return the slopes [G, M, F] for single queries, which lie several times farther out than centroids.
-
-        That extrapolation magnifies every error, so a level counts in full only if the data determine most of it.
-        """
-        group_gain, global_gain = np.minimum(self._reliabilities / self._settings.full_reliability, 1) ** 2
-        slopes = global_gain * self._global_slopes + group_gain * (self.slopes - self._global_slopes)
-        return np.asarray(slopes * self._design.feature_gains)

@@ -32,7 +32,8 @@ class FirmEffects:
         self._run_firm_models = np.divmod(sorted_firm_models[self._run_starts], design.model_count)
         firm_starts = np.searchsorted(sorted_firm_models, np.arange(design.firm_count + 1) * design.model_count)
         self._firm_rows = [slice(*bounds) for bounds in pairwise(firm_starts.tolist())]
-        self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 1e-3), np.full(design.model_count, 0.01)])
+        # The variance of the sources starts wide, so that the regions do not absorb a source's wrong level.
+        self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 1e-3), np.full(design.model_count, 1.0)])
         self._scales = np.ones((design.firm_count, len(self.variances)))
         # A source's effect is the sum of its firm's constant and its firm's coefficient on its model.
         self.source_effects: Floats = np.zeros(shape)

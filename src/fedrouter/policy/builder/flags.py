@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.policy.builder.regression import CostRegression, QualityRegression
-from fedrouter.policy.builder.screening import MIN_SCREENED_FIRM_COUNT
+from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.
 _MIN_COST_RATIO = 5.0
@@ -26,12 +26,11 @@ def describe_flags(
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
         return {}
     is_paid, (firm_errors, source_errors) = cost.sources.precisions > 0, cost.cost_errors
-    # Prompts differ more between firms than prices do, so all of a firm's costs may be twice as far off.
-    cost_errors = source_errors + firm_errors * is_paid * (np.abs(firm_errors) > np.log(2 * _MIN_COST_RATIO))
+    cost_errors = source_errors + firm_errors * is_paid * (np.abs(firm_errors) > np.log(MAX_FIRM_COST_RATIO))
     # One or two firms that pay more do not show that the others are wrong.
     is_price_known = np.count_nonzero(cost.get_included_sources().precisions, axis=0) >= MIN_SCREENED_FIRM_COUNT
-    standard_scores = np.abs(quality.quality_errors) * np.sqrt(quality.estimate_levels().precisions)
-    quality_errors = quality.quality_errors * (standard_scores > _MIN_STANDARD_SCORE)
+    errors, precisions = quality.quality_errors
+    quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2)
     sources_by_reason = {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
         "scores of {models} are far below the other firms'; not used": quality_errors < -_MIN_QUALITY_ERROR,

@@ -11,7 +11,7 @@ from scipy.sparse.linalg import LinearOperator, cg
 
 from fedrouter.policy.builder.design import Design, sum_cells
 from fedrouter.policy.builder.effects import ROOT_VARIANCE, RegionEffects
-from fedrouter.policy.builder.shrinkage import Floats, TreePosterior
+from fedrouter.policy.builder.shrinkage import Floats, TreePosterior, TreeSolver
 
 _MAX_ITERATION_COUNT, _RELATIVE_TOLERANCE = 15, 1e-5
 
@@ -31,6 +31,7 @@ class Contributions(NamedTuple):
 class JointFit(NamedTuple):
     """`precisions` and `weighted_sums` [K, M] are the regions' observations, net of the source effects."""
 
+    solver: TreeSolver
     posterior: TreePosterior
     precisions: Floats
     weighted_sums: Floats
@@ -94,4 +95,4 @@ def fit_jointly(
     step = cg(matrix, residuals, rtol=_RELATIVE_TOLERANCE, maxiter=_MAX_ITERATION_COUNT, M=inverse)[0]
     effects = initial_effects + step.reshape(-1, model_count)[:-1]
     weighted_sums = region_sums - sum_by_region(effects)
-    return JointFit(solver.compute_posterior(weighted_sums), precisions, weighted_sums, effects)
+    return JointFit(solver, solver.compute_posterior(weighted_sums), precisions, weighted_sums, effects)

@@ -11,8 +11,8 @@ _DISPERSION_PRIOR_COUNT = 30
 _MIN_DISPERSION = 0.5
 # A noisy grader explains up to this dispersion. Larger errors are systematic and do not average out over the cells.
 _MAX_GRADER_DISPERSION = 3.0
-# A source's weight grows by at most this factor per iteration, so it must agree with the others before it leads them.
-_MAX_WEIGHT_GROWTH = 3.0
+# A source's weight grows by at most this factor per iteration, so it must agree with the others before it leads.
+_MAX_STEP = 3.0
 _MAX_SQUARED_RESIDUAL = 25
 _MIN_VARIANCES = (0.02, 1e-4, 0.0)
 
@@ -42,7 +42,7 @@ class NoiseModel:
 
     def update(self, residuals: Cells, sampling_variances: Cells, freedoms: Cells) -> None:
         """`freedoms` are the shares of each cell's noise that the fit leaves in its residual; 0 for an unused cell."""
-        design, precisions = self._design, (freedoms > 0) / self.compute_variances(sampling_variances)
+        design, precisions = self._design, (freedoms > 1e-6) / self.compute_variances(sampling_variances)
         ratios = residuals**2 * precisions
         totals, counts, sums, precision_sums = map(
             design.sum_by_source, (ratios, freedoms, residuals * precisions, precisions)
@@ -50,7 +50,9 @@ class NoiseModel:
         # A source's mean residual is a matter of its level, which screening judges.
         totals -= sums**2 / np.maximum(precision_sums, 1e-30)
         firm_totals, firm_counts = (values.sum(axis=1, keepdims=True) for values in (totals, counts))
-        if not (has_cells := firm_counts > 0).any():
+        if not (has_cells := firm_counts > 0.5).any():
+            # No two cells share a region and model, so only the sampling variance can be told from the regions' scores.
+            self.variances[1:] = _MIN_VARIANCES[1:]
             return
         typical_ratio = max(float(np.median(firm_totals[has_cells] / firm_counts[has_cells])), 1e-6)
         dispersions = np.ones(1)
@@ -59,7 +61,7 @@ class NoiseModel:
             dispersions = (total / typical_ratio + prior_total) / (count + _DISPERSION_PRIOR_COUNT)
         dispersions = np.maximum(dispersions, _MIN_DISPERSION)
         penalties = np.maximum(dispersions / _MAX_GRADER_DISPERSION, 1) ** 2
-        self.dispersions = np.maximum(dispersions * penalties, self.dispersions / _MAX_WEIGHT_GROWTH)
+        self.dispersions = np.maximum(dispersions * penalties, self.dispersions / _MAX_STEP)
         ratios /= dispersions.astype(np.float32).ravel()[design.firm_models]
         ratios = np.minimum(ratios, _MAX_SQUARED_RESIDUAL * typical_ratio)
         scaled = np.stack([sampling_variances * precisions, precisions, design.mixture_distances * precisions])
@@ -67,7 +69,4 @@ class NoiseModel:
         # Multiplicative updates solve the least-squares problem with nonnegative variances.
         for _ in range(50):
             self.variances *= moments / (gram @ self.variances + 1e-20)
-        # Only cells that share a region and model tell noise from region effects. Without any, noise would absorb both.
-        replicate_share = 1 - np.count_nonzero(design.sample_counts[:-1]) / len(residuals)
-        limits = np.multiply(self._max_variances, (1, replicate_share, 1))
-        self.variances = np.maximum(np.minimum(self.variances, limits), _MIN_VARIANCES)
+        self.variances = np.clip(self.variances, _MIN_VARIANCES, self._max_variances)

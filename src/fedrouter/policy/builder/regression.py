@@ -11,14 +11,19 @@ from fedrouter.policy.builder.effects import Cells, RegionEffects, SlopeEffects
 from fedrouter.policy.builder.firm_effects import FirmEffects
 from fedrouter.policy.builder.joint_fit import Contributions, JointFit, fit_jointly
 from fedrouter.policy.builder.noise import NoiseModel
-from fedrouter.policy.builder.screening import CostErrors, SourceMeans, find_cost_errors, find_quality_errors
+from fedrouter.policy.builder.screening import (
+    MAX_FIRM_COST_RATIO,
+    CostErrors,
+    SourceMeans,
+    find_cost_errors,
+    find_quality_errors,
+)
 from fedrouter.policy.builder.selection import SelectionModel
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import Floats
 
 # Bounds the working response of a cell whose fitted quality is near 0 or 1.
 _MIN_DERIVATIVE = 0.05
-_MIN_FREEDOM = 0.05
 _MAX_LOG_RATIO = 1.25
 
 
@@ -50,22 +55,31 @@ class Regression(ABC):
         self.sources = SourceMeans(*np.zeros((2, *design.source_counts.shape)))
         self.is_excluded = np.zeros(design.source_counts.shape, bool)
         self.iteration_count = 0
+        self.trend: Floats = np.zeros_like(self.regions.scores)
 
     def fit(self) -> None:
-        """Iterate until the regions' scores change by less than the tolerance, as a root mean square."""
+        """Iterate until the regions' scores, the spread of the sources and the excluded sources stop changing."""
         self._update_residuals()
         self._update_weights()
         weights = self.design.sample_counts[:-1].sum(axis=1)
         while self.iteration_count < self.settings.max_iteration_count:
             self.iteration_count += 1
-            scores = self.regions.scores
+            scores, variance, was_excluded = (
+                self.regions.scores + self.trend,
+                self.firms.variances[-1],
+                self.is_excluded,
+            )
             self._update_effects()
+            if self.settings.has_trend:
+                self._update_trend()
             self._update_residuals()
             self._update_noise()
             self._update_weights()
             self._exclude_sources()
-            change = np.sqrt(np.average((self.regions.scores - scores) ** 2, axis=0, weights=weights).mean())
-            if change < self.settings.tolerance and self.iteration_count > 1:
+            squares = np.average((self.regions.scores + self.trend - scores) ** 2, axis=0, weights=weights)
+            change = max(np.sqrt(squares.mean()), abs(np.sqrt(variance) - np.sqrt(self.firms.variances[-1])))
+            is_stable = (was_excluded != self.is_excluded).sum(axis=0) <= self.design.firm_counts[-1] // 20
+            if self.iteration_count > 1 and change < self.settings.tolerance and is_stable.all():
                 break
 
     def get_included_sources(self) -> SourceMeans:
@@ -134,21 +148,43 @@ class Regression(ABC):
         self.joint_fit, firms.source_effects = fit, np.where(self.is_excluded, self.sources.means, fit.source_effects)
         regions.update(fit.posterior, fit.precisions, fit.weighted_sums)
         self._source_values = firms.source_effects.astype(np.float32).ravel()[self.design.firm_models]
-        self.slopes.update(self.residuals + self.slopes.values - regions.values - self._source_values, self.weights)
+        self.residuals += self.slopes.values - regions.values - self._source_values
+        self.slopes.update(self.residuals, self.weights)
+        self.residuals -= self.slopes.values
+
+    def _update_trend(self) -> None:
+        """Move the share of the regions' differences that the global slopes explain into `trend`, which is not shrunk.
+
+        The share is near 1 if regions are parts of one topic, and near 0 if they are separate topics. It is fitted by
+        generalized least squares, with a prior of 0.5 +/- 0.5.
+        """
+        fit, regions = self.joint_fit, self.regions
+        basis = self.design.region_features @ self.slopes.global_slopes.T
+        residuals = basis - fit.solver.compute_means(fit.precisions * basis)
+        moment = np.vdot(residuals, fit.weighted_sums + fit.precisions * self.trend)
+        step = np.clip((moment + 2) / (np.vdot(residuals, fit.precisions * basis) + 4), 0, 1) * basis - self.trend
+        self.trend, regions.scores = self.trend + step, regions.scores - step
+        self.joint_fit = fit._replace(weighted_sums=fit.weighted_sums - fit.precisions * step)
+        cell_steps = step.astype(np.float32).ravel()[self.design.region_models]
+        self._offsets += cell_steps
+        regions.values -= cell_steps
 
     def _update_noise(self) -> None:
-        """A residual is smaller than the noise by the share that the fit has absorbed, the cell's leverage."""
-        leverages = self.capped_weights * self.regions.variances.astype(np.float32).ravel()[self.design.region_models]
-        leverages += (self.slopes.parameter_count + self.firms.parameter_count) / len(leverages)
-        freedoms = np.maximum(1 - leverages, np.float32(_MIN_FREEDOM)) * self._is_fitted
-        self.noise.update(self.residuals, self._sampling_variances, freedoms)
+        """Only differences within a region and model count as noise. Their common residual is due to shrinkage."""
+        indices, weights = self.design.region_models, self.capped_weights
+        shares = weights / (np.bincount(indices, weights) + 1e-30).astype(np.float32)[indices]
+        residuals = self.residuals - np.bincount(indices, shares * self.residuals).astype(np.float32)[indices]
+        absorbed_share = min((self.slopes.parameter_count + self.firms.parameter_count) / len(shares), 0.5)
+        self.noise.update(
+            residuals, self._sampling_variances, np.maximum(1 - shares, 0) * self._is_fitted * (1 - absorbed_share)
+        )
 
 
 class QualityRegression(Regression):
     # Independent scores in 0 to 1 have at most the variance of binary ones, a factor of 1.
     max_noise_variances = (1.5, 0.1, np.inf)
     basis_counts = (1, 2)
-    quality_errors: Floats
+    quality_errors: SourceMeans
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         totals = np.bincount(design.models, design.quality, design.model_count)
@@ -162,8 +198,9 @@ class QualityRegression(Regression):
         return (self.design.quality - means) / derivatives, 1 / (self.design.counts * derivatives)
 
     def _find_excluded_sources(self, sources: SourceMeans) -> NDArray[np.bool_]:
-        self.quality_errors = find_quality_errors(self.firms.remove_constants(sources))
-        return np.asarray(self.quality_errors != 0)
+        levels = self.firms.remove_constants(sources)
+        self.quality_errors = SourceMeans(find_quality_errors(levels), levels.precisions)
+        return np.asarray(self.quality_errors.means != 0)
 
     def _compute_firm_bases(self) -> list[Cells]:
         """Besides shifting logits, a grader may stretch them, or shift qualities, which moves extreme logits most."""
@@ -173,13 +210,14 @@ class QualityRegression(Regression):
     def _update_selection_shifts(self) -> Cells:
         design = self.design
         shares = design.firm_counts[-1] / design.firm_counts[-1].sum()
-        region_scores = self.regions.scores @ shares
+        model_scores = self.regions.scores + self.trend
+        region_scores = model_scores @ shares
         slopes = np.einsum("gmf,m->gf", self.slopes.slopes, shares).astype(np.float32)[design.region_groups]
         scores = region_scores.astype(np.float32)[design.centroid_regions]
         scores += np.einsum("nf,nf->n", design.centroid_features, slopes[design.centroid_regions])
         # Selection biases a model in proportion to how much its quality depends on difficulty.
         centered = region_scores - region_scores.mean()
-        loadings = ((centered @ self.regions.scores + 1) / (centered @ centered + 1)).astype(np.float32)
+        loadings = ((centered @ model_scores + 1) / (centered @ centered + 1)).astype(np.float32)
         return np.asarray(self._selection.update_shifts(scores) * loadings[design.models])
 
 
@@ -206,7 +244,10 @@ class CostRegression(Regression):
 
     def _find_excluded_sources(self, sources: SourceMeans) -> NDArray[np.bool_]:
         self.cost_errors = find_cost_errors(sources, self.firms.variances[-1])
-        return np.asarray(self.cost_errors.sources != 0)
+        # A firm with another unit is used only for a model that no other firm has costs of.
+        has_other_unit = np.abs(self.cost_errors.firms) > np.log(MAX_FIRM_COST_RATIO)
+        is_replaceable = ((sources.precisions > 0) & ~has_other_unit).any(axis=0)
+        return np.asarray((self.cost_errors.sources != 0) | (has_other_unit & is_replaceable))
 
     def _compute_firm_bases(self) -> list[Cells]:
         return []

@@ -11,6 +11,8 @@ from fedrouter.policy.builder.shrinkage import Floats
 
 # With fewer firms, there is no majority to contradict.
 MIN_SCREENED_FIRM_COUNT = 3
+# Longer or shorter prompts explain up to this factor between all costs of one firm and those of the others.
+MAX_FIRM_COST_RATIO = 10.0
 _MAX_INVERTED_SLOPE = -0.3
 _MIN_STANDARD_SCORE = 4.0
 # In the pooled means, a firm's cells in one region and model count as at most this many samples.
@@ -18,7 +20,7 @@ _MAX_SAMPLE_COUNT = 100
 _PRIOR_SAMPLE_COUNT = 20
 # Two sources contradict each other if these intervals around them are disjoint: standard errors, plus a constant.
 _STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 2.3, 0.05
-_MAX_SURCHARGE = 2.0
+_MAX_SURCHARGE, _MAX_NEAR_DEVIATION = 2.0, 0.5
 # A larger share of all firms that agree on a model's quality is a group of firms that differ, and no fault.
 _MAX_FAULTY_SHARE = 0.1
 
@@ -28,6 +30,9 @@ class SourceMeans(NamedTuple):
 
     means: Floats  # [firm_count, M]
     precisions: Floats  # [firm_count, M]
+
+    def count_sources(self) -> NDArray[np.intp]:
+        return np.asarray(np.count_nonzero(self.precisions, axis=0))
 
     def compute_intervals(self, added_variance: float = 0.0) -> tuple[np.ma.MaskedArray, Floats]:
         """Return the means, masked for a missing source, and the half-widths of the intervals around them."""
@@ -72,7 +77,7 @@ def find_inverted_firms(design: Design) -> NDArray[np.bool_]:
 
 def find_cost_errors(sources: SourceMeans, source_variance: float) -> CostErrors:
     """Compare log costs. A discount can be the majority, so the full price is the highest that enough firms pay."""
-    values, tolerances = sources.compute_intervals(source_variance)
+    values, _ = sources.compute_intervals()
     counts = values.count(axis=0)
     # This many of the highest costs may be wrong. It is few enough that the firms outside a bare majority are more.
     ranks = np.clip((counts - 3) // 2, 0, np.maximum(counts // 10, 2))
@@ -83,6 +88,11 @@ def find_cost_errors(sources: SourceMeans, source_variance: float) -> CostErrors
         typical = compute_medians(deviations.reshape(-1, 1))
         votes = np.ma.vstack([deviations.T, np.full((1, len(values)), typical)])
         firms = _select_ranked(votes, (votes.count(axis=0) - 1) // 2)[:, None] - typical
+        # Widespread discounts inflate the fitted variance, but not that of the sources near the price.
+        deviations = np.abs(deviations - typical - firms).compressed()
+        near_deviations = deviations[deviations < _MAX_NEAR_DEVIATION]
+        variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
+        _, tolerances = sources.compute_intervals(variance)
         # A firm with a discount on most of its models is no evidence that its other models are expensive.
         min_firm = -5 * np.median(np.abs(firms))
         min_prices = _select_ranked(values - np.maximum(firms, min_firm) - tolerances, ranks)

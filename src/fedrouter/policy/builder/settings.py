@@ -32,17 +32,18 @@ class PolicySettings:
     # Shrinkage: the number of trees averaged, and the mean number of children of a node.
     tree_count: int = 8
     branching: float = 5.0
-    covariance_prior_count: float = 0.7
+    covariance_prior_count: float = 0.4
     # A well-observed score this many standard deviations from its prediction gets a prior variance of its own.
     outlier_deviations: float = 2.5
-    has_smoothing: bool = True
+    # The smoothing kernel's squared width, as a multiple of the centroids' variance toward neighboring regions.
+    smoothing_scale: float = 35.0
 
     # Slopes. One is halved where centroids have `slope_floor` times the variance of single queries.
     max_feature_count: int = 32
     max_group_count: int = 48
     slope_floor: float = 0.1
-    # Slopes count in full once the data determine this share of their variance.
-    full_reliability: float = 0.6
+    # Degrees of freedom of the Student t prior that gives each feature a scale of its own.
+    slope_freedom: float = 4.0
     # Quadratic terms per slope group. Validation on held-out firms chooses from 0 to this count.
     max_curvature_count: int = 4
 
@@ -53,6 +54,7 @@ class PolicySettings:
     min_firm_deviation: float = 0.03
     # Degrees of freedom of the Student t priors on firm effects.
     firm_freedom: float = 5.0
+    has_trend: bool = True
     has_grader_scale: bool = True
     has_selection_term: bool = True
 
@@ -61,7 +63,7 @@ class PolicySettings:
     # Logits of margin per unit of posterior variance.
     variance_penalty: float = 1.0
     # In logits. If the dominant firms, or thin evidence, raise an estimate by this much, its margin grows by 1.
-    dominant_scale: float = 1.0
+    dominant_scale: float = 0.8
     thin_scale: float = 0.6
 
     # Rounds for which a region may be carried over.

@@ -140,6 +140,15 @@ def update_covariance(covariance: Floats, statistics: CovarianceStatistics, prio
     return np.asarray(inverse_root @ _compute_matrix_power(root @ scatter @ root, 0.5) @ inverse_root)
 
 
+def limit_contrasts(covariance: Floats, max_ratios: Floats) -> Floats:
+    """Scale each model's difference from the mean model to at most `max_ratios` times the median variance."""
+    centering = np.eye(len(covariance)) - 1 / len(covariance)
+    variances = np.maximum(np.diag(centering @ covariance @ centering), _MIN_VARIANCE)
+    transform = np.sqrt(np.minimum(max_ratios * np.median(variances) / variances, 1))[:, None] * centering
+    transform += 1 / len(covariance)
+    return np.asarray(transform @ covariance @ transform.T)
+
+
 def _compute_matrix_power(matrix: Floats, exponent: float) -> Floats:
     values, vectors = np.linalg.eigh(matrix)
     return np.asarray((vectors * np.maximum(values, 1e-12) ** exponent) @ vectors.T)

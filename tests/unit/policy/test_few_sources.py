@@ -1,0 +1,149 @@
+"""No few firms decide a model's quality or price for the others."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedrouter import ModelSpec
+from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.comparison import describe_table
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.cooperative import MODELS, PRICES, create_cooperative
+
+
+@pytest.fixture
+def cooperative():
+    """`middle` is never the best choice, and is within 0.06 of it on a third of the topics."""
+    cooperative = create_cooperative()
+    cooperative.quality[:, 1] = cooperative.quality[:, 2] - np.tile([0.2, 0.14, 0.2], 4)
+    return cooperative
+
+
+def create_summaries(cooperative, source_count, firm_count=100, model=1):
+    """Only the first `source_count` firms tried `model`."""
+    return [
+        cooperative.create_summary(index, 400 * ((np.arange(3) != model) | (index < source_count)))
+        for index in range(firm_count)
+    ]
+
+
+def change_model(summary, quality_shift=0.0, cost_factor=1.0, count_factor=1, model=1):
+    counts, quality_sums, cost_sums = summary.counts.copy(), summary.quality_sums.copy(), summary.cost_sums.copy()
+    quality_sums[:, model] = np.clip(quality_sums[:, model] + quality_shift * counts[:, model], 0, counts[:, model])
+    cost_sums[:, model] *= cost_factor
+    for values in (counts, quality_sums, cost_sums):
+        values[:, model] *= count_factor
+    return replace(summary, counts=counts, quality_sums=quality_sums, cost_sums=cost_sums)
+
+
+def build_with_flags(summaries, models=MODELS):
+    result = build_table_data(summaries, models, None, version=1)
+    return RoutingTable(result.data), result.flagged_firms
+
+
+CHANGES = {
+    "slightly higher": {"quality_shift": 0.08},
+    "higher": {"quality_shift": 0.3},
+    "perfect and cheap, with large counts": {"quality_shift": 1.0, "cost_factor": 0.1, "count_factor": 10_000},
+    "higher on some topics": {"quality_shift": np.tile([-0.15, 0.3, -0.15], 4)},
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize(("source_count", "bad_count"), [(1, 1), (2, 2), (3, 2), (6, 2)])
+def test_two_firms_of_100_cannot_promote_a_model(cooperative, source_count, bad_count, change):
+    summaries = create_summaries(cooperative, source_count)
+    summaries[:bad_count] = [change_model(summary, **CHANGES[change]) for summary in summaries[:bad_count]]
+    table, _ = build_with_flags(summaries)
+    assert table.route_batch(cooperative.centers).models == cooperative.best_models
+    if source_count < 5:
+        assert table.data.header.provisional_models == ("middle",)
+        assert [model.is_provisional for model in describe_table(table.data).models] == [False, True, False]
+
+
+def test_five_of_eight_sources_that_overrate_a_model_are_flagged_and_not_used(cooperative):
+    summaries = create_summaries(cooperative, 8)
+    summaries[:5] = [change_model(summary, quality_shift=0.3) for summary in summaries[:5]]
+    table, flags = build_with_flags(summaries)
+    assert table.route_batch(cooperative.centers).models == cooperative.best_models
+    assert table.estimate_models(None)["middle"].quality == pytest.approx(cooperative.quality[:, 1].mean(), abs=0.02)
+    assert list(flags) == [summary.firm_id for summary in summaries[:5]]
+    assert table.data.header.provisional_models == ("middle",)
+
+
+@pytest.mark.parametrize("change", [{"quality_shift": -1.0, "count_factor": 10_000}, {"cost_factor": 20.0}])
+def test_two_of_eight_sources_cannot_demote_a_model(cooperative, change):
+    summaries = create_summaries(cooperative, 8, model=0)
+    summaries[:2] = [change_model(summary, **change, model=0) for summary in summaries[:2]]
+    table, flags = build_with_flags(summaries)
+    assert table.route_batch(cooperative.centers).models == cooperative.best_models
+    assert list(flags) == ["firm-00", "firm-01"]
+    assert table.data.header.provisional_models == ()
+
+
+@pytest.mark.parametrize(("firm_count", "source_count"), [(1, 1), (2, 1), (5, 1), (100, 3)])
+def test_model_with_enough_sources_for_the_federation_size_gets_its_traffic(cooperative, firm_count, source_count):
+    table, flags = build_with_flags(create_summaries(cooperative, source_count, firm_count, model=0))
+    assert table.route_batch(cooperative.centers).models == cooperative.best_models
+    assert flags == {}
+
+
+def test_only_source_of_a_specialized_model_is_not_taken_for_noisy(cooperative):
+    cooperative.quality[:, 0] = np.tile([0.97, 0.03], 6)
+    table, _ = build_with_flags(create_summaries(cooperative, 1, firm_count=4, model=0))
+    qualities = [table.estimate_models(center)["cheap"].quality for center in cooperative.centers]
+    assert qualities == pytest.approx(cooperative.quality[:, 0], abs=0.06)
+
+
+@pytest.mark.parametrize("cost_factor", [0.0, 0.01, 0.5])
+@pytest.mark.parametrize(("source_count", "discount_count"), [(3, 2), (8, 5), (23, 12), (23, 20)])
+def test_discount_of_the_majority_does_not_lower_the_price(cooperative, source_count, discount_count, cost_factor):
+    summaries = create_summaries(cooperative, source_count, firm_count=40)
+    summaries[:discount_count] = [change_model(entry, cost_factor=cost_factor) for entry in summaries[:discount_count]]
+    table, flags = build_with_flags(summaries)
+    assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+    is_reported = cost_factor == 0 or (cost_factor == 0.01 and source_count > 3)
+    assert list(flags) == [summary.firm_id for summary in summaries[: discount_count * is_reported]]
+
+
+def test_firms_that_host_most_of_their_models_change_no_price(cooperative):
+    summaries = cooperative.create_summaries(20)
+    summaries[:12] = [replace(summary, cost_sums=summary.cost_sums * [0.02, 0.02, 1]) for summary in summaries[:12]]
+    table, flags = build_with_flags(summaries)
+    assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+    assert list(flags) == [summary.firm_id for summary in summaries[:12]]
+
+
+@pytest.mark.parametrize(
+    ("source_count", "cost_factor", "has_list_prices", "expected_cost"),
+    [(6, 0.0, False, PRICES[2]), (6, 0.0, True, PRICES[1]), (6, 0.1, True, PRICES[1]), (20, 0.0, False, 0.0)],
+)
+def test_model_that_no_source_pays_for_is_free_only_if_most_firms_agree(
+    cooperative, source_count, cost_factor, has_list_prices, expected_cost
+):
+    summaries = [
+        change_model(entry, cost_factor=cost_factor) for entry in create_summaries(cooperative, source_count, 20)
+    ]
+    specs = [
+        ModelSpec(name, input_price=price, output_price=4 * price)
+        for name, price in zip(MODELS, (1, 4, 12), strict=True)
+    ]
+    table, flags = build_with_flags(summaries, specs if has_list_prices else MODELS)
+    assert table.estimate_models(None)["middle"].cost == pytest.approx(expected_cost, rel=0.04)
+    assert table.data.header.provisional_models == (("middle",) if expected_cost else ())
+    assert flags == {}
+
+
+def test_margin_and_deviation_grow_as_evidence_falls():
+    cooperative = create_cooperative(topic_count=30)
+    cooperative.quality[:] = cooperative.rng.uniform(0.3, 0.8, (30, 3))
+    counts = np.full((30, 3), 100)
+    counts[:8] = 0, 8, 100
+    table, _ = build_with_flags(cooperative.create_summaries(3, counts=counts))
+    arrays, regions = table.data.arrays, [table.route(center).region for center in cooperative.centers[:8]]
+    # The prior's standard deviation is 0.144. Binomial samples of 24 and of 300 reduce it to 0.083 and 0.028.
+    assert arrays.quality_deviations[regions].mean(axis=0) == pytest.approx([0.144, 0.083, 0.028], rel=0.35)
+    margins = arrays.quality_margins[regions].mean(axis=0)
+    assert margins[0] > 0.06
+    assert margins[0] > 2 * margins[1] > 4 * margins[2]
