@@ -87,20 +87,22 @@ class TextSuite(NodeLoad):
         return {"vector": rate, "baseline": baseline_rate, "ratio": rate / baseline_rate}
 
     def measure_latency(self):
-        """Single texts alone, then beside 50 batches of 512 per second, then beside 50 prompts of 150 KB."""
+        """Single queries alone and beside 10 batches of 512 per second. Texts also beside 50 prompts of 150 KB."""
         rng, embedder = np.random.default_rng(0), self.federation.embedder
         prompts = [f"{create_document(self.texts[1:200], 150_000, rng)}\n\n{text}" for text in self.texts[1:65]]
-        side_traffic = {
-            "vector_batches": Traffic(self.traffic.embeddings, "raw", 512),
-            "text_batches": TextTraffic(self.texts, embedder, 512),
-            "long_prompts": TextTraffic(prompts, embedder),
+        cases = {
+            "vector_batches": (self.vector_traffic, Traffic(self.traffic.embeddings, "raw", 512), 10),
+            "text_batches": (self.traffic, TextTraffic(self.texts, embedder, 512), 10),
+            "long_prompts": (self.traffic, TextTraffic(prompts, embedder), 50),
         }
-        keywords = {"rate": LATENCY_RATE, "connection_count": 64}
+        keywords, figures = {"rate": LATENCY_RATE, "burst_size": 1, "connection_count": 64}, {}
         with self.run_node() as node:
-            figures = select_latencies("alone", self.load_node(node, **keywords))
-            for name, traffic in side_traffic.items():
-                side_keywords = {"traffic": traffic, "rate": 50, "burst_size": 1, "connection_count": 8}
-                singles, side = self.load_together(node, keywords, side_keywords)
+            figures |= select_latencies("text_in_bursts", self.load_node(node, **keywords | {"burst_size": 3}))
+            for name, traffic in (("text", self.traffic), ("vector", self.vector_traffic)):
+                figures |= select_latencies(name, self.load_node(node, traffic, **keywords))
+            for name, (traffic, side_traffic, rate) in cases.items():
+                side_keywords = {"traffic": side_traffic, "rate": rate, "burst_size": 1, "connection_count": 8}
+                singles, side = self.load_together(node, keywords | {"traffic": traffic}, side_keywords)
                 figures |= select_latencies(f"beside_{name}", singles) | select_latencies(name, side)
         return figures
 

@@ -134,7 +134,7 @@ class DecisionEngine:
         """
         buffers = self._buffers
         if self._is_exploring:
-            self._exploration.mark_rows(parameters, contexts, row_count)
+            self._exploration.mark_rows(parameters, contexts, self.audit_writer.next_sequence, row_count)
         table.decide_into(embeddings, parameters, row_count, buffers)
         return self._record_decisions(table, parameters, contexts, buffers.decisions, buffers.queries, row_count)
 
@@ -162,7 +162,7 @@ class DecisionEngine:
         parameters = set_row_parameters(np.frombuffer(content, PARAMETER_DTYPE), row_count, input_tokens, np.False_)
         contexts, (queries, *_, decisions) = _convert_context(context), table.allocate_buffers(row_count)
         if self._is_exploring:
-            self._exploration.mark_rows(parameters, contexts, row_count)
+            self._exploration.mark_rows(parameters, contexts, self.audit_writer.next_sequence, row_count)
         for start in range(0, row_count, step_row_count):
             step = slice(start, start + step_row_count)
             queries[step], step_decisions = table.decide(embeddings[step], parameters[step])

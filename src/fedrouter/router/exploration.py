@@ -18,26 +18,29 @@ class ExplorationSchedule:
     def __init__(self, rate: float) -> None:
         self._block_size = math.ceil(1 / max(rate, 1e-18))
         self._random = random.Random()
-        self._query_count = 0
         self._next_index = self._draw_index(block_index=1)
 
-    def mark_rows(self, parameters: Array, contexts: Array, row_count: int) -> None:
-        """Set `explore` in the selected PARAMETER_DTYPE records of the next `row_count` queries.
+    def mark_rows(self, parameters: Array, contexts: Array, first_sequence: int, row_count: int) -> None:
+        """Set `explore` in the selected PARAMETER_DTYPE records of `row_count` queries.
 
         A request that refuses, or whose feedback could not be stored, is not marked, and no other takes its turn.
         """
-        for row in self.select_rows(row_count):
+        for row in self.select_rows(first_sequence, row_count):
             is_refused = int(contexts[row % len(contexts), REASONS_OFFSET]) & DecisionReason.EXPLORATION_REFUSED.value
             if not is_refused and not parameters["ignores_embedding"][row]:
                 parameters["explore"][row] = 1
 
-    def select_rows(self, row_count: int) -> list[int]:
-        """Return the rows that explore among the next `row_count` queries."""
+    def select_rows(self, first_sequence: int, row_count: int) -> list[int]:
+        """Return the rows that explore among `row_count` queries, which are recorded from `first_sequence` or later.
+
+        Each block is drawn from once, so the cap also holds if a batch is overtaken or never recorded.
+        """
+        if self._next_index < first_sequence:
+            self._next_index = self._draw_index(first_sequence // self._block_size + 1)
         rows = []
-        while self._next_index < self._query_count + row_count:
-            rows.append(self._next_index - self._query_count)
+        while self._next_index < first_sequence + row_count:
+            rows.append(self._next_index - first_sequence)
             self._next_index = self._draw_index(self._next_index // self._block_size + 1)
-        self._query_count += row_count
         return rows
 
     def _draw_index(self, block_index: int) -> int:

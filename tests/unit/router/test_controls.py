@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
+from fedrouter.router.audit.reader import find_record
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import wait_until
@@ -43,7 +44,7 @@ def test_node_and_request_restrictions_intersect_also_in_fallbacks_and_explorati
             router.route(create_embeddings(1)[0], allowed_models=allowed_models)
 
 
-def test_exploration_is_off_by_default_and_marked_when_on(table, open_router):
+def test_exploration_is_off_without_feedback_and_marked_when_on(table, open_router):
     embeddings = create_embeddings(20000)
     plain, explored = open_router().route_batch(embeddings), open_router(exploration_rate=0.02).route_batch(embeddings)
     changed_indices = np.flatnonzero(np.array(plain.models) != np.array(explored.models)).tolist()
@@ -52,10 +53,18 @@ def test_exploration_is_off_by_default_and_marked_when_on(table, open_router):
     assert 0 < len(changed_indices) <= 400
 
 
+def test_refused_batches_do_not_raise_the_explored_share_of_recorded_decisions(table, open_router):
+    router, embeddings = open_router(exploration_rate=0.02), create_embeddings(49)
+    for embedding in embeddings:
+        with pytest.raises(NoEligibleModelError):
+            router.route_batch(embeddings, max_cost=0)
+        assert not find_record(router.data_directory, router.route(embedding).decision_id).parameters["explore"]
+
+
 def test_exploration_never_exceeds_its_rate_on_any_prefix():
     schedule, query_count, selected = ExplorationSchedule(0.03), 0, []
     for row_count in [1, 7, 0, 100, 1, 1] * 300:
-        selected += [query_count + row for row in schedule.select_rows(row_count)]
+        selected += [query_count + row for row in schedule.select_rows(query_count, row_count)]
         query_count += row_count
     assert all(rank <= 0.03 * (index + 1) for rank, index in enumerate(selected, 1))
     assert len(selected) >= 0.029 * query_count

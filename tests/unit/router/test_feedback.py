@@ -51,6 +51,14 @@ def test_row_holds_the_decision_and_the_estimates_of_the_model_that_answered(pub
         assert row == row | shared_fields | fields | estimates | {"model": source.model}
 
 
+def test_each_grader_has_its_own_row(open_router, directory):
+    router = open_router()
+    decision_id = router.route(EMBEDDINGS[0]).decision_id
+    for quality, grader in 2 * [(1, "judge"), (0.5, None)]:
+        router.record_feedback(decision_id, quality, 0, grader=grader)
+    assert [(row["quality"], row["grader"]) for row in read_feedback_rows(directory)] == [(1, "judge"), (0.5, None)]
+
+
 def test_feedback_is_stored_30_days_later_without_the_audit_log_or_the_table(open_router, directory, monkeypatch):
     router = open_router()
     monkeypatch.setattr(engine, "get_time_ms", lambda: int(1000 * (time.time() - 30 * 86400)))

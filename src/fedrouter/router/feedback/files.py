@@ -43,14 +43,18 @@ _index_mutex = threading.Lock()
 _indexes_by_path: dict[str, sqlite3.Connection] = {}
 
 
-class Evaluation(msgspec.Struct, gc=False):
+class _Grade(msgspec.Struct, gc=False, kw_only=True):
+    grader: str | None = None
+
+
+class Evaluation(_Grade):
     query_id: str
     model: str
     quality: float
     cost: float
 
     def get_key(self) -> str:
-        return f"{self.query_id} {self.model}"
+        return f"{self.query_id} {self.model} {self.grader or ''}"
 
 
 class FeedbackRow(Evaluation):
@@ -60,11 +64,10 @@ class FeedbackRow(Evaluation):
     matter: str | None
     input_tokens: int | None
     output_tokens: int | None
-    table_version: int
+    table_version: int | None
     is_exploration: bool
     expected_quality: float | None
     expected_cost: float | None
-    grader: str | None
     embedding: str
 
 

@@ -92,7 +92,7 @@ class FeedbackLog:
             _merge_labels("matter", record.matter, feedback.matter),
             (record.input_tokens or None) if feedback.input_tokens is None else feedback.input_tokens,
             feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
-            cost, feedback.grader, "",
+            cost, "", grader=feedback.grader,
         ), record.query  # fmt: skip
 
     def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:

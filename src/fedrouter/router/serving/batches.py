@@ -19,8 +19,9 @@ MAX_BATCH_BODY_SIZE = 128 << 20
 
 _SLICE_SECONDS = 50e-6
 # On a busy worker, a slice lasts this share of the iteration before it. Otherwise single queries would starve batches.
-_SLICE_SHARE = 0.5
-_DECISION_STEP_ROW_COUNT = 128
+_SLICE_SHARE = 0.25
+# Large steps are faster, and are used while no single queries arrive.
+_SMALL_STEP_ROW_COUNT, _LARGE_STEP_ROW_COUNT = 32, 256
 _EMBEDDING_STEP_SIZE = 8 << 10
 # A batch is refused if the unfinished ones, without the largest, exceed this size.
 _MAX_WAITING_SIZE = 32 << 20
@@ -81,7 +82,8 @@ class BatchRouter:
                 input_tokens = token_counts if input_tokens is None else input_tokens
                 continue
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
-            for batch in engine.route_batch(table, embeddings, options, input_tokens, _DECISION_STEP_ROW_COUNT):
+            step_row_count = _SMALL_STEP_ROW_COUNT if self._queue.has_recent_queries() else _LARGE_STEP_ROW_COUNT
+            for batch in engine.route_batch(table, embeddings, options, input_tokens, step_row_count):
                 yield None
                 if batch is not None:
                     return encode_json_reply(batch)

@@ -24,6 +24,7 @@ from fedrouter.router.state.counters import RequestCounters
 _MAX_QUEUE_LENGTH = MAX_TOKEN_ROW_COUNT
 # A larger request is decided by itself, after the smaller ones that arrived with it.
 _MAX_QUEUED_BODY_SIZE = 48 << 10
+_RECENT_SECONDS = 10.0
 _OVERLOAD_ERROR = RetryLaterError("the node is overloaded", "overloaded")
 
 
@@ -70,6 +71,9 @@ class QueryQueue:
         """
         self._schedule_iteration_end()
         return self.refuse_requests(request_count) if self._shedder.shed_load(request_count) else b""
+
+    def has_recent_queries(self) -> bool:
+        return time.perf_counter() < self._start_time + _RECENT_SECONDS
 
     def refuse_requests(self, request_count: int) -> bytes:
         self._counters.count_shed_requests(request_count)
