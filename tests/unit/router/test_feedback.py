@@ -25,7 +25,8 @@ EMBEDDINGS = create_embeddings(400)
 
 
 @pytest.fixture
-def directory(publisher, tmp_path):
+def directory(publisher, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.router.feedback.index._MAX_RECENT_COUNT", 3)
     publisher.publish_table(5, models=tuple("abcdefgh"))
     return tmp_path / "data"
 

@@ -1,9 +1,4 @@
-"""The feedback log: one JSON Lines file per day of decisions, in the data directory's `feedback/`.
-
-To recognize a repeat in constant memory, each file has a SQLite index in `feedback-index/` that maps an evaluation to
-its row's offset. The index is a cache: it follows the file, each hit is checked against the file, and it is built
-again if it is missing, damaged or of another file. See journal/feedback-commit.md.
-"""
+"""The feedback log: one JSON Lines file per day of decisions, in the data directory's `feedback/`."""
 
 import contextlib
 import fcntl
@@ -11,50 +6,25 @@ import os
 import sqlite3
 import threading
 import time
-from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 from io import FileIO
 from pathlib import Path
 
 import msgspec
-from xxhash import xxh3_64_digest
 
 from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
 from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.feedback.index import Evaluation, FeedbackIndex
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
 from fedrouter.router.state.locks import open_private_file
 
 _MAX_OPEN_INDEX_COUNT = 40
-_MAX_ROW_SIZE = 32 << 10
-_READ_SIZE = 256 << 10
-_TAIL_SIZE = 256
-_INDEX_SCHEMA = """
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
-PRAGMA cache_size = -512;
-CREATE TABLE IF NOT EXISTS offsets (key TEXT PRIMARY KEY, offset INTEGER) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS indexed_size, x'' AS tail_digest;
-"""
 
 # Guards the indexes. A fork waits for it, because a child must inherit neither a connection nor a file lock.
 _index_mutex = threading.Lock()
-_indexes_by_path: dict[str, sqlite3.Connection] = {}
-
-
-class _Grade(msgspec.Struct, gc=False, kw_only=True):
-    grader: str | None = None
-
-
-class Evaluation(_Grade):
-    query_id: str
-    model: str
-    quality: float
-    cost: float
-
-    def get_key(self) -> str:
-        return f"{self.query_id} {self.model} {self.grader or ''}"
+_indexes_by_path: dict[str, FeedbackIndex] = {}
 
 
 class FeedbackRow(Evaluation):
@@ -71,7 +41,6 @@ class FeedbackRow(Evaluation):
     embedding: str
 
 
-_decode_evaluation = msgspec.json.Decoder(Evaluation).decode
 _encode_into = msgspec.json.Encoder().encode_into
 
 
@@ -119,34 +88,32 @@ class FeedbackFiles:
         return errors
 
     def _append_new_rows(
-        self, file: FileIO, path: str, index: sqlite3.Connection, rows: list[FeedbackRow]
+        self, file: FileIO, path: str, index: FeedbackIndex, rows: list[FeedbackRow]
     ) -> dict[int, FedRouterError]:
-        with index:
-            index.execute("BEGIN IMMEDIATE")
-            size = _update_index(file, index)
-            if size == 0:
-                self._delete_expired_files(Path(path))
-                sync_directory(self._directory)
-            keys = [row.get_key() for row in rows]
-            stored_rows = {row.get_key(): row for row in _find_rows(file, index, keys)}
-            # Read under the file's lock, which an erasure takes after it has added its hashes.
-            erased_hashes = self._erased_identifiers.get_hashes()
-            content, offsets = bytearray(), {}
-            errors: dict[int, FedRouterError] = {}
-            for row_index, (key, row) in enumerate(zip(keys, rows, strict=True)):
-                if erased_hashes and not erased_hashes.isdisjoint(
-                    hash_row_identifiers(row.query_id, row.client, row.matter)
-                ):
-                    errors[row_index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
-                elif (stored_row := stored_rows.get(key)) is None:
-                    stored_rows[key], offsets[key] = row, size + len(content)
-                    _encode_into(row, content, -1)
-                    content += b"\n"
-                elif (stored_row.quality, stored_row.cost) != (row.quality, row.cost):
-                    message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
-                    errors[row_index] = ConflictError(message)
-            _write_content(file, size, memoryview(content))
-            _add_offsets(file, index, offsets, size + len(content))
+        index.read_new_rows(file)
+        if (size := index.size) == 0:
+            self._delete_expired_files(Path(path))
+            sync_directory(self._directory)
+        keys = [row.get_key() for row in rows]
+        stored_rows = index.find_rows(file, keys)
+        # Read under the file's lock, which an erasure takes after it has added its hashes.
+        erased_hashes = self._erased_identifiers.get_hashes()
+        content, offsets = bytearray(), {}
+        errors: dict[int, FedRouterError] = {}
+        for row_index, (key, row) in enumerate(zip(keys, rows, strict=True)):
+            if erased_hashes and not erased_hashes.isdisjoint(
+                hash_row_identifiers(row.query_id, row.client, row.matter)
+            ):
+                errors[row_index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
+            elif (stored_row := stored_rows.get(key)) is None:
+                stored_rows[key], offsets[key] = row, size + len(content)
+                _encode_into(row, content, -1)
+                content += b"\n"
+            elif (stored_row.quality, stored_row.cost) != (row.quality, row.cost):
+                message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
+                errors[row_index] = ConflictError(message)
+        _write_content(file, size, memoryview(content))
+        index.add_offsets(file, offsets, size + len(content))
         return errors
 
     def _delete_expired_files(self, new_path: Path) -> None:
@@ -171,64 +138,12 @@ def _write_content(file: FileIO, offset: int, content: memoryview) -> None:
         raise
 
 
-def _parse_row(line: bytes) -> Evaluation | None:
-    """Return None for an erased or damaged row. `client check` reports the damaged ones."""
-    try:
-        return _decode_evaluation(line)
-    except ValueError:
-        return None
-
-
-def _find_rows(file: FileIO, index: sqlite3.Connection, keys: list[str]) -> Iterator[Evaluation]:
-    statement = "SELECT offset FROM json_each(?) AS entry CROSS JOIN offsets ON offsets.key = entry.value"
-    for (offset,) in index.execute(statement, [msgspec.json.encode(keys).decode()]):
-        if row := _parse_row(os.pread(file.fileno(), _MAX_ROW_SIZE, offset).partition(b"\n")[0]):
-            yield row
-
-
-def _update_index(file: FileIO, index: sqlite3.Connection) -> int:
-    """Add the rows that the index lacks, and return the size of the file."""
-    size, tail_digest = index.execute("SELECT indexed_size, tail_digest FROM progress").fetchone()
-    if tail_digest != _hash_tail(file, size):
-        size = 0
-    if size == file.seek(0, os.SEEK_END):
-        return int(size)
-    with open(file.fileno(), "rb", _READ_SIZE, closefd=False) as reader:
-        reader.seek(size)
-        while lines := reader.readlines(_READ_SIZE):
-            offsets = {}
-            for line in lines:
-                if line.endswith(b"\n"):
-                    if row := _parse_row(line):
-                        offsets[row.get_key()] = size
-                    size += len(line)
-            _add_offsets(file, index, offsets, size)
-    # A crash or a full disk may have cut the last row short. Such a row was not acknowledged.
-    return file.truncate(size)
-
-
-def _add_offsets(file: FileIO, index: sqlite3.Connection, offsets: dict[str, int], indexed_size: int) -> None:
-    """One statement adds all rows, because each step of a statement releases and takes the interpreter lock."""
-    index.execute("REPLACE INTO offsets SELECT key, value FROM json_each(?)", [msgspec.json.encode(offsets).decode()])
-    index.execute(
-        "UPDATE progress SET indexed_size = ?, tail_digest = ?", [indexed_size, _hash_tail(file, indexed_size)]
-    )
-
-
-def _hash_tail(file: FileIO, size: int) -> bytes:
-    return xxh3_64_digest(os.pread(file.fileno(), min(size, _TAIL_SIZE), max(size - _TAIL_SIZE, 0)))
-
-
-def _open_index(path: str) -> sqlite3.Connection:
+def _open_index(path: str) -> FeedbackIndex:
     if path not in _indexes_by_path or not os.path.exists(path):
         if len(_indexes_by_path) >= _MAX_OPEN_INDEX_COUNT:
             _close_indexes()
         _close_index(path)
-        if not os.path.exists(path):
-            create_private_directory(os.path.dirname(path))
-            open_private_file(path).close()
-        _indexes_by_path[path] = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-        _indexes_by_path[path].executescript(_INDEX_SCHEMA)
+        _indexes_by_path[path] = FeedbackIndex(path)
     return _indexes_by_path[path]
 
 
