@@ -3,14 +3,15 @@
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_tables
-from fedrouter.cli.admin_context import create_admin_client, format_reply, print_reply
+from fedrouter.cli.admin_context import create_admin_client, format_reply
 from fedrouter.cli.output import JsonOption, print_result
 from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FINISH_UPGRADE, Request, SettingsChange
+from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FINISH_UPGRADE, FederationReport, Request, SettingsChange
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS
 
 app = typer.Typer(no_args_is_help=True)
@@ -31,10 +32,18 @@ def declare_options(
     """Operate a federation: firms, models, rounds, tables and nodes."""
 
 
+def _print_status(report: FederationReport, as_json: bool) -> None:
+    short_fields = {
+        "models": admin_models.describe_models(report.models),
+        "embedder": report.embedder and report.embedder.model,
+    }
+    print_result(report, as_json, format_reply(msgspec.structs.asdict(report) | short_fields))
+
+
 @app.command("status")
 def show_status(context: typer.Context, as_json: JsonOption = False) -> None:
     """Show the settings, the restore alarm, the latest round and the latest table."""
-    print_reply(create_admin_client(context).get_status(), as_json)
+    _print_status(create_admin_client(context).get_status(), as_json)
 
 
 @app.command("configure")
@@ -52,7 +61,7 @@ def change_settings(
     except UnicodeError as error:
         raise InvalidInputError(f"rubric_file={str(rubric_file)!r} is not UTF-8 text: {error}") from error
     change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds, rubric)
-    print_reply(create_admin_client(context).call(CHANGE_SETTINGS, change), as_json)
+    _print_status(create_admin_client(context).call(CHANGE_SETTINGS, change), as_json)
 
 
 @app.command("recover")
@@ -71,7 +80,7 @@ def recover_store(context: typer.Context, as_json: JsonOption = False) -> None:
 @app.command("finish-upgrade")
 def finish_upgrade(context: typer.Context, as_json: JsonOption = False) -> None:
     """Confirm that every coordinator is upgraded, so that firms may upload the current summary format."""
-    print_reply(create_admin_client(context).call(FINISH_UPGRADE, Request()), as_json)
+    _print_status(create_admin_client(context).call(FINISH_UPGRADE, Request()), as_json)
 
 
 @app.command("set-embedder")
@@ -88,4 +97,4 @@ def change_embedder(
     if name is None and embedding_space is None:
         raise typer.BadParameter("give either NAME or --embedding-space")
     client = create_admin_client(context)
-    print_reply(client.change_embedder(resolve_embedding_space(name, embedding_space, dimension)), as_json)
+    _print_status(client.change_embedder(resolve_embedding_space(name, embedding_space, dimension)), as_json)

@@ -17,7 +17,7 @@ InputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="US
 OutputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million output tokens.")]
 
 
-def _describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
+def describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
     return [
         {
             "name": model.name,
@@ -31,13 +31,13 @@ def _describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
 
 
 def _print_change(change: PoolChange, as_json: bool) -> None:
-    print_reply({"table_version": change.table_version, "models": _describe_models(change.models)}, as_json)
+    print_reply({"table_version": change.table_version, "models": describe_models(change.models)}, as_json)
 
 
 @app.command("list")
 def list_models(context: typer.Context, as_json: JsonOption = False) -> None:
     """List the model pool."""
-    print_reply(_describe_models(create_admin_client(context).list_models()), as_json)
+    print_reply(describe_models(create_admin_client(context).list_models()), as_json)
 
 
 @app.command("add")

@@ -21,19 +21,23 @@ def change_price(model: ModelSpec, request: NewPrice, now_ms: int) -> ModelSpec:
     history = tuple(change for change in model.price_changes if change.effective_time_ms < time_ms)
     if request.factor is not None:
         return msgspec.structs.replace(model, price_changes=(*history, PriceChange(time_ms, request.factor)))
-    input_price = model.current_input_price if request.input_price is None else request.input_price
-    output_price = model.current_output_price if request.output_price is None else request.output_price
-    if input_price is None or output_price is None:
-        raise InvalidInputError(f"model={model.name!r} has no list prices yet; give both input_price and output_price")
-    registered_price = _compute_typical_price(model.input_price or 0.0, model.output_price or 0.0)
-    if registered_price == 0:
-        # The first list prices describe the costs that firms already log, so no cost is rescaled.
-        factor = model.price_factor
-        return msgspec.structs.replace(model, input_price=input_price / factor, output_price=output_price / factor)
-    factor = min(max(_compute_typical_price(input_price, output_price) / registered_price, _MIN_FACTOR), _MAX_FACTOR)
-    change = PriceChange(time_ms, factor, input_price, output_price)
+    prices = (
+        model.current_input_price if request.input_price is None else request.input_price,
+        model.current_output_price if request.output_price is None else request.output_price,
+    )
+    # A first list price describes the costs that firms already log, so it rescales none of them.
+    is_free = not (model.input_price or model.output_price)
+    input_price, output_price = (
+        price and price / model.price_factor if is_free or registered_price is None else registered_price
+        for price, registered_price in zip(prices, model.get_list_prices(), strict=True)
+    )
+    model = msgspec.structs.replace(model, input_price=input_price, output_price=output_price)
+    if is_free:
+        return model
+    factor = _compute_typical_price(*prices) / _compute_typical_price(input_price, output_price)
+    change = PriceChange(time_ms, min(max(factor, _MIN_FACTOR), _MAX_FACTOR), *prices)
     return msgspec.structs.replace(model, price_changes=(*history, change))
 
 
-def _compute_typical_price(input_price: float, output_price: float) -> float:
-    return _INPUT_SHARE * input_price + (1 - _INPUT_SHARE) * output_price
+def _compute_typical_price(input_price: float | None, output_price: float | None) -> float:
+    return _INPUT_SHARE * (input_price or 0) + (1 - _INPUT_SHARE) * (output_price or 0)

@@ -93,7 +93,7 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
         """Return the input and output prices under `change`, or else at registration."""
         if change is None:
             return self.input_price, self.output_price
-        if change.input_price is not None:
+        if (change.input_price, change.output_price) != (None, None):
             return change.input_price, change.output_price
         return (
             self.input_price and self.input_price * change.factor,

@@ -19,8 +19,9 @@ def test_new_list_prices_also_give_a_factor():
 def test_first_list_prices_rescale_no_cost():
     model = ModelSpec("a", price_changes=(PriceChange(10, 0.5),))
     assert get_prices(change_price(model, NewPrice("a", input_price=1, output_price=4), 1000)) == (0.5, 1, 4)
-    with pytest.raises(InvalidInputError, match="give both"):
-        change_price(model, NewPrice("a", input_price=1), 1000)
+    model = change_price(model, NewPrice("a", input_price=1), 1000)
+    assert get_prices(model) == (0.5, 1, None)
+    assert get_prices(change_price(model, NewPrice("a", output_price=4), 2000)) == (0.5, 1, 4)
 
 
 def test_model_list_takes_optional_prices():

@@ -144,6 +144,19 @@ def test_adoption_keeps_the_later_change_of_each_key(driver, open_driver, tmp_pa
     ]  # fmt: skip
 
 
+def test_table_alone_proves_a_retirement_and_a_price(driver, open_driver, tmp_path):
+    driver.add_firms(x=100)
+    driver.publish_round()
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    driver.run(tables.set_price, api.NewPrice("b", 2))
+    version = driver.run(tables.retire_model, api.ModelSelector("a")).table_version
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    restored.run(tables.add_model, api.NewModel("d"))
+    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    pool = restored.read_table(restored.run(recover_store, api.Request()).table_version)[0].header.models
+    assert [(model.name, model.price_factor) for model in pool] == [("b", 2), ("c", 1), ("d", 1)]
+
+
 def test_recovery_needs_a_signing_key_that_was_rotated_after_the_backup(driver, open_driver, tmp_path):
     driver.add_firms(x=100)
     driver.publish_round()

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Sequence
 
+import msgspec
 from sqlalchemy import select, update
 
 from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX, adopt_revocation, find_token_holder
@@ -22,6 +23,7 @@ from fedrouter.coordinator.store.transactions import (
     MAX_CLOCK_SKEW_MS,
     Store,
     Transaction,
+    encode_json,
     procedure,
 )
 from fedrouter.errors import ConflictError
@@ -133,8 +135,22 @@ def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, co
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
         latest_round = find_round(transaction)
         insert_table(transaction, data, content, 0 if latest_round is None else latest_round.round_id, "adopted")
-        if transaction.state.restore_alarm is None and _find_latest_estimates(transaction) == proof.version:
-            _republish_latest_estimates(transaction)
+        if _find_latest_estimates(transaction) == proof.version:
+            _adopt_unlogged_pool(transaction, data)
+            if transaction.state.restore_alarm is None:
+                _republish_latest_estimates(transaction)
+
+
+def _adopt_unlogged_pool(transaction: Transaction, data: TableData) -> None:
+    """Take from a table's pool whatever the change log has no entry for, such as a change made by release 0.2."""
+    state, names = transaction.state, {model.name for model in data.header.models}
+    retired_models = tuple(model for model in (*state.models, *state.retired_models) if model.name not in names)
+    proven_state = msgspec.structs.replace(state, models=data.header.models, retired_models=retired_models)
+    logged_keys = {change.key for change in read_change_log(transaction).changes}
+    for key, value in proven_state.get_logged_values().items():
+        if key not in logged_keys:
+            state = state.apply_change(Change(data.header.version, key, encode_json(value)))
+    transaction.write_state(state)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -171,7 +171,8 @@ class Synchronizer:
             _logger.info("table activated", extra={"table_version": version})
 
     def _save_change_log(self, log: ChangeLog) -> None:
-        with self._lock_changes():
+        # A full disk must not keep a starting node from having its table confirmed.
+        with self._lock_changes(), suppress(OSError):
             log.save(self._change_path)
         self._set_change_log(log)
 
