@@ -34,7 +34,7 @@ from fedrouter.router.settings import NodeSettings
 from tests.support.routing import TablePublisher
 
 WORKLOADS = ("default", "large", "routerbench", "noise", "minimal")
-BATCH_SIZES = (256, 4096)
+BATCH_SIZES = (256, 2048)
 
 
 def measure_int8_peak():

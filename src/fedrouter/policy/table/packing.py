@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 from fedrouter.formats.table import FORMAT_VERSION, MAX_CURVATURE_COUNT, TableData
 from fedrouter.numerics.arrays import Array
@@ -52,7 +53,9 @@ class PackedTable(NamedTuple):
 
 
 def pack_table(table: TableData) -> PackedTable:
-    sources = (*_pack_regions(table), *_pack_estimates(table))
+    # Spinning BLAS threads make these small factorizations take seconds on a busy machine.
+    with threadpool_limits(1):
+        sources = (*_pack_regions(table), *_pack_estimates(table))
     aligned_arrays = allocate_arrays(*((source.dtype, source.shape) for source in sources))
     for array, source in zip(aligned_arrays, sources, strict=True):
         array[:] = source

@@ -8,6 +8,7 @@ arithmetic therefore needs a new format version. See journal/local-blend.md.
 import msgspec
 import numpy as np
 import xxhash
+from threadpoolctl import threadpool_limits
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import FORMAT_VERSION, TableData
@@ -29,7 +30,8 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     if table.header.blend_digest:
         raise InvalidInputError(f"table already has blend_digest={table.header.blend_digest}, expected a shared table")
     header = msgspec.structs.replace(table.header, blend_digest=blend.digest)
-    predictions = predict_rows(table, blend)
+    with threadpool_limits(1):
+        predictions = predict_rows(table, blend)
     if blend.details is None:
         return TableData(header, correct_arrays(table, predictions))
     header = msgspec.structs.replace(
