@@ -1,5 +1,8 @@
 # Decoding Parquet embeddings by page
 
+PyArrow does all decoding now; [the last section](#giving-the-decoders-back) says why. The earlier sections describe the
+decoders that are kept in `benchmarks/alternatives/log_decoders/`.
+
 ## Problem
 
 2 million rows of 256 float32 values are 2.1 GB, and the client has 1 GiB and 4 cores. `pq.read_table` peaks at 8 GiB.
@@ -63,3 +66,23 @@ One of 2,147 files with random damage aborted the process. PyArrow's `RowGroupMe
 
 Flipping each bit of a footer then gave no abort, but one silent misread: a damaged offset made PyArrow read the quality
 column as the costs. Chunks that start at the same offset are now refused.
+
+## Giving the decoders back
+
+The page decoder ignored checksums, so one flipped bit turned a cost of $0.00115 into $0.294. It also refused a whole file,
+without a row number, for one null element. With the footer decoder and the extraction of JSON lists it was about 670 lines.
+
+Median and range of 3 passes on 4 busy Zen 5 cores, from
+`python -m benchmarks.logs.import_speed --readers fedrouter streaming own-decoders`:
+
+| Reader | Parquet, 2 million rows | JSON Lines, 100,000 rows |
+|---|---|---|
+| Our decoders, the embedding column only | 0.60 s (0.60 to 0.61) | 0.64 s (0.53 to 0.66) |
+| Streaming PyArrow without validation, a thread per row group | 1.07 s (0.96 to 1.15) | 1.11 s (1.09 to 1.14) |
+| **PyArrow on one thread, and msgspec, with validation** | 2.59 s (2.49 to 2.72) | 1.87 s (1.74 to 1.89) |
+
+Two seconds on the largest log is a good price, because later rounds read only what changed.
+
+The reader no longer needs `statistics`, so the first option for the footer now suffices: it reads one row of each row group
+before it asks for column metadata. Flipping bits of a footer then found one new silent misread: a codec changed to
+"uncompressed" made PyArrow take Snappy's bytes for floats. Such a chunk has two different sizes, and is refused.
