@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.support.cluster import run_cluster, run_command
@@ -12,18 +13,22 @@ from tests.support.logs import create_text_frame
 
 
 def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path):
-    create_text_frame(400).to_csv(path := tmp_path / "log.csv")
+    create_text_frame(400).assign(matter=range(400)).to_csv(path := tmp_path / "log.csv")
     options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state", "--json"
     with (
         run_cluster(tmp_path / "cluster", ["small", "large"], embedder=str(get_test_model_directory())) as cluster,
         AdminClient(load_credentials(cluster.admin_credentials)) as admin,
     ):
         admin.add_firm("firm", 400).save(tmp_path / "firm.json")
+        expected_count = 400
         for seed in (0, 1):
             if seed:
                 run_command(
                     "admin", "--credentials", cluster.admin_credentials, "set-embedder", get_test_model_directory(seed)
                 )
+                run_command("client", "erase", "--matter", "0", *options)
+                groups = LedgerStore(tmp_path / "state").load_ledger().queries.values["group"]
+                expected_count = (groups != groups[0]).sum()
             admin.open_round(600)
             with pytest.MonkeyPatch.context() as patch:
                 # The firm's machine has no copy of the model.
@@ -32,5 +37,5 @@ def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path
                     json.loads(run_command("client", name, path, *options).stdout) for name in ("check", "upload")
                 )
             assert check["embedding_space"]["name"] == get_test_spec(seed=seed).embedding_space.name
-            assert upload["statistics"]["released_query_count"] == 400
+            assert upload["statistics"]["released_query_count"] == expected_count
             assert admin.close_round().state == "published"

@@ -124,7 +124,7 @@ def erase_rows(
         if credentials:
             with CoordinatorConnection(credentials) as connection:
                 session = LedgerSession(connection, store)
-                ledger.bind_identity(credentials.name, session.status.embedding_space)
+                ledger.bind_identity(credentials.name, ledger.header.embedding_space or session.status.embedding_space)
                 session.check_ledger(ledger.header)
                 session.advance_ledger(ledger.header)
     return report

@@ -1,5 +1,6 @@
 """Reads JSON Lines in batches, and files that hold one JSON array of rows."""
 
+import io
 import itertools
 import json
 from collections.abc import Callable, Iterator
@@ -34,22 +35,18 @@ def read_json(segment: Segment, request: FieldRequest, encoding: str) -> Iterato
     """Yield functions that each decode one batch and can run on any thread."""
     path = segment.path
     with open_text(path, encoding) as file:
-        lines: dict[int, str] = {}
-        size, is_first_line = 0, True
-        for number, line in enumerate(iter(partial(file.readline, MAX_LINE_LENGTH), ""), 1):
-            if line.isspace():
-                continue
-            if is_first_line and line.lstrip().startswith("["):
-                yield from _read_array(path, request, line + file.read(MAX_ARRAY_LENGTH))
+        line_count, is_first_block = 0, True
+        # Reading by line would release the GIL every 8 KiB, and then wait for the threads that decode.
+        while block := file.read(BLOCK_SIZE) + file.readline(MAX_LINE_LENGTH):
+            if is_first_block and block.lstrip().startswith("["):
+                yield from _read_array(path, request, block + file.read(MAX_ARRAY_LENGTH))
                 return
-            if len(line) == MAX_LINE_LENGTH:
-                raise InvalidLogError(f"{path}:{number} is longer than {MAX_LINE_LENGTH >> 20} MiB")
-            lines[number], size, is_first_line = line, size + len(line), False
-            if size >= BLOCK_SIZE or len(lines) == _MAX_BATCH_ROW_COUNT:
-                yield partial(_decode_lines, path, request, lines)
-                lines, size = {}, 0
-    if lines:
-        yield partial(_decode_lines, path, request, lines)
+            lines = list(enumerate(io.StringIO(block), line_count + 1))
+            line_count, is_first_block = line_count + len(lines), is_first_block and block.isspace()
+            if len(lines[-1][1]) >= MAX_LINE_LENGTH:
+                raise InvalidLogError(f"{path}:{line_count} is longer than {MAX_LINE_LENGTH >> 20} MiB")
+            for start in range(0, len(lines), _MAX_BATCH_ROW_COUNT):
+                yield partial(_decode_lines, path, request, lines[start : start + _MAX_BATCH_ROW_COUNT])
 
 
 def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Callable[[], RawBatch]]:
@@ -66,9 +63,11 @@ def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Cal
         yield partial(_create_batch, path, request, numbered_rows, {})
 
 
-def _decode_lines(path: Path, request: FieldRequest, lines: dict[int, str]) -> RawBatch:
+def _decode_lines(path: Path, request: FieldRequest, lines: list[tuple[int, str]]) -> RawBatch:
     rows, unreadable_rows = {}, {}
-    for number, line in lines.items():
+    for number, line in lines:
+        if line.isspace():
+            continue
         try:
             rows[number] = _decode_json(_ROW_DECODER, line)
         except _DECODING_ERRORS:
