@@ -1,5 +1,7 @@
 # Speeding up the client's first round
 
+The C API, the reads inside kernels and the mapped blocks were later removed; see [client-libraries.md](client-libraries.md).
+
 ## Problem
 
 The target is twice the speed of faiss on 2 million rows and 4 cores. The client took 1.7 times as long as faiss, with 2.5
