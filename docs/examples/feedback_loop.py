@@ -1,7 +1,8 @@
 """Text, decision, simulated answer, feedback, round, better table. Usage: python feedback_loop.py EMPTY_DIRECTORY
 
 Three firms run a gateway each. Their logs hold the first 14 simulated models. The operator adds a fifteenth, which
-has no evidence and so gets no traffic. The firms try it by name, post feedback, and upload again.
+has no evidence yet. In ordinary use, exploration sends it up to 2% of the requests, so that it earns evidence over
+thousands of them. To keep this example short, the firms ask it by name. They post grades, and upload again.
 """
 
 import contextlib
@@ -58,8 +59,8 @@ def send_query(client, text, model, table_version):
 def try_new_model(firm, client, table_version):
     for index in range(TRIAL_COUNT):
         reply = send_query(client, f"{firm} question {index}", NEW_MODEL, table_version)
-        grade = {name: reply.simulation[name] for name in ("quality", "cost")}
-        client.post("/feedback", body={"decision_id": reply.fedrouter["decision_id"], **grade}, cast_to=object)
+        feedback = {"decision_id": reply.fedrouter["decision_id"], "quality": reply.simulation["quality"]}
+        client.post("/feedback", body=feedback, cast_to=object)
 
 
 def print_score(clients, table_version):

@@ -111,7 +111,12 @@ def clear_shared_memory(data_directory):
 
 
 def read_feedback_rows(data_directory):
-    return [json.loads(line) for path in data_directory.glob("feedback/*") for line in path.read_text().splitlines()]
+    return [
+        json.loads(line)
+        for path in data_directory.glob("feedback/*")
+        for line in path.read_text().splitlines()
+        if line.strip()
+    ]
 
 
 def create_completion(gateway, content="Draft a lease", *, routing=None, **arguments):

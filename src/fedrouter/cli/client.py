@@ -12,6 +12,7 @@ import msgspec
 import typer
 
 from fedrouter.cli import client_blend
+from fedrouter.cli.client_calibration import calibrate_models
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT, ReleaseSettings
@@ -335,3 +336,4 @@ def reset_release_ledger(
 
 
 register_commands(app)
+app.command("calibrate")(calibrate_models)

@@ -71,8 +71,8 @@ def run_check(
     from fedrouter.client.upload.session import LedgerSession, fetch_status
     from fedrouter.embedders import resolve_embedder
 
-    source, settings, space, ledger = _open_log(log, log_config, state_directory), DEFAULT_SETTINGS, None, None
-    pool: Sequence[str | ModelSpec] | None = _split_names(models)
+    source, settings, space, ledger = open_firm_log(log, log_config, state_directory), DEFAULT_SETTINGS, None, None
+    pool: Sequence[str | ModelSpec] | None = split_names(models)
     store = LedgerStore(state_directory) if state_directory else None
     with ExitStack() as stack:
         if store:
@@ -126,7 +126,7 @@ def run_evaluation(
 
     has_target, names, recommendation = (
         budget is not None or min_quality is not None,
-        _split_names(allowed_models),
+        split_names(allowed_models),
         None,
     )
     if has_target and cost_weight is not None:
@@ -136,7 +136,7 @@ def run_evaluation(
     table = _load_table(table_path, credentials)
     if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
         raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
-    source = _open_log(log, log_config, state_directory)
+    source = open_firm_log(log, log_config, state_directory)
     source.set_default_embedder(table.header.embedder)
     data = hold_out_rows(source, table)
     if has_target:
@@ -169,7 +169,7 @@ def write_blend(
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
     table = _load_table(table_path, credentials)
-    blend = _create_blend(_open_log(log, log_config, state_directory), table, prices)
+    blend = _create_blend(open_firm_log(log, log_config, state_directory), table, prices)
     blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
 
@@ -181,7 +181,7 @@ def _create_blend(source: "FileLog", table: TableData, prices: str) -> "Blend":
     return create_blend(source, RoutingTable(table), prices=parse_model_list(prices) if prices else ())
 
 
-def _open_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":
+def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":
     from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.logs import open_log
 
@@ -189,7 +189,7 @@ def _open_log(paths: list[Path], log_config: Path | None, state_directory: Path 
     return open_log(paths, log_config, cache_directory=state_directory, erased_hashes=erased_hashes)
 
 
-def _split_names(names: str | None) -> list[str] | None:
+def split_names(names: str | None) -> list[str] | None:
     return None if names is None else [name.strip() for name in names.split(",") if name.strip()]
 
 

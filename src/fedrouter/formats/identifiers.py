@@ -10,6 +10,7 @@ import xxhash
 IdentifierKind = Literal["query_id", "client", "matter"]
 # The stream ID, the sequence number and, unless the ID is short, the encrypted record.
 DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})(?:\.(.*))?", re.DOTALL)
+HASH_PREFIX = "fedrouter-hash:"
 
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
 # Word processors replace quotes and hyphens while the user types. Variation selectors are invisible.
@@ -53,5 +54,12 @@ def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
     return list(dict.fromkeys([first_hash, first_hash if kind == "query_id" else _hash_text(kind, _fold_label(value))]))
 
 
+def format_hash(value: int) -> str:
+    """Return an identifier whose hash is `value`. It stands for a query ID or label of which only the hash is known."""
+    return f"{HASH_PREFIX}{value:016x}"
+
+
 def _hash_text(kind: IdentifierKind, text: str) -> int:
+    if text.startswith(HASH_PREFIX) and re.fullmatch("[0-9a-f]{16}", digits := text.removeprefix(HASH_PREFIX)):
+        return int(digits, 16) or 1
     return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1

@@ -41,7 +41,7 @@ from fedrouter.integrations.rules.conversations import (
 from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall, StallDetector
 from fedrouter.integrations.shared_memory import open_shared_map
-from fedrouter.integrations.usage.costs import create_usage_record, get_prices
+from fedrouter.integrations.usage.costs import compute_usage, get_prices
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.store import UsageRecord, find_usage_record
 from fedrouter.policy.decision import MAX_COST_WEIGHT, MAX_INPUT_TOKENS, Decision, check_parameters
@@ -186,7 +186,7 @@ class RoutedRequest:
             profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
         if options.input_tokens is not None:
             profile = replace(profile, input_tokens=options.input_tokens)
-        self._profile, self._options, self._refusal_scope = profile, options, get_refusal_scope(profile)
+        self.profile, self._options, self._refusal_scope = profile, options, get_refusal_scope(profile)
         self._cost_weight = owner.settings.cost_weight if options.cost_weight is None else options.cost_weight
         check_parameters(self._cost_weight, 0, 0)
         self._reasons = _NO_REASON
@@ -220,10 +220,10 @@ class RoutedRequest:
             model, decision.table_version, str(decision.decision_id), decision.expected_quality,
             decision.expected_cost, decision.is_unfamiliar, decision.is_exploration, tuple(self.refusals_by_model),
             preference.skipped_models, tuple([str(reason.name).lower() for reason in reasons]) if reasons else (),
-            self._cost_weight, self._profile.input_tokens, self.embedding is not None,
+            self._cost_weight, self.profile.input_tokens, self.embedding is not None,
         )  # fmt: skip
         self.refusals_by_model[model] = False
-        return Attempt(report, owner.stalls.start_call(model, "stream" in self._profile.features, now), probed_scopes)
+        return Attempt(report, owner.stalls.start_call(model, "stream" in self.profile.features, now), probed_scopes)
 
     def record_failure(self, attempt: Attempt, status: int, retry_after_seconds: float = 0.0) -> None:
         self._owner.stalls.discard_call(attempt.call)
@@ -244,18 +244,22 @@ class RoutedRequest:
 
     def record_turn(self, attempt: Attempt, identifiers: list[object]) -> None:
         """Call this before the caller can act on the answer."""
-        keys, model = (self._profile.key, *compute_identifier_keys(identifiers)), attempt.decision.model
-        self._owner.conversations.record_turn(keys, model, self._profile.input_tokens, time.monotonic())
+        keys, model = (self.profile.key, *compute_identifier_keys(identifiers)), attempt.decision.model
+        self._owner.conversations.record_turn(keys, model, self.profile.input_tokens, time.monotonic())
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        prices = self._owner.usage.prices.get(attempt.decision.model)
-        record = create_usage_record(attempt.decision, self._options, answer, prices, time.time())
+        decision, client, matter = attempt.decision, self._options.client or "", self._options.matter or ""
+        prices = self._owner.usage.prices.get(decision.model)
+        usage = compute_usage(answer, prices, decision.input_tokens, decision.expected_cost)
+        record = UsageRecord(
+            get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage
+        )
         self._owner.usage.append_record(record)
         return record
 
     def _select_models(self, table: RoutingTable) -> None:
         self._table, self._models = table, self._owner.get_models(table)
-        self._capable_models = select_capable_models(self._models.items(), self._options.allowed_models, self._profile)
+        self._capable_models = select_capable_models(self._models.items(), self._options.allowed_models, self.profile)
 
     def _decide(self, now: float) -> tuple[Decision, "_Preference"]:
         """Use the first preference in which a model passes the node's blocks, `min_quality` and `max_cost`."""
@@ -297,7 +301,7 @@ class RoutedRequest:
                 models = tuple(name for name in preferred.models if name not in skipped)
                 preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
         if (turn := self._previous_turn) and turn.model in preferred.models and len(preferred.models) > 1:
-            if self._profile.is_tool_result or self._profile.has_stored_turns:
+            if self.profile.is_tool_result or self.profile.has_stored_turns:
                 yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)
             elif self._is_cache_worth_more(turn, preferred.models):
                 yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)
@@ -306,7 +310,7 @@ class RoutedRequest:
         yield widest
 
     def _is_cache_worth_more(self, turn: PreviousTurn, models: Collection[str]) -> bool:
-        options, input_tokens = self._options, min(self._profile.input_tokens, MAX_INPUT_TOKENS)
+        options, input_tokens = self._options, min(self.profile.input_tokens, MAX_INPUT_TOKENS)
         estimates = {
             name: estimate
             for name, estimate in self._table.estimate_models(self.embedding, input_tokens).items()
@@ -322,7 +326,7 @@ class RoutedRequest:
     def _create_options(self, preference: "_Preference") -> RouteOptions:
         options = replace(
             self._options, cost_weight=self._cost_weight, allowed_models=preference.models,
-            input_tokens=min(self._profile.input_tokens, MAX_INPUT_TOKENS),
+            input_tokens=min(self.profile.input_tokens, MAX_INPUT_TOKENS),
             explore=self._options.explore and self._previous_turn is None and self._cost_weight < MAX_COST_WEIGHT,
         )  # fmt: skip
         return annotate_options(options, preference.reasons) if preference.reasons else options

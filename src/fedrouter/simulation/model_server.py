@@ -26,6 +26,8 @@ from fedrouter.integrations.rules.request_profile import create_profile
 from fedrouter.router.serving.request_decoding import decode_json
 from fedrouter.simulation.world import Queries, World
 
+JUDGE_MODEL = "judge"
+_JUDGE_COST = 0.001
 # Only this prefix identifies a query, so that the embedder's truncation does not change it.
 _PREFIX_LENGTH = 1000
 _FIRM_PATTERN = re.compile(r"firm-([0-9]{1,6})")
@@ -36,6 +38,11 @@ class _ChatRequest(msgspec.Struct):
     messages: list[Any]
     stream: bool | None = None
     stream_options: dict[str, Any] | None = None
+
+
+class _JudgedAnswer(msgspec.Struct):
+    request: Any
+    answer: str
 
 
 class _EmbeddingRequest(msgspec.Struct):
@@ -111,13 +118,12 @@ def _create_embeddings(world: World, body: bytes) -> bytes:
     return encode_json_reply(reply)
 
 
-def _complete_chat(world: World, body: bytes) -> bytes:
-    """The field `simulation` holds the firm's grade and the cost, and their expected values."""
-    fields = decode_json(body, _ChatRequest)
-    if fields.model not in world.all_models:
-        raise NotFoundError(f"model is unknown, expected one of {world.all_models}", "model_not_found")
-    model_index = world.all_models.index(fields.model)
-    firm_index, stream, query = get_text_query(world, extract_query_text(fields.messages))
+def _simulate_outcome(world: World, model: str, request: object) -> tuple[int, int, dict[str, float]]:
+    """Return the random stream, the topic, and the firm's grade and the cost with their expected values."""
+    if model not in world.all_models:
+        raise NotFoundError(f"model is unknown, expected one of {(*world.all_models, JUDGE_MODEL)}", "model_not_found")
+    model_index = world.all_models.index(model)
+    firm_index, stream, query = get_text_query(world, extract_query_text(request))
     evaluation = world.evaluate_models(firm_index, query, model_index, stream + model_index)
     outcome = {
         "quality": float(evaluation.quality[0]),
@@ -125,7 +131,20 @@ def _complete_chat(world: World, body: bytes) -> bytes:
         "expected_quality": float(query.quality[0, model_index]),
         "expected_cost": float(query.cost[0, model_index]),
     }
-    tokens = ["Simulated", " answer", " of", f" {fields.model}", " on", " topic", f" {query.topics[0]}", "."]
+    return stream, int(query.topics[0]), outcome
+
+
+def _complete_chat(world: World, body: bytes) -> bytes:
+    """The field `simulation` holds the outcome. The judge replies with the grade of the answer that it is shown."""
+    fields = decode_json(body, _ChatRequest)
+    if fields.model == JUDGE_MODEL:
+        case = decode_json(extract_query_text(fields.messages).encode(), _JudgedAnswer)
+        model = next((name for name in world.all_models if name in case.answer), "")
+        stream, _, outcome = _simulate_outcome(world, model, case.request)
+        tokens, outcome = [f'{{"score": {outcome["quality"]:.3f}}}'], {"cost": _JUDGE_COST}
+    else:
+        stream, topic, outcome = _simulate_outcome(world, fields.model, fields.messages)
+        tokens = ["Simulated", " answer", " of", f" {fields.model}", " on", " topic", f" {topic}", "."]
     prompt_token_count = create_profile(CHAT_API, {"messages": fields.messages}).input_tokens
     usage = {
         "prompt_tokens": prompt_token_count,

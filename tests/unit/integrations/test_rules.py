@@ -12,6 +12,7 @@ from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.rules.conversations import PreviousTurn, compute_cache_saving, should_hold_model
+from fedrouter.integrations.rules.grades import parse_grade, rescale_grade
 from fedrouter.integrations.rules.request_profile import create_profile
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap
 from fedrouter.integrations.rules.stalls import StallDetector
@@ -161,3 +162,22 @@ def test_events_do_not_depend_on_chunk_boundaries(line_end, chunk_size):
     content, buffer = b": c\n\nevent: e\ndata: 1\ndata:2\n\ndata: 3\n\n".replace(b"\n", line_end), EventBuffer()
     chunks = [content[start : start + chunk_size] for start in range(0, len(content), chunk_size)]
     assert [get_event_data(event) for chunk in chunks for event in buffer.take_events(chunk)] == [b"", b"1\n2", b"3"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_grade"),
+    [
+        ('{"score": 1}', 1),
+        ('It says {"score": 1}.\n```json\n{ "score": 0.25 }\n```', 0.25),
+        ('It says {"score": 1}, which is wrong.', None),
+        ('{"score": 8}', None),
+        ('{"score": -0.5}', None),
+    ],
+)
+def test_only_a_final_score_in_range_is_a_grade(text, expected_grade):
+    assert parse_grade(text) == expected_grade
+
+
+@pytest.mark.parametrize(("firm_mean", "expected_grades"), [(0.25, [0, 0.25, 0.5]), (0.75, [0.5, 0.75, 1])])
+def test_rescaled_grades_have_the_firms_mean(firm_mean, expected_grades):
+    assert [rescale_grade(grade, 0.5, firm_mean) for grade in (0, 0.5, 1)] == expected_grades

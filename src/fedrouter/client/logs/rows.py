@@ -128,14 +128,14 @@ class RowConverter:
     accepts_any_model: bool
 
     def convert_batch(self, batch: RawBatch) -> ConvertedBatch:
-        batch, labels = add_token_counts(batch), self._read_labels(batch)
-        problems = self._filter_rows(batch, labels)
-        model_indices, name_counts = self._convert_models(batch, problems)
-        quality = self._convert_quality(batch, problems)
+        batch, labels = add_token_counts(batch), self.read_labels(batch)
+        problems = self.filter_rows(batch, labels)
+        model_indices, name_counts = self.convert_models(batch, problems)
+        quality = self.convert_quality(batch, problems)
         cost = self._convert_costs(batch, model_indices, problems)
         fields = convert_optional_columns(batch, self.config.timestamp_format, problems)
         if self.config.exclude.unlabeled_rows is None:
-            mark_rows(problems, self._find_unlabeled_rows(labels, len(problems)), Problem.UNDECIDED_LABEL)
+            mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNDECIDED_LABEL)
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
         found_kinds = [kind for kind in LABEL_KINDS if len(labels.by_kind[kind].rows)]
@@ -157,7 +157,7 @@ class RowConverter:
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
         """Return the valid embeddings of the excluded rows, and the texts of those that have none."""
-        rows = np.flatnonzero(np.isin(self._filter_rows(batch, self._read_labels(batch)), EXCLUSION_PROBLEMS))
+        rows = np.flatnonzero(np.isin(self.filter_rows(batch, self.read_labels(batch)), EXCLUSION_PROBLEMS))
         cells = {name: column.take(rows) for name, column in batch.cells.items()}
         excluded_batch = RawBatch(batch.segment, batch.row_numbers[rows], cells)
         embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
@@ -166,11 +166,11 @@ class RowConverter:
         has_embedding[list(texts)] = False
         return embeddings[has_embedding], list(texts.values())
 
-    def _read_labels(self, batch: RawBatch) -> RowLabels:
+    def read_labels(self, batch: RawBatch) -> RowLabels:
         labels = read_labels(batch)
         return self.langfuse_index.add_trace_labels(batch, labels) if self.langfuse_index else labels
 
-    def _find_unlabeled_rows(self, labels: RowLabels, row_count: int) -> NDArray[np.bool_]:
+    def find_unlabeled_rows(self, labels: RowLabels, row_count: int) -> NDArray[np.bool_]:
         """Return the rows that lack a kind of label of which `[exclude]` has entries, and have no erased label."""
         is_unlabeled = np.zeros(row_count, np.bool_)
         for kind in self.config.exclude.get_labels():
@@ -178,14 +178,14 @@ class RowConverter:
         is_unlabeled[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = False
         return is_unlabeled
 
-    def _filter_rows(self, batch: RawBatch, labels: RowLabels) -> NDArray[np.uint8]:
+    def filter_rows(self, batch: RawBatch, labels: RowLabels) -> NDArray[np.uint8]:
         problems = np.zeros(len(batch.row_numbers), np.uint8)
         if self.excluded_hashes:
             problems[labels.possible.find_rows(self.excluded_hashes)] = Problem.EXCLUDED
             # The ledger must read an erased label's rows: it may have released them before they had the label.
             problems[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = Problem.NONE
         if self.config.exclude.unlabeled_rows == "exclude":
-            mark_rows(problems, self._find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
+            mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
         if self.langfuse_index:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         for row_filter in PRESETS[self.config.preset].filters:
@@ -194,7 +194,7 @@ class RowConverter:
                 mark_rows(problems, scalars.map_cells(cells, pattern.fullmatch, np.bool_), row_filter.problem)
         return problems
 
-    def _convert_models(
+    def convert_models(
         self, batch: RawBatch, problems: NDArray[np.uint8]
     ) -> tuple[NDArray[np.int32], Counter[tuple[str, int]]]:
         names, name_indices = scalars.encode_categories(batch.get_cells("model"))
@@ -207,7 +207,7 @@ class RowConverter:
         problems[is_unresolved] = -model_indices[is_unresolved]
         return np.maximum(model_indices, 0), name_counts
 
-    def _convert_quality(self, batch: RawBatch, problems: NDArray[np.uint8]) -> NDArray[np.float64]:
+    def convert_quality(self, batch: RawBatch, problems: NDArray[np.uint8]) -> NDArray[np.float64]:
         if self.score_join:
             quality, is_ambiguous = self.score_join.get_quality(batch)
             mark_rows(problems, is_ambiguous, Problem.AMBIGUOUS_SCORE)

@@ -15,7 +15,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
-from fedrouter.formats.identifiers import get_short_decision_id, normalize_label
+from fedrouter.formats.identifiers import HASH_PREFIX, hash_identifier, normalize_label
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 
@@ -170,8 +170,8 @@ def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
 def hash_query_ids(cells: pa.Array) -> NDArray[np.uint64]:
     """Return `hash_identifier("query_id", cell)` of each cell, or 0 for a missing value."""
     text = _convert_identifiers(cells)
-    if pc.any(pc.match_substring(text, ".")).as_py():
-        text = pa.array([value and get_short_decision_id(value) for value in text.to_pylist()], pa.string())
+    if pc.any(pc.or_(pc.match_substring(text, "."), pc.starts_with(text, HASH_PREFIX))).as_py():
+        return np.array([hash_identifier("query_id", value) if value else 0 for value in text.to_pylist()], np.uint64)
     return hash_identifiers(text)
 
 

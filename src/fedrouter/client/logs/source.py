@@ -6,7 +6,7 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Callable, Container, Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,7 @@ from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
+from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.report import LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
 from fedrouter.client.logs.scalars import encode_categories
@@ -196,6 +197,18 @@ class FileLog:
                 yield embeddings
                 if self.cached_texts and texts:
                     yield self.cached_texts.look_up_texts(texts)
+
+    def read_queries(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LoggedQuery]:
+        """Use no query before the pass has ended, nor one whose ID is then in `report.excluded_query_id_hashes`."""
+        self._check_embedding_space(embedding_space)
+        part, found_fields = self._listed_parts[0], set()
+        request = FieldRequest(create_field_request(part.config, has_embedder=True).candidates, ["query"])
+        convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
+        for queries, excluded_ids, fields in readers.map_batches(part.segments, request, part.config.encoding, convert):
+            self.report.excluded_query_id_hashes += excluded_ids
+            found_fields |= fields
+            yield from queries
+        _check_label_fields(part, found_fields)
 
     def read_in_two_spaces(
         self,

@@ -22,6 +22,7 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, Api
 from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import Attempt, RoutedRequest, TextRouter
 from fedrouter.integrations.usage.store import UsageRecord
@@ -38,6 +39,7 @@ class FinishedExchange(msgspec.Struct, frozen=True):
     """A request and its complete answer."""
 
     request: ModelRequest
+    profile: RequestProfile
     answer: Answer
     usage: UsageRecord
     decision: DecisionReport
@@ -210,7 +212,9 @@ class CompletionService:
         if outcome is Outcome.SUCCESS:
             routing.record_success(call.attempt)
             for listener in self.listeners:
-                exchange = FinishedExchange(call.exchange.request, answer, usage, call.attempt.decision)
+                exchange = FinishedExchange(
+                    call.exchange.request, routing.profile, answer, usage, call.attempt.decision
+                )
                 self._loop.call_soon(listener, exchange)
 
     def _end_call(self, call: _Call, outcome: Outcome) -> None:

@@ -29,6 +29,14 @@ class Outcome(enum.IntEnum):
     CANCELLED = 3  # The caller disconnected.
 
 
+class GradeOutcome(enum.IntEnum):
+    """What became of an answer that was sampled for the judge. The value is the index of its counter."""
+
+    GRADED = -4
+    SKIPPED = -3
+    FAILED = -2
+
+
 _DURATION_OFFSET = len(Outcome)
 _UPSTREAM_COUNTER_COUNT = _DURATION_OFFSET + 1
 _EMBEDDER_FAILURE_INDEX = -1
@@ -42,7 +50,7 @@ class GatewayMetrics(Collector):
     def __init__(self, worker_count: int, models: Sequence[str]) -> None:
         self._offsets = {model: index * _UPSTREAM_COUNTER_COUNT for index, model in enumerate(models)}
         self._node_rows = create_counters(worker_count)
-        size = 8 * worker_count * (len(models) * _UPSTREAM_COUNTER_COUNT + 1)
+        size = 8 * worker_count * (len(models) * _UPSTREAM_COUNTER_COUNT + len(GradeOutcome) + 1)
         self._rows = np.frombuffer(mmap.mmap(-1, size), np.int64).reshape(worker_count, -1)
 
     def start_worker(self, index: int, settings: NodeSettings) -> Array:
@@ -61,6 +69,9 @@ class GatewayMetrics(Collector):
     def count_embedder_failure(self) -> None:
         self._values[_EMBEDDER_FAILURE_INDEX] += 1
 
+    def count_grade(self, outcome: GradeOutcome) -> None:
+        self._values[outcome] += 1
+
     def render_text(self, router: TextRouter, table: RoutingTable | None) -> bytes:
         self._router = router
         return render_metrics(self._node_rows, self._state, table) + generate_latest(self)
@@ -76,7 +87,10 @@ class GatewayMetrics(Collector):
             for outcome in Outcome:
                 calls.add_metric([model, outcome.name.lower()], totals[offset + outcome])
             circuits.add_metric([model], model in failing_models)
-        yield from (calls, seconds, circuits)
+        grades = CounterMetricFamily(_PREFIX + "judged_answers", "Answers sampled for the judge.", labels=["outcome"])
+        for grade_outcome in GradeOutcome:
+            grades.add_metric([grade_outcome.name.lower()], totals[grade_outcome])
+        yield from (calls, seconds, circuits, grades)
         yield GaugeMetricFamily(
             _PREFIX + "budget_cost_weight", "The lowest cost_weight that keeps the budget.",
             self._router.usage.budget_cost_weight,

@@ -22,6 +22,7 @@ from fedrouter.integrations.gateway.errors import encode_openai_error_reply
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream
+from fedrouter.integrations.grading.judge import Judge, load_exclusions
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.serving.warm_up import warm_up_kernels
@@ -53,6 +54,8 @@ class GatewayServer:
             credentials=load_credentials(credentials_path), data_directory=self._data_directory, **self._node_keywords
         )
         TableLoader(self._settings)
+        if config.judge is not None:
+            load_exclusions(config.judge)
         # This keeps the active version while no worker lives, so that a replacement serves at once.
         self._state = SharedState(self._settings)
         self.embedder = None if config.embedder is None else create_embedder(config.embedder)
@@ -81,6 +84,9 @@ class GatewayServer:
         heartbeat.start_in_event_loop()
         text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
+        if (settings := self._config.judge) is not None and settings.sample_rate > 0:
+            judge = Judge(settings, self._upstreams[settings.model], text_router, self._settings, self._metrics)
+            completions.listeners.append(judge.sample_exchange)
         api = GatewayApi(text_router, completions, self._metrics, self._token)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
         await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS)

@@ -47,16 +47,34 @@ class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     feedback_retention_days: int | None = None
 
 
+class JudgeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The `[judge]` table. docs/grading.md describes each setting."""
+
+    model: ModelName
+    # Off by default. It gives a firm without graders scores, but sends that share of requests to a second model, and
+    # costs money. Turn it on where nobody posts feedback. See journal/grading.md.
+    sample_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    log_config: Path | None = None
+    has_exclusions: bool = True
+
+    def __post_init__(self) -> None:
+        if self.log_config is None and self.has_exclusions:
+            raise ValueError("set log_config to the file with the firm's [exclude], or set has_exclusions = false")
+
+
 class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     embedder: EmbedderSettings | None = None
     upstreams: Annotated[dict[ModelName, UpstreamSettings], msgspec.Meta(min_length=1)]
     max_attempts: Annotated[int, msgspec.Meta(ge=1, le=64)] = 3
+    judge: JudgeSettings | None = None
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
 
     def __post_init__(self) -> None:
         if AUTO_MODEL in self.upstreams:
             raise ValueError(f"an upstream cannot be named {AUTO_MODEL!r}")
+        if self.judge is not None and self.judge.model not in self.upstreams:
+            raise ValueError(f"[judge] has model={self.judge.model!r}, expected one of {list(self.upstreams)}")
 
 
 def load_gateway_config(path: PathLike) -> GatewayConfig:

@@ -26,6 +26,7 @@ _RECONNECT_SECONDS = 5.0
 _MAX_ANNOUNCEMENT_COUNT = 16
 # After the last event, the connection is reused if the reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
+_NO_RETRY_LINE = b"x-should-retry: false\r\n"
 _JSON_TYPE = b"application/json"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
 
@@ -43,6 +44,10 @@ class UpstreamError(Exception):
         super().__init__(cause)
         self.status, self.body, self.content_type, self.header_lines = status, body, content_type, header_lines
         self.retry_after_seconds = retry_after_seconds
+
+    @property
+    def may_be_billed(self) -> bool:
+        return self.header_lines == _NO_RETRY_LINE
 
 
 class Upstream:
@@ -194,7 +199,7 @@ class UpstreamCall:
 
     def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
         """The provider may have billed the call, so the caller's client must not repeat it."""
-        return UpstreamError(cause, status, self._encode_error(status, code, cause), b"x-should-retry: false\r\n")
+        return UpstreamError(cause, status, self._encode_error(status, code, cause), _NO_RETRY_LINE)
 
     def _encode_error(self, status: int, code: str, cause: str) -> bytes:
         return encode_error(status, code, f"upstream of model={self._upstream.name} failed: {cause}")

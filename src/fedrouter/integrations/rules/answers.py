@@ -57,6 +57,7 @@ class Answer:
         self.api = api
         self.text_parts: list[str] = []
         self.identifiers: list[object] = []
+        self.has_tool_call = False
         self.input_tokens: int | None = None
         self.output_tokens: int | None = None
         self.cached_tokens = self.cache_write_tokens = 0
@@ -131,9 +132,11 @@ class Answer:
 
     def _read_entry(self, entry: dict[str, Any]) -> bool:
         """Read a message, an output item, a content block or a delta of one. Return whether it has text."""
-        if "tool_calls" in entry:
+        if entry.get("tool_calls"):
+            self.has_tool_call = True
             self.identifiers += [call["id"] for call in _get_objects(entry["tool_calls"]) if call.get("id")]
         elif "call_id" in entry or entry.get("type") == "tool_use":
+            self.has_tool_call = True
             self.identifiers.append(entry.get("call_id") or entry.get("id"))
         content = entry.get("content") or entry.get("text")
         if isinstance(content, str):

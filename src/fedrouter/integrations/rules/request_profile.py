@@ -5,11 +5,10 @@ from typing import Any
 
 import msgspec
 
+from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.integrations.rules.apis import Api
 from fedrouter.integrations.rules.shared_map import compute_key
 
-# English averages about 4 bytes of UTF-8 per token.
-BYTES_PER_TOKEN = 4
 # An attachment is encoded inline, but its token count is unrelated to its size in bytes.
 TOKENS_PER_ATTACHMENT = 1000
 
@@ -19,14 +18,15 @@ _FEATURES_BY_ATTACHMENT_TYPE = {
     **dict.fromkeys(("file", "input_file", "document"), "file"),
     "video_url": "video",
 }
-_SYSTEM_FIELDS = ("system", "instructions")
+ATTACHMENT_FEATURES = frozenset(_FEATURES_BY_ATTACHMENT_TYPE.values())
+SYSTEM_FIELDS = ("system", "instructions")
 _OUTPUT_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "max_output_tokens")
 _FORMAT_FIELDS = ("response_format", "text", "output_config", "output_format")
 _TOOL_FIELDS = ("tools", "functions")
 # These refer to turns that only the provider holds.
 _PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
 # The value of any other field may be passed undecoded.
-INSPECTED_FIELDS = frozenset((*_SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS))
+INSPECTED_FIELDS = frozenset((*SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS))
 
 # A client moves `cache_control` to the latest message in each turn, and may turn a string into a list of parts for it.
 _STRUCTURE_KEYS = frozenset(("role", "type", "cache_control"))
@@ -90,7 +90,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         if value is None or value is False:
             continue
         reader.features.add(name)
-        if name in _SYSTEM_FIELDS:
+        if name in SYSTEM_FIELDS:
             reader.read_value(value)
         elif name in _OUTPUT_LIMIT_FIELDS and isinstance(value, int | float) and value > 0:
             max_output_tokens = int(min(value, 2**31))

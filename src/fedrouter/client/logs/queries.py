@@ -1,0 +1,57 @@
+"""A log's query texts, for sending to models. Unlike an evaluation, such a row needs no model, grade or cost."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.client.logs.columns import RawBatch
+from fedrouter.client.logs.labels import Labels
+from fedrouter.client.logs.report import Problem, mark_rows
+from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, RowConverter
+from fedrouter.client.logs.scalars import hash_query_ids
+from fedrouter.client.logs.texts import extract_texts
+
+
+class LoggedQuery(NamedTuple):
+    """`model` and `quality` are None unless the row has a valid grade for a model of the pool. A missing ID is 0."""
+
+    text: str
+    model: str | None
+    quality: float | None
+    query_id_hash: int
+    client_hashes: set[int]
+    matter_hashes: set[int]
+
+    def __repr__(self) -> str:
+        return f"LoggedQuery(query_id_hash={self.query_id_hash})"
+
+
+def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[LoggedQuery], list[int], set[str]]:
+    """Return the queries that are neither excluded nor erased, the excluded query IDs, and the fields of `batch`."""
+    assert converter.embedder is not None
+    labels = converter.read_labels(batch)
+    problems = converter.filter_rows(batch, labels)
+    if converter.config.exclude.unlabeled_rows is None:
+        mark_rows(problems, converter.find_unlabeled_rows(labels, len(problems)), Problem.UNDECIDED_LABEL)
+    texts = extract_texts(
+        batch.get_cells("query"), np.flatnonzero(problems == Problem.NONE), converter.embedder, problems
+    )
+    id_hashes = hash_query_ids(batch.get_cells("query_id"))
+    model_indices, quality = converter.convert_models(batch, problems)[0], converter.convert_quality(batch, problems)
+    clients, matters = _group_labels(labels.by_kind["client"]), _group_labels(labels.by_kind["matter"])
+    queries, erased_hashes = [], set(converter.erased_hashes)
+    for row, text in texts.items():
+        query = LoggedQuery(text, None, None, int(id_hashes[row]), clients[row], matters[row])
+        if problems[row] == Problem.NONE:
+            query = query._replace(model=converter.models[model_indices[row]], quality=float(quality[row]))
+        if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
+            queries.append(query)
+    return queries, id_hashes[np.isin(problems, EXCLUSION_PROBLEMS)].tolist(), set(batch.cells)
+
+
+def _group_labels(labels: Labels) -> defaultdict[int, set[int]]:
+    hashes_by_row = defaultdict(set)
+    for row, value in zip(labels.rows.tolist(), labels.hashes.tolist(), strict=True):
+        hashes_by_row[row].add(value)
+    return hashes_by_row

@@ -1,0 +1,213 @@
+"""Runs a sample of a firm's queries on models that it has not tried, and stores the judge's grades as feedback."""
+
+import asyncio
+import base64
+import contextlib
+import functools
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from fedrouter.client.logs.queries import LoggedQuery
+from fedrouter.client.logs.source import FileLog
+from fedrouter.embedders.base import BYTES_PER_TOKEN
+from fedrouter.errors import InvalidInputError, InvalidLogError
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
+from fedrouter.formats.messages import FederationStatus
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.integrations.gateway.settings import GatewayConfig
+from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
+from fedrouter.integrations.grading.calibration_plan import MIN_GRADED_COUNT, plan_calibration
+from fedrouter.integrations.grading.calibration_state import AnchorSums, CalibrationState, SpendLimitError
+from fedrouter.integrations.grading.caller import ModelCaller
+from fedrouter.integrations.rules import grades
+from fedrouter.integrations.usage.costs import Usage, compute_usage, get_prices
+from fedrouter.integrations.usage.store import Prices
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow, list_feedback_files
+from fedrouter.router.feedback.index import Evaluation
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.block_list import BlockList
+
+_CONCURRENT_JOB_COUNT = 8
+# A model, or the judge, is left out for the rest of the run after this many failures in a row.
+_MAX_FAILURE_COUNT = 5
+_RATE_LIMIT_DELAYS_SECONDS = (1.0, 5.0, 20.0)
+_MAX_RETRY_AFTER_SECONDS = 120.0
+# A token covers at least one byte. This many more are assumed for a chat template or a schema.
+_PROMPT_OVERHEAD_TOKENS = 256
+
+
+class CalibrationReport(msgspec.Struct, frozen=True):
+    """`spend` is that of all runs on the data directory. `failures` counts the calls without a grade, by cause."""
+
+    models: list[str]
+    query_count: int
+    graded_count: int
+    remaining_count: int
+    spend: float
+    has_reached_limit: bool
+    grader: str
+    failures: dict[str, int]
+
+
+class _JobError(Exception):
+    """This query gets no grade for this model."""
+
+
+class Calibration:
+    """The constructor reads the log and calls no model. `job_count` is the number of answers still to be graded."""
+
+    def __init__(
+        self, source: FileLog, config: GatewayConfig, node: NodeSettings, status: FederationStatus, *,
+        max_spend: float, query_count: int, max_output_tokens: int, models: Sequence[str] | None,
+    ) -> None:  # fmt: skip
+        if config.judge is None:
+            raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
+        if source.embedder is None:
+            raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
+        self._embedder, self._config, self._status, self._judge = source.embedder, config, status, config.judge.model
+        pool, blocked_models = [spec.name for spec in status.models], BlockList(node).get_models()
+        names = [name for name in pool if name in config.upstreams and name not in blocked_models]
+        if self._judge in blocked_models or set(models or ()) - set(names):
+            raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
+        erased_hashes = ErasedIdentifiers(node.data_directory).get_hashes()
+        plan = plan_calibration(source.read_queries(pool, status.embedding_space), query_count, names, erased_hashes)
+        plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
+        if not plan.queries:
+            raise InvalidLogError("the log has no query text that may be sent; check its exclusions and unlabeled_rows")
+        self._models, self._query_count = list(dict.fromkeys(models or plan.untried_models)), len(plan.queries)
+        finished_jobs = set(_read_finished_jobs(node.data_directory))
+        self._jobs = [
+            (query, model)
+            for query in plan.queries
+            for model in self._models
+            if (format_hash(query.query_id_hash), model) not in finished_jobs
+        ]
+        self._state = CalibrationState(node.data_directory, max_spend)
+        judge_key = compute_digest(f"{self._judge}\n{status.rubric}".encode())
+        self._anchor_sums = self._state.file.anchors_by_judge.setdefault(judge_key, AnchorSums())
+        anchors = plan.anchors[self._anchor_sums.count :] if self._jobs else []
+        self._anchor_jobs = [(query, str(query.model)) for query in anchors]
+        self._needs_anchors, self.job_count = bool(plan.anchors), len(self._anchor_jobs) + len(self._jobs)
+        called_models = {model for _, model in self._anchor_jobs + self._jobs}
+        upstreams = {name: Upstream(name, config.upstreams[name]) for name in (*called_models, self._judge)}
+        self._prices = {name: self._find_prices(name) for name in upstreams}
+        self._callers = {name: ModelCaller(upstreams[name], max_output_tokens) for name in called_models}
+        self._judge_caller = ModelCaller(upstreams[self._judge], grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
+        self._files = FeedbackFiles(node.data_directory, node.feedback_retention_days)
+        self._graded_count, self._has_reached_limit = 0, False
+        self._failures, self._consecutive_failures = Counter[str](), Counter[ModelCaller]()
+
+    async def run_jobs(self, report_progress: Callable[[float], None]) -> None:
+        """`report_progress` gets the spend after each job."""
+        try:
+            await self._run_concurrently(self._run_anchor, self._anchor_jobs, report_progress)
+            # Grades on another scale than the firm's would make the new models look better or worse than they are.
+            if not self._needs_anchors or self._anchor_sums.count >= MIN_GRADED_COUNT:
+                await self._run_concurrently(self._run_query, self._jobs, report_progress)
+        finally:
+            self._state.save_file()
+
+    def create_report(self) -> CalibrationReport:
+        return CalibrationReport(
+            self._models, self._query_count, self._graded_count, len(self._jobs) - self._graded_count,
+            round(self._state.file.spend, 9), self._has_reached_limit, grades.format_grader(self._judge),
+            dict(self._failures),
+        )  # fmt: skip
+
+    def _find_prices(self, model: str) -> Prices:
+        spec = next((spec for spec in self._status.models if spec.name == model), ModelSpec(model))
+        if (prices := get_prices(self._config.upstreams[model].complete_from_pool(spec))) is None:
+            raise InvalidInputError(f"the limit needs prices: set input_price and output_price in [upstreams.{model}]")
+        return prices
+
+    async def _run_concurrently(
+        self, run_job: Callable[[LoggedQuery, str], Awaitable[None]], jobs: list[tuple[LoggedQuery, str]],
+        report_progress: Callable[[float], None],
+    ) -> None:  # fmt: skip
+        async def run_worker(shared_jobs: Iterator[tuple[LoggedQuery, str]]) -> None:
+            while not self._has_reached_limit and (job := next(shared_jobs, None)):
+                try:
+                    with contextlib.suppress(_JobError):
+                        await run_job(*job)
+                    report_progress(self._state.file.spend)
+                except SpendLimitError:
+                    self._has_reached_limit = True
+
+        await asyncio.gather(*map(run_worker, [iter(jobs)] * _CONCURRENT_JOB_COUNT))
+
+    async def _run_anchor(self, query: LoggedQuery, model: str) -> None:
+        grade, _ = await self._fetch_grade(query, model)
+        self._anchor_sums.count += 1
+        self._anchor_sums.judge_sum += grade
+        self._anchor_sums.firm_sum += query.quality or 0
+
+    async def _run_query(self, query: LoggedQuery, model: str) -> None:
+        embedding = (await self._embedder.embed_texts_async([query.text]))[0].astype("<f4")
+        (grade, usage), sums = await self._fetch_grade(query, model), self._anchor_sums
+        if self._needs_anchors:
+            grade = grades.rescale_grade(grade, sums.judge_sum / sums.count, sums.firm_sum / sums.count)
+        client, matter = (next(map(format_hash, hashes), None) for hashes in (query.client_hashes, query.matter_hashes))
+        row = FeedbackRow(
+            query_id=format_hash(query.query_id_hash), model=model, quality=grade, cost=usage.cost,
+            timestamp=datetime.now(UTC), embedding_space=self._status.embedding_space.name, client=client,
+            matter=matter, input_tokens=usage.input_tokens, output_tokens=usage.output_tokens, table_version=None,
+            is_exploration=False, expected_quality=None, expected_cost=None, grader=grades.format_grader(self._judge),
+            embedding=base64.b64encode(embedding.data).decode(),
+        )  # fmt: skip
+        if not await asyncio.to_thread(self._files.append_rows, str(row.timestamp.date()), [row]):
+            self._graded_count += 1
+
+    async def _fetch_grade(self, query: LoggedQuery, model: str) -> tuple[float, Usage]:
+        caller, judge = self._callers[model], self._judge_caller
+        if max(self._consecutive_failures[caller], self._consecutive_failures[judge]) >= _MAX_FAILURE_COUNT:
+            raise _JobError
+        answer, usage = await self._call_model(caller, [{"role": "user", "content": query.text}])
+        if usage.output_tokens >= caller.max_output_tokens:
+            raise self._record_failure(caller, f"the answer reached max_output_tokens={caller.max_output_tokens}")
+        self._consecutive_failures[caller] = 0
+        reply, _ = await self._call_model(judge, grades.create_grade_messages(self._status.rubric, query.text, answer))
+        if (grade := grades.parse_grade(reply)) is None:
+            raise self._record_failure(judge, "the judge's reply has no score")
+        self._consecutive_failures[judge] = 0
+        return grade, usage
+
+    async def _call_model(self, caller: ModelCaller, messages: Sequence[Mapping[str, Any]]) -> tuple[str, Usage]:
+        """The call's highest possible cost counts as spent, until the provider reports less."""
+        prices, prompt_size = self._prices[caller.upstream.name], len(msgspec.json.encode(messages))
+        max_cost = prices.compute_cost(prompt_size + _PROMPT_OVERHEAD_TOKENS, 0, caller.max_output_tokens)
+        settle_cost, delays = functools.partial(self._state.settle_amount, max_cost), iter(_RATE_LIMIT_DELAYS_SECONDS)
+        await self._state.reserve_amount(max_cost)
+        while True:
+            try:
+                answer = await caller.fetch_answer(messages)
+                break
+            except UpstreamError as error:
+                if error.status != 429 or (delay_seconds := next(delays, None)) is None:
+                    settle_cost(max_cost if error.may_be_billed else 0)
+                    raise self._record_failure(caller, str(error)) from None
+                await asyncio.sleep(max(delay_seconds, min(error.retry_after_seconds, _MAX_RETRY_AFTER_SECONDS)))
+        usage = compute_usage(answer, prices, prompt_size // BYTES_PER_TOKEN, 0.0)
+        settle_cost(max_cost if usage.is_estimate else usage.cost)
+        return "".join(answer.text_parts), usage
+
+    def _record_failure(self, caller: ModelCaller, cause: str) -> _JobError:
+        self._consecutive_failures[caller] += 1
+        self._failures[f"{caller.upstream.name}: {cause}"] += 1
+        return _JobError()
+
+
+def _read_finished_jobs(data_directory: Path) -> Iterator[tuple[str, str]]:
+    """Yield the query ID and the model of each feedback row that has the ID of a calibration row."""
+    for path in list_feedback_files(data_directory):
+        with path.open("rb") as file:
+            for line in file:
+                with contextlib.suppress(ValueError):  # An erased or damaged row.
+                    if (row := msgspec.json.decode(line, type=Evaluation)).query_id.startswith(HASH_PREFIX):
+                        yield row.query_id, row.model

@@ -1,0 +1,71 @@
+"""Chooses the queries and the models of a calibration run."""
+
+import heapq
+from collections import Counter
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from fedrouter.client.logs.queries import LoggedQuery
+from fedrouter.formats.federation import MIN_CENTROID_SIZE
+from fedrouter.formats.identifiers import hash_identifier
+
+# With fewer graded rows than this, a firm has not tried a model, and the judge's scale is not matched to the firm's.
+MIN_GRADED_COUNT = MIN_CENTROID_SIZE
+_MAX_ANCHOR_COUNT = 100
+
+
+class CalibrationPlan(NamedTuple):
+    """`anchors` are graded queries. Each runs again on its logged model, which shows how the judge's scale differs."""
+
+    queries: list[LoggedQuery]
+    anchors: list[LoggedQuery]
+    untried_models: list[str]
+
+    def omit_queries(self, id_hashes: Collection[int]) -> "CalibrationPlan":
+        queries, anchors = ([query for query in group if query.query_id_hash not in id_hashes] for group in self[:2])
+        return CalibrationPlan(queries, anchors if len(anchors) >= MIN_GRADED_COUNT else [], self.untried_models)
+
+
+class _Sample:
+    """The distinct texts with the highest hashes: a uniform sample that a resumed or larger run finds again."""
+
+    def __init__(self, size: int) -> None:
+        self._size = size
+        self._hashes: list[int] = []
+        self._queries_by_hash: dict[int, LoggedQuery] = {}
+
+    def add_query(self, text_hash: int, query: LoggedQuery) -> None:
+        if text_hash not in self._queries_by_hash:
+            self._queries_by_hash[text_hash] = query
+            heapq.heappush(self._hashes, text_hash)
+            if len(self._hashes) > self._size:
+                del self._queries_by_hash[heapq.heappop(self._hashes)]
+
+    def list_queries(self) -> list[LoggedQuery]:
+        """A query without an ID gets the hash of its text as one."""
+        entries = sorted(self._queries_by_hash.items(), reverse=True)
+        return [query._replace(query_id_hash=query.query_id_hash or text_hash) for text_hash, query in entries]
+
+
+def plan_calibration(
+    queries: Iterable[LoggedQuery], query_count: int, models: Collection[str], erased_hashes: frozenset[int]
+) -> CalibrationPlan:
+    """`models` are those that the firm can call."""
+    sample, anchors, graded_counts = _Sample(query_count), _Sample(min(query_count, _MAX_ANCHOR_COUNT)), Counter[str]()
+    for query in queries:
+        is_anchor = query.quality is not None and query.model in models
+        if is_anchor:
+            graded_counts[str(query.model)] += 1
+        # A feedback row has one client and one matter. With a label left out, it would escape a later erasure.
+        if max(len(query.client_hashes), len(query.matter_hashes)) > 1:
+            continue
+        if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
+            text_hash = hash_identifier("query_id", query.text)
+            sample.add_query(text_hash, query)
+            if is_anchor:
+                anchors.add_query(text_hash, query)
+    return CalibrationPlan(
+        sample.list_queries(),
+        anchors.list_queries(),
+        [model for model in models if graded_counts[model] < MIN_GRADED_COUNT],
+    )

@@ -1,0 +1,48 @@
+"""Chat calls that fedrouter makes by itself."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from fedrouter.integrations.gateway.requests import ModelRequest
+from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
+from fedrouter.integrations.rules.answers import Answer
+from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.router.options import RouteOptions
+
+
+class ModelCaller:
+    """Models differ in the name of the output limit, and not all take `response_format`. A refusal shows which."""
+
+    def __init__(self, upstream: Upstream, max_output_tokens: int, response_format: object = None) -> None:
+        self.upstream, self.max_output_tokens = upstream, max_output_tokens
+        formats = [{}] if response_format is None else [{"response_format": response_format}, {}]
+        # A server that does not know `max_completion_tokens` may ignore it, so it comes second.
+        limits = {"max_tokens": max_output_tokens}, {"max_completion_tokens": max_output_tokens}
+        self._parameter_sets = [{**limit, **entry} for entry in formats for limit in limits]
+
+    async def fetch_answer(self, messages: Sequence[Mapping[str, Any]]) -> Answer:
+        """Raise UpstreamError."""
+        for parameters in list(self._parameter_sets):
+            try:
+                answer = await self._call_upstream({"messages": messages, **parameters})
+            except UpstreamError as error:
+                if not is_refusal(error.status):
+                    raise
+                refusal = error
+            else:
+                self._parameter_sets.sort(key=parameters.__ne__)
+                return answer
+        raise refusal
+
+    async def _call_upstream(self, fields: dict[str, Any]) -> Answer:
+        request = ModelRequest(CHAT_API, fields, fields, b"", self.upstream.name, False, RouteOptions())
+        call = UpstreamCall(self.upstream, request)
+        timer = asyncio.get_running_loop().call_later(self.upstream.settings.timeout_seconds, call.close)
+        try:
+            await call.read_start()
+            return call.answer
+        finally:
+            timer.cancel()
+            call.close()

@@ -1,0 +1,138 @@
+"""Has a judge model grade a sample of the gateway's answers, after their replies have been sent."""
+
+import asyncio
+import logging
+import math
+import random
+import time
+
+from msgspec.structs import replace
+
+from fedrouter.client.logs.config import Exclusions, load_log_config
+from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.messages import FederationStatus
+from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.integrations.gateway.completions import FinishedExchange
+from fedrouter.integrations.gateway.metrics import GatewayMetrics, GradeOutcome
+from fedrouter.integrations.gateway.settings import AUTO_MODEL, JudgeSettings
+from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
+from fedrouter.integrations.grading.caller import ModelCaller
+from fedrouter.integrations.rules import grades
+from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
+from fedrouter.integrations.text_router import TextRouter
+from fedrouter.integrations.usage.costs import compute_usage, get_prices
+from fedrouter.policy.decision import MAX_COST_WEIGHT
+from fedrouter.router.context import hash_label
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.messages import Feedback
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.block_list import BlockList
+
+# Per worker. While the judge is this busy, further answers are not graded.
+_MAX_TASK_COUNT = 32
+_RUBRIC_REFRESH_SECONDS = 60.0
+_RUBRIC_RETRY_SECONDS = 5.0
+
+_logger = logging.getLogger(__name__)
+
+
+def load_exclusions(settings: JudgeSettings) -> Exclusions:
+    return Exclusions() if settings.log_config is None else load_log_config(settings.log_config).exclude
+
+
+class Judge:
+    def __init__(
+        self, settings: JudgeSettings, upstream: Upstream, router: TextRouter, node_settings: NodeSettings,
+        metrics: GatewayMetrics,
+    ) -> None:  # fmt: skip
+        self._settings, self._router, self._metrics = settings, router, metrics
+        self._caller = ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
+        self._credentials, self._block_list = node_settings.credentials, BlockList(node_settings)
+        self._erased_identifiers = ErasedIdentifiers(node_settings.data_directory)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._rubric, self._rubric_time = "", -math.inf
+
+    def sample_exchange(self, exchange: FinishedExchange) -> None:
+        """Every exploration is graded, because one without a grade teaches nothing."""
+        if exchange.decision.is_exploration or random.random() < self._settings.sample_rate:
+            if len(self._tasks) < _MAX_TASK_COUNT:
+                self._tasks.add(task := asyncio.create_task(self._run_grading(exchange)))
+                task.add_done_callback(self._tasks.discard)
+            else:
+                self._metrics.count_grade(GradeOutcome.SKIPPED)
+
+    async def _run_grading(self, exchange: FinishedExchange) -> None:
+        outcome = GradeOutcome.SKIPPED
+        try:
+            if self._can_grade(exchange) and await asyncio.to_thread(self._may_send_text, exchange):
+                await self._grade_exchange(exchange)
+                outcome = GradeOutcome.GRADED
+        except (FedRouterError, UpstreamError) as error:
+            _logger.warning("judge failed", extra={"decision_id": exchange.usage.decision_id, "cause": str(error)})
+            outcome = GradeOutcome.FAILED
+        self._metrics.count_grade(outcome)
+
+    def _can_grade(self, exchange: FinishedExchange) -> bool:
+        """The judge must see all that the model saw, and a final answer."""
+        profile, answer = exchange.profile, exchange.answer
+        return (
+            bool(answer.text_parts)
+            and not (answer.has_tool_call or profile.has_stored_turns)
+            and profile.features.isdisjoint(ATTACHMENT_FEATURES)
+            and exchange.decision.is_embedded
+            and self._router.usage.budget_cost_weight < MAX_COST_WEIGHT
+        )
+
+    def _may_send_text(self, exchange: FinishedExchange) -> bool:
+        """The files are read for each exchange, so a new exclusion, erasure or block needs no restart."""
+        model, options, exclusions = self._settings.model, exchange.request.options, load_exclusions(self._settings)
+        hashes: dict[IdentifierKind, int] = {
+            "client": hash_label("client", options.client),
+            "matter": hash_label("matter", options.matter),
+        }
+        return (
+            exchange.request.model in (AUTO_MODEL, model)
+            and (options.allowed_models is None or model in options.allowed_models)
+            and model not in self._block_list.get_models()
+            and self._erased_identifiers.get_hashes().union(exclusions.list_hashes()).isdisjoint(hashes.values())
+            and (exclusions.unlabeled_rows == "keep" or all(hashes[kind] for kind in exclusions.get_labels()))
+        )
+
+    async def _grade_exchange(self, exchange: FinishedExchange) -> None:
+        request, usage, model = exchange.request, exchange.usage, self._settings.model
+        names = (*SYSTEM_FIELDS, request.api.messages_field)
+        prompt = {name: request.fields[name] for name in names if name in request.fields}
+        messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
+        reply = await self._caller.fetch_answer(messages)
+        prices = self._router.usage.prices.get(model) or get_prices(
+            self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
+        )
+        judge_usage = compute_usage(reply, prices, create_profile(CHAT_API, {"messages": messages}).input_tokens, 0.0)
+        self._router.usage.append_record(
+            replace(usage, decision_id=f"{usage.decision_id}-judge", model=model, **judge_usage._asdict())
+        )
+        if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
+            raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
+        feedback = Feedback(
+            exchange.decision.decision_id, quality, usage.cost, input_tokens=usage.input_tokens,
+            output_tokens=usage.output_tokens, grader=grades.format_grader(model),
+        )  # fmt: skip
+        await self._router.node.record_feedback_async(feedback)
+
+    async def _get_rubric(self) -> str:
+        """While the coordinator is down, the last rubric stays in use."""
+        if not self._rubric or time.monotonic() > self._rubric_time + _RUBRIC_REFRESH_SECONDS:
+            self._rubric_time = time.monotonic()
+            try:
+                self._rubric = await asyncio.to_thread(self._fetch_rubric)
+            except FedRouterError:
+                if not self._rubric:
+                    raise
+        return self._rubric
+
+    def _fetch_rubric(self) -> str:
+        with CoordinatorConnection(self._credentials, _RUBRIC_RETRY_SECONDS) as connection:
+            return connection.fetch_json("GET", "/v1/federation", FederationStatus).rubric

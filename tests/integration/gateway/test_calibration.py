@@ -1,0 +1,106 @@
+"""`fedrouter client calibrate` on a running cluster, with the simulated models and their judge."""
+
+import json
+import statistics
+from types import SimpleNamespace
+
+import pytest
+
+from fedrouter.client.logs import open_log
+from fedrouter.client.logs.config import Exclusions, LogConfig
+from tests.support.cluster import run_command
+from tests.support.embedder import get_test_model_directory, get_test_spec
+from tests.support.gateway import format_toml, read_feedback_rows, run_federation, run_server_command
+from tests.support.mock_upstream import reply_with_error, reply_with_json, run_mock_upstream
+
+MODELS = "model-01", "model-05", "model-14"
+CLIENTS = "Acme", "Beta", "Walled Off"
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("calibration")
+    with (
+        run_server_command(directory / "models.log", "gateway", "simulate-models") as models,
+        run_federation(directory, MODELS, str(get_test_model_directory()), firm_count=1) as federation,
+    ):
+        federation.firms[0].save(directory / "firm.json")
+        federation.admin.set_firm_weight("firm-000", 100)
+        yield SimpleNamespace(base_url=models.base_url, federation=federation, credentials=directory / "firm.json")
+
+
+@pytest.fixture
+def calibrate(servers, tmp_path):
+    """A function that writes a log of 150 queries with the fields `logged`, runs the command and returns its report."""
+
+    def run(*options, base_url=servers.base_url, logged=(), expected_status=0):
+        rows = [
+            {"query": f"What does clause {index} mean for {client}?", "client": client, **dict(logged)}
+            for index, client in enumerate(CLIENTS * 50)
+        ]
+        (tmp_path / "log.jsonl").write_text("\n".join(map(json.dumps, rows)))
+        (tmp_path / "log.toml").write_text('exclude.clients = ["Walled Off"]')
+        upstreams = {name: {"base_url": base_url, "input_price": 1, "output_price": 50} for name in (*MODELS, "judge")}
+        config = {"upstreams": upstreams, "judge": {"model": "judge", "log_config": "log.toml"}}
+        (tmp_path / "gateway.toml").write_text(format_toml(config))
+        result = run_command(
+            "client", "calibrate", tmp_path / "log.jsonl", "--config", tmp_path / "gateway.toml", "--credentials",
+            servers.credentials, "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data",
+            *options, "--json", expected_status=expected_status,
+        )  # fmt: skip
+        return json.loads(result.stdout)
+
+    return run
+
+
+def test_ungraded_log_leads_to_a_table_within_the_limit(calibrate, servers, tmp_path):
+    first = calibrate("--queries=60", "--max-spend=0.6")
+    assert first["has_reached_limit"] and 0 < first["graded_count"] < 180 and first["spend"] <= 0.6
+    second = calibrate("--queries=60", "--max-spend=50")
+    rows = read_feedback_rows(tmp_path / "data")
+    assert (
+        first["graded_count"] + second["graded_count"] == len({(row["query_id"], row["model"]) for row in rows}) == 180
+    )
+    assert {row["grader"] for row in rows} == {"model:judge"}
+    assert second["spend"] >= sum(row["cost"] + 0.001 for row in rows) - 1e-9
+    means = [statistics.mean(row["quality"] for row in rows if row["model"] == model) for model in MODELS]
+    assert means[0] + 0.1 < means[-1]
+    assert servers.federation.run_round([tmp_path / "data" / "feedback"])
+
+    # The rows hold only hashes of their labels, and a later exclusion still finds them.
+    log = open_log(tmp_path / "data" / "feedback", LogConfig(exclude=Exclusions(clients=("ACME",))))
+    log.set_default_embedder(get_test_spec())
+    kept_count = sum(len(batch.quality) for batch in log.read_batches(MODELS, get_test_spec().embedding_space))
+    assert 0 < kept_count < 180
+    run_command(
+        "client", "erase", "--client", "Acme", "--state-directory", servers.federation.directory / "firm-000",
+        "--data-directory", tmp_path / "data",
+    )  # fmt: skip
+    assert len(read_feedback_rows(tmp_path / "data")) == kept_count
+
+
+def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale(calibrate, tmp_path):
+    async def reply_with_grade(request, fields):
+        score = 0.8 if "one two" in fields["messages"][-1]["content"] else 1
+        handler = reply_with_error(400) if "max_tokens" in fields else reply_with_text(json.dumps({"score": score}))
+        return await handler(request, fields)
+
+    def reply_with_text(text):
+        return reply_with_json({"choices": [{"message": {"content": text}}]})
+
+    with run_mock_upstream() as upstream:
+        upstream.handlers = {
+            "judge": reply_with_grade,
+            MODELS[1]: reply_with_error(503),
+            MODELS[2]: reply_with_text("A"),
+        }
+        arguments = {"base_url": upstream.url, "logged": {"model": MODELS[0], "quality": 0.4, "cost": 0.01}}
+        report = calibrate("--queries=30", "--max-spend=50", "--dry-run", **arguments)
+        assert (report["models"], report["remaining_count"], upstream.requests) == (list(MODELS[1:]), 60, [])
+        report = calibrate("--queries=30", "--max-spend=50", **arguments)
+    assert (report["graded_count"], list(report["failures"])) == (30, ["model-05: status=503"])
+    assert upstream.requested_models.count(MODELS[1]) < 30
+    assert not any(b"Walled" in body for _, body in upstream.requests)
+    # The judge gives 0.8 where the firm gave 0.4, so its grades are halved.
+    rows = read_feedback_rows(tmp_path / "data")
+    assert {(row["model"], round(row["quality"], 6)) for row in rows} == {(MODELS[2], 0.5)}

@@ -1,0 +1,90 @@
+"""The judge of a running gateway."""
+
+import json
+import re
+import threading
+
+import pytest
+
+from fedrouter.formats.federation import DEFAULT_RUBRIC
+from fedrouter.integrations.usage.report import create_report
+from tests.support.cluster import wait_until
+from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_gateway
+from tests.support.mock_upstream import create_chat_answer, reply_with_answer, reply_with_events
+
+
+def encode_reply(text):
+    return json.dumps(create_chat_answer("judge")[0]).replace('"one two"', json.dumps(text)).encode()
+
+
+def count_outcomes(gateway, outcome):
+    return float(re.search(rf'judged_answers_total{{outcome="{outcome}"}} (\S+)', gateway.http.get("/metrics").text)[1])
+
+
+@pytest.fixture(scope="module")
+def judged_gateway(services, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("judge")
+    (directory / "log.toml").write_text('exclude.clients = ["Walled Off"]')
+    upstreams = {model: {"base_url": services.upstream.url} for model in (*services.models, "judge")}
+    upstreams["judge"] |= {"input_price": 0, "output_price": 5000}
+    config = {
+        "cost_weight": 1e6,
+        "embedder": services.embedder,
+        "upstreams": upstreams,
+        "node": {"exploration_rate": 0},
+    }
+    config["judge"] = {"model": "judge", "sample_rate": 1, "log_config": "log.toml"}
+    with run_gateway(directory, services.federation, format_toml(config)) as gateway:
+        yield gateway
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_judge_grades_after_the_reply(judged_gateway, upstream, services, is_stream):
+    def read_rows():
+        return [row for row in read_feedback_rows(judged_gateway.data_directory) if row["client"] == client]
+
+    gate, client = threading.Event(), f"Acme {is_stream}"
+    upstream.handlers["judge"] = reply_with_events(gate, encode_reply('{"score": 0.75}'))
+    reply = create_completion(judged_gateway, stream=is_stream, routing={"client": client})
+    decision = (list(reply) if is_stream else [reply])[0].fedrouter
+    gate.set()
+    (row,) = wait_until(read_rows)
+    assert (row["model"], row["quality"], row["grader"]) == (services.models[0], 0.75, "model:judge")
+    instructions, case = (message["content"] for message in json.loads(upstream.requests[-1][1])["messages"])
+    assert DEFAULT_RUBRIC.strip() in instructions
+    assert json.loads(case) == {
+        "request": {"messages": [{"role": "user", "content": "Draft a lease"}]},
+        "answer": "one two",
+    }
+    rows = create_report(judged_gateway.data_directory, row["timestamp"][:7]).rows
+    assert [row.cost for row in rows if (row.model, row.client) == ("judge", client)] == [0.01]
+    # A person can still grade the same answer.
+    judged_gateway.client.post("/feedback", body={"decision_id": decision["decision_id"], "quality": 0}, cast_to=object)
+    assert (0, None) in [(row["quality"], row["grader"]) for row in read_rows()]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"routing": {"client": "walled  OFF"}},
+        {"routing": {"matter": "has no client"}},
+        {"routing": {"client": "Acme", "allowed_models": ["model-01", "model-05"]}},
+        {"routing": {"client": "Acme"}, "model": "model-05"},
+        {"routing": {"client": "Acme"}, "content": [{"type": "image_url", "image_url": {"url": "data:"}}]},
+        {"routing": {"client": "Acme"}, "tools": []},
+    ],
+    ids=["excluded", "unlabeled", "restricted", "named", "attachment", "tool-call"],
+)
+def test_judge_gets_no_text_that_it_may_not_see_or_cannot_grade(judged_gateway, upstream, services, arguments):
+    upstream.handlers[services.models[0]] = reply_with_answer("call_1" if "tools" in arguments else None)
+    count = count_outcomes(judged_gateway, "skipped")
+    create_completion(judged_gateway, **arguments)
+    wait_until(lambda: count_outcomes(judged_gateway, "skipped") == count + 1)
+    assert "judge" not in upstream.requested_models
+
+
+def test_reply_without_a_score_stores_no_grade(judged_gateway, upstream):
+    upstream.handlers["judge"] = reply_with_events(encode_reply("It looks fine."))
+    create_completion(judged_gateway, routing={"client": "Beta"})
+    wait_until(lambda: count_outcomes(judged_gateway, "failed") == 1)
+    assert "Beta" not in [row["client"] for row in read_feedback_rows(judged_gateway.data_directory)]
