@@ -79,7 +79,7 @@ class TextRouter:
         self, node: Router, embedder: Embedder | None, models: Mapping[str, ModelSettings], settings: RoutingSettings
     ) -> None:
         self.node, self.settings, self._embedder, self._models = node, settings, embedder, models
-        self.circuits = Circuits(open_shared_map(node.data_directory, "circuits"))
+        self.circuits = Circuits(open_shared_map(node.data_directory, "circuits"), (*models, _EMBEDDER_NAME))
         self.conversations = Conversations(open_shared_map(node.data_directory, "conversations"), models)
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
@@ -108,10 +108,10 @@ class TextRouter:
         return models
 
     def get_failing_models(self) -> Collection[str]:
-        return self.circuits.get_open_circuits(PROVIDER_SCOPE, self._models, time.monotonic())
+        return self.circuits.get_open_circuits(PROVIDER_SCOPE)
 
     def is_embedder_failing(self) -> bool:
-        return bool(self.circuits.get_open_circuits(EMBEDDER_SCOPE, (_EMBEDDER_NAME,), time.monotonic()))
+        return bool(self.circuits.get_open_circuits(EMBEDDER_SCOPE))
 
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""
@@ -154,7 +154,7 @@ class TextRouter:
         if embedder.is_inline:
             return await embedder.embed_request(messages)
         now = time.monotonic()
-        probe_time = self.circuits.get_open_circuits(EMBEDDER_SCOPE, (_EMBEDDER_NAME,), now).get(_EMBEDDER_NAME)
+        probe_time = self.circuits.get_open_circuits(EMBEDDER_SCOPE).get(_EMBEDDER_NAME)
         if probe_time is not None:
             if now < probe_time:
                 return None
@@ -209,7 +209,7 @@ class RoutedRequest:
         self._probe_times_by_scope = {
             scope: probe_times
             for scope in (PROVIDER_SCOPE, self._refusal_scope)
-            if (probe_times := owner.circuits.get_open_circuits(scope, self._capable_models, now))
+            if (probe_times := owner.circuits.get_open_circuits(scope))
         }
         decision, preference = self._decide(now)
         model, reasons = decision.model, preference.reasons

@@ -61,11 +61,11 @@ JSON_VALUES = st.recursive(
 
 @pytest.fixture
 def circuits():
-    return Circuits(SharedMap(bytearray(16 * BUCKET_SIZE)))
+    return Circuits(SharedMap(bytearray(16 * BUCKET_SIZE)), "ab")
 
 
-def get_probe_time(circuits, now):
-    return circuits.get_open_circuits(PROVIDER_SCOPE, "ab", now).get("a")
+def get_probe_time(circuits):
+    return circuits.get_open_circuits(PROVIDER_SCOPE).get("a")
 
 
 def test_full_bucket_drops_its_oldest_entry_and_a_torn_entry_is_missing():
@@ -84,25 +84,25 @@ def test_only_consecutive_failures_open_a_circuit_and_only_a_probe_closes_it(cir
             circuits.record_failure(PROVIDER_SCOPE, "a", 100)
         else:
             circuits.record_success(PROVIDER_SCOPE, "a", 100, is_probe=False)
-    assert get_probe_time(circuits, 100) is None
+    assert get_probe_time(circuits) is None
     circuits.record_failure(PROVIDER_SCOPE, "a", 100)
     circuits.record_success(PROVIDER_SCOPE, "a", 100, is_probe=False)
-    assert circuits.get_open_circuits(PROVIDER_SCOPE, "ab", 100) == {"a": 101}
+    assert circuits.get_open_circuits(PROVIDER_SCOPE) == {"a": 101}
     probe_times = [101]
     for _ in range(4):
         circuits.start_probe(PROVIDER_SCOPE, "a", probe_times[-1])
         circuits.record_failure(PROVIDER_SCOPE, "a", probe_times[-1])
-        probe_times.append(get_probe_time(circuits, probe_times[-1]))
+        probe_times.append(get_probe_time(circuits))
     assert probe_times == [101, 103, 107, 115, 123]
     circuits.record_success(PROVIDER_SCOPE, "a", 123, is_probe=True)
-    assert get_probe_time(circuits, 123) is None
+    assert get_probe_time(circuits) is None
 
 
 @pytest.mark.parametrize(("retry_after_seconds", "expected_time"), [(60, 160), (float("inf"), 3700)])
 def test_retry_after_opens_a_circuit_at_once(circuits, retry_after_seconds, expected_time):
     circuits.record_failure(PROVIDER_SCOPE, "a", 100, retry_after_seconds)
     circuits.record_failure(PROVIDER_SCOPE, "a", 101)
-    assert get_probe_time(circuits, 101) == expected_time
+    assert get_probe_time(circuits) == expected_time
 
 
 def test_call_stalls_only_while_its_model_answers_nothing():
@@ -115,6 +115,15 @@ def test_call_stalls_only_while_its_model_answers_nothing():
     assert [detector.take_stalled_calls(now) for now in (109, 111, 114, 116)] == [[], [slow_call], [], [later_call]]
     probe = detector.start_call("a", False, 120)
     assert [detector.take_stalled_calls(now) for now in (141, 143)] == [[], [probe]]
+
+
+@pytest.mark.parametrize(("call_count", "expected_count"), [(3, 0), (200, 200)])
+def test_many_unanswered_calls_stall_sooner(call_count, expected_count):
+    detector = StallDetector()
+    detector.record_answer(detector.start_call("a", False, 0), 0.1)
+    for _ in range(call_count):
+        detector.start_call("a", False, 1)
+    assert len(detector.take_stalled_calls(1.5)) == expected_count
 
 
 def test_profile_counts_every_part_of_the_prompt():

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Mapping
 
@@ -30,6 +31,8 @@ from fedrouter.integrations.usage.store import UsageRecord
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
 _STREAM_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
 _WATCH_INTERVAL_SECONDS = 0.1
+# Per interval, so that a backlog leaves time for new requests.
+_MAX_NEW_HEDGE_COUNT = 100
 _DECISION_PREFIX = f',"{FIELD_NAME}":'.encode()
 
 _logger = logging.getLogger(__name__)
@@ -71,7 +74,7 @@ class CompletionService:
     ) -> None:
         self._router, self._upstreams, self._metrics, self._max_attempts = router, upstreams, metrics, max_attempts
         self.listeners: list[Callable[[FinishedExchange], None]] = []
-        self._calls: set[_Call] = set()
+        self._calls: dict[_Call, None] = {}
         self._loop = asyncio.get_running_loop()
         self._watch_calls()
 
@@ -112,7 +115,7 @@ class CompletionService:
         """Return the first call that has content, starting with `attempt`."""
         while attempt is not None:
             call = _Call(exchange, attempt, UpstreamCall(self._upstreams[attempt.decision.model], exchange.request))
-            self._calls.add(call)
+            self._calls[call] = None
             try:
                 await call.upstream.read_start()
             except UpstreamError as error:
@@ -148,15 +151,22 @@ class CompletionService:
         except FedRouterError:
             return None
 
-    def _watch_calls(self) -> None:
-        """Enforce the deadlines, and hedge the stalled calls of models whose circuit is open."""
-        self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls)
+    def _watch_calls(self, due_time: float = math.inf) -> None:
+        """Enforce the deadlines, and hedge the stalled calls of models whose circuit is open, oldest first."""
+        now = time.monotonic()
+        if now > due_time + _WATCH_INTERVAL_SECONDS:
+            # This process was paused or busy, so answers may be waiting in its sockets.
+            self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls)
+            return
+        self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls, now + _WATCH_INTERVAL_SECONDS)
         self._router.record_stalls()
-        now, failing_models = time.monotonic(), self._router.get_failing_models()
+        failing_models, stalled_calls = self._router.get_failing_models(), []
         for call in self._calls:
             call.upstream.enforce_deadline(now)
             if call.is_waiting and call.attempt.call.has_stalled and call.attempt.decision.model in failing_models:
-                call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
+                stalled_calls.append(call)
+        for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
+            call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
 
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
         call = await self._find_answer(stalled_call.exchange, self._start_fallback(stalled_call.exchange))
@@ -218,7 +228,7 @@ class CompletionService:
                 self._loop.call_soon(listener, exchange)
 
     def _end_call(self, call: _Call, outcome: Outcome) -> None:
-        self._calls.discard(call)
+        self._calls.pop(call, None)
         self._router.stalls.discard_call(call.attempt.call)
         call.upstream.close()
         duration_seconds = time.monotonic() - call.attempt.call.start_time

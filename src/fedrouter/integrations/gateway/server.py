@@ -1,6 +1,7 @@
 """The gateway as a server: a supervisor and HTTP workers, which together form one routing node."""
 
 import functools
+import gc
 import ssl
 from pathlib import Path
 from typing import Any
@@ -35,6 +36,8 @@ STOP_TIMEOUT_SECONDS = 60.0
 _HTTP_LIMITS = HttpLimits(request_timeout_seconds=120)
 # Longer than for a routing node, because killing a worker aborts answers that a provider has billed.
 _HEARTBEAT_TIMEOUT_SECONDS = 60
+# With the default of 700, thousands of waiting requests cause collections that take a sixth of the core.
+_GC_THRESHOLD = 100_000
 
 
 class GatewayServer:
@@ -78,6 +81,8 @@ class GatewayServer:
         counters = self._metrics.start_worker(index, self._settings)
         keywords: dict[str, Any] = self._node_keywords | {"timeout_seconds": 0, "counters": counters}
         with Router(self._credentials_path, self._data_directory, feedback_secret=self._token, **keywords) as router:
+            gc.freeze()
+            gc.set_threshold(_GC_THRESHOLD)
             uvloop.run(self._serve_requests(router, listener, heartbeat))
 
     async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:

@@ -4,7 +4,8 @@ One scope holds the failures of providers. Each kind of request has another, for
 journal/failing-providers.md has the measurements behind the constants.
 """
 
-from collections.abc import Iterable
+import functools
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from fedrouter.integrations.rules.shared_map import SharedMap, compute_key
@@ -14,8 +15,6 @@ FAILURE_THRESHOLD = 3
 MAX_RETRY_AFTER_SECONDS = 3600.0
 _COUNT_BITS = 8
 _MAX_FAILURE_COUNT = 2**_COUNT_BITS - 1
-# A circuit that has been neither opened nor probed for this time counts as closed.
-_MAX_OPEN_SECONDS = 2 * MAX_RETRY_AFTER_SECONDS
 
 
 class Scope(NamedTuple):
@@ -34,17 +33,16 @@ EMBEDDER_SCOPE = PROVIDER_SCOPE._replace(key=compute_key("embedder"))
 
 
 class Circuits:
-    def __init__(self, entries: SharedMap) -> None:
-        self._entries = entries
+    """Beside its circuits, a scope has one marker entry, which changes whenever one of them does."""
 
-    def get_open_circuits(self, scope: Scope, models: Iterable[str], now: float) -> dict[str, float]:
-        """Return, for each model whose circuit is open, the time from which it may be probed."""
-        # One lookup serves the usual case, in which the scope has had no open circuit lately.
+    def __init__(self, entries: SharedMap, names: Iterable[str]) -> None:
+        self._entries, self._names = entries, tuple(names)
+        self._read_cached_circuits = functools.lru_cache(256)(self._read_open_circuits)
+
+    def get_open_circuits(self, scope: Scope) -> Mapping[str, float]:
+        """Return, for each name whose circuit is open, the time from which it may be probed."""
         marker = self._entries.get_entry(scope.key)
-        if marker is None or now > marker[1] + _MAX_OPEN_SECONDS:
-            return {}
-        states = ((model, self._get_state(scope, model)) for model in models)
-        return {model: probe_time for model, (count, probe_time) in states if count >= FAILURE_THRESHOLD}
+        return {} if marker is None else self._read_cached_circuits(scope, marker)
 
     def start_probe(self, scope: Scope, model: str, now: float) -> None:
         """Count a call through an open circuit as failed in advance, so that one request per interval is a probe."""
@@ -67,6 +65,11 @@ class Circuits:
         if count and (is_probe or count < FAILURE_THRESHOLD):
             self._set_state(scope, model, 0, 0.0, now)
 
+    def _read_open_circuits(self, scope: Scope, marker: object) -> Mapping[str, float]:
+        """`marker` serves only as part of the cache key."""
+        states = ((name, self._get_state(scope, name)) for name in self._names)
+        return {name: probe_time for name, (count, probe_time) in states if count >= FAILURE_THRESHOLD}
+
     def _get_state(self, scope: Scope, model: str) -> tuple[int, float]:
         entry = self._entries.get_entry(compute_key(model, scope.key))
         return (0, 0.0) if entry is None else (entry[0] & _MAX_FAILURE_COUNT, (entry[0] >> _COUNT_BITS) / 1000)
@@ -74,5 +77,4 @@ class Circuits:
     def _set_state(self, scope: Scope, model: str, count: int, probe_time: float, now: float) -> None:
         value = int(probe_time * 1000) << _COUNT_BITS | min(count, _MAX_FAILURE_COUNT)
         self._entries.set_value(compute_key(model, scope.key), value, now)
-        if count >= FAILURE_THRESHOLD:
-            self._entries.set_value(scope.key, 0, now)
+        self._entries.set_value(scope.key, compute_key(model, value), now)

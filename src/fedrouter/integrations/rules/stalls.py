@@ -5,6 +5,9 @@ import msgspec
 # A call has stalled when its model has answered no call for this multiple of its slowest recent latency.
 _LATENCY_FACTOR = 2.0
 MIN_STALL_SECONDS = 2.0
+# With this many calls since the last answer, a shorter silence is proof enough, and waiting would build a backlog.
+_BUSY_CALL_COUNT = 200
+_MIN_BUSY_STALL_SECONDS = 0.25
 # This applies until a model has answered.
 INITIAL_STALL_SECONDS = 30.0
 # A slower answer raises the latency at once, and a faster one lowers it by this share of the difference.
@@ -14,6 +17,7 @@ _LATENCY_DECAY = 0.05
 class _Latency(msgspec.Struct, gc=False):
     peak_seconds: float | None = None
     last_answer_time: float = 0.0
+    unanswered_count: int = 0
 
 
 class PendingCall(msgspec.Struct, eq=False):
@@ -38,6 +42,7 @@ class StallDetector:
     def start_call(self, model: str, is_stream: bool, now: float) -> PendingCall:
         if (latency := self._latencies.get((model, is_stream))) is None:
             latency = self._latencies[model, is_stream] = _Latency()
+        latency.unanswered_count += 1
         self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency)))
         return call
 
@@ -47,7 +52,7 @@ class StallDetector:
         latency, seconds = call.latency, now - call.start_time
         peak_seconds = latency.peak_seconds or seconds
         latency.peak_seconds = max(seconds, peak_seconds + _LATENCY_DECAY * (seconds - peak_seconds))
-        latency.last_answer_time = now
+        latency.last_answer_time, latency.unanswered_count = now, 0
 
     def discard_call(self, call: PendingCall) -> None:
         self._pending_calls.discard(call)
@@ -70,4 +75,5 @@ def _get_silence(call: PendingCall, now: float) -> float:
 def _get_limit(latency: _Latency) -> float:
     if latency.peak_seconds is None:
         return INITIAL_STALL_SECONDS
-    return max(MIN_STALL_SECONDS, _LATENCY_FACTOR * latency.peak_seconds)
+    min_seconds = _MIN_BUSY_STALL_SECONDS if latency.unanswered_count >= _BUSY_CALL_COUNT else MIN_STALL_SECONDS
+    return max(min_seconds, _LATENCY_FACTOR * latency.peak_seconds)
