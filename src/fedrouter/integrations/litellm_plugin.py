@@ -22,6 +22,7 @@ from fedrouter.embedders import Embedder
 from fedrouter.embedders.service import parse_retry_after
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError
 from fedrouter.integrations.messages import BudgetPolicy, DecisionReport, RoutingSettings
+from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import APIS, CHAT_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import ModelSettings, is_refusal
@@ -33,7 +34,7 @@ from fedrouter.integrations.rules.restrictions import (
     read_options,
     remove_options,
 )
-from fedrouter.integrations.text_router import Attempt, RoutedRequest, TextRouter
+from fedrouter.integrations.text_router import TextRouter
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import FeedbackReceipt
@@ -215,11 +216,11 @@ class RoutingPlugin(CustomLogger):
         self._text_router.record_stalls()
         api = CHAT_API if "messages" in fields else RESPONSES_API
         options = narrow_models(read_options(fields), models)
-        routing = await self._text_router.prepare_request(api, remove_options(fields), options)
+        routing = RoutedRequest(self._text_router, api, remove_options(fields), options)
         if (previous := self._pending_attempts.pop(previous_id or "", None)) is not None:
             routing.continue_request(previous.routing)
         try:
-            attempt = routing.start_attempt()
+            attempt = await routing.start_attempt(fields.get(api.messages_field))
         except NoEligibleModelError:
             if previous is not None and previous.retried_refusal is not None:
                 error, status = previous.retried_refusal
@@ -227,7 +228,7 @@ class RoutingPlugin(CustomLogger):
                 raise error from None
             # Every eligible model has been tried, and LiteLLM has retries left for those that did not refuse.
             routing.refusals_by_model = dict(entry for entry in routing.refusals_by_model.items() if entry[1])
-            attempt = routing.start_attempt()
+            attempt = await routing.start_attempt(fields.get(api.messages_field))
         routing.record_turn(attempt, [])
         self._pending_attempts[attempt.decision.decision_id] = _PendingAttempt(routing, attempt)
         if len(self._pending_attempts) > _MAX_PENDING_COUNT:

@@ -8,12 +8,14 @@ import pytest
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.integrations.messages import RoutingSettings
+from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
 from tests.support.cluster import wait_until
+from tests.support.embedder import get_test_spec
 from tests.support.routing import TablePublisher, create_embeddings
 
 MESSAGES = [{"role": "user", "content": "word " * 600}]
@@ -40,7 +42,25 @@ def test_decision_uses_the_pool_of_its_table(tmp_path, old_models, new_models, f
             embedder = SimpleNamespace(embedding_space=table.embedding_space, is_inline=False)
             embedder.embed_request = publish_new_table
             text_router = TextRouter(router, embedder, dict.fromkeys("ab", ModelSettings()), RoutingSettings())
-            routing = asyncio.run(text_router.prepare_request(CHAT_API, {"messages": MESSAGES}, RouteOptions()))
+            routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
             routing.refusals_by_model = dict.fromkeys(failed_models, False)
-            decision = routing.start_attempt().decision
+            decision = asyncio.run(routing.start_attempt(MESSAGES)).decision
     assert (decision.table_version, decision.model) == (2, expected_model)
+
+
+@pytest.mark.parametrize("dimension", [256, 64])
+def test_request_is_embedded_again_when_the_embedder_changes(tmp_path, dimension):
+    async def publish_new_table(messages):
+        publisher.publish_table(2, models=["a"], embedder=get_test_spec(dimension), dimension=dimension)
+        wait_until(lambda: router.table.version == 2)
+        return create_embeddings(1)[0]
+
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        space = publisher.publish_table(1, models=["a"]).embedding_space
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            embedder = SimpleNamespace(embedding_space=space, is_inline=False, embed_request=publish_new_table)
+            text_router = TextRouter(router, embedder, {"a": ModelSettings()}, RoutingSettings())
+            routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
+            decision = asyncio.run(routing.start_attempt(MESSAGES)).decision
+            expected_quality = router.route_text(MESSAGES[0]["content"]).expected_quality
+    assert (decision.table_version, decision.is_embedded, decision.expected_quality) == (2, True, expected_quality)

@@ -20,12 +20,13 @@ from fedrouter.integrations.gateway.requests import ModelRequest, decode_request
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
+from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, Api
 from fedrouter.integrations.rules.capabilities import is_refusal
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
-from fedrouter.integrations.text_router import Attempt, RoutedRequest, TextRouter
+from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.store import UsageRecord
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
@@ -94,8 +95,8 @@ class CompletionService:
                 names = [AUTO_MODEL, *self._upstreams]
                 raise NotFoundError(f"model is unknown, expected one of {names}", "model_not_found")
             options = narrow_models(options, (request.model,))
-        routing = await self._router.prepare_request(request.api, request.fields, options)
-        exchange, attempt = _Exchange(request, routing, []), routing.start_attempt()
+        routing = RoutedRequest(self._router, request.api, request.fields, options)
+        exchange, attempt = _Exchange(request, routing, []), await routing.start_attempt(request.messages)
         self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
         if not attempt.decision.is_embedded:
             self._metrics.count_embedder_failure()
@@ -139,15 +140,15 @@ class CompletionService:
                 except asyncio.CancelledError:
                     self._cancel_hedge(call)
                     raise
-            attempt = self._start_fallback(exchange)
+            attempt = await self._start_fallback(exchange)
         return None
 
-    def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
+    async def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
         """A refusal is quick and free of charge, so it does not count toward `max_attempts`."""
         if list(exchange.routing.refusals_by_model.values()).count(False) >= self._max_attempts:
             return None
         try:
-            return exchange.routing.start_attempt()
+            return await exchange.routing.start_attempt(exchange.request.messages)
         except FedRouterError:
             return None
 
@@ -169,7 +170,7 @@ class CompletionService:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
 
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
-        call = await self._find_answer(stalled_call.exchange, self._start_fallback(stalled_call.exchange))
+        call = await self._find_answer(stalled_call.exchange, await self._start_fallback(stalled_call.exchange))
         if call is not None:
             stalled_call.upstream.close()
         return call

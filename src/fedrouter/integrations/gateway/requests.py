@@ -46,6 +46,10 @@ class ModelRequest(msgspec.Struct, frozen=True):
     is_stream: bool
     options: RouteOptions
 
+    @property
+    def messages(self) -> object:
+        return self.fields.get(self.api.messages_field)
+
     def __repr__(self) -> str:
         return f"ModelRequest(api={self.api.name})"
 
