@@ -50,6 +50,9 @@ QUALITY = Metric(
 COST = Metric("cost", lambda means: np.log(np.maximum(means, 1e-12)), np.exp, np.ones_like, np.asarray, 0.12)
 # The share of the tolerance that all topics have in common.
 _SHARED_TOLERANCE_SHARE = 0.5
+# A topic is new if its share of the first logs is below this multiple of its share of all evidence. Its first rows
+# were predicted by tables that could not tell its parts apart, so its tolerance is larger.
+_MAX_NEW_TOPIC_RATIO, _NEW_TOPIC_TOLERANCE_FACTOR = 0.25, 4
 
 
 class Observations(NamedTuple):
@@ -84,7 +87,12 @@ class PeriodComparison:
 
     def __init__(self, observations: Observations, metric: Metric, firm_count: int, topic_count: int) -> None:
         self.metric, self._firm_count, self._topic_count = metric, firm_count, topic_count
-        self._rows = observations.merge_rows(*observations[:4])
+        rows = self._rows = observations.merge_rows(*observations[:4])
+        totals, initial_totals = (
+            np.bincount(rows.topics, rows.counts * mask, topic_count) for mask in (1, rows.periods == 0)
+        )
+        is_new = initial_totals * totals.sum() < _MAX_NEW_TOPIC_RATIO * totals * initial_totals.sum()
+        self._tolerances = metric.tolerance * np.where(is_new, _NEW_TOPIC_TOLERANCE_FACTOR, 1)
         self._dispersion = self._firm_model_variance = 1.0
         if len(self._rows.counts):
             self._fit_firm_effects()
@@ -134,7 +142,7 @@ class PeriodComparison:
             values = np.full((3, 2, self._topic_count), _MIN_PRECISION)
             information = self.metric.compute_information(sides.predicted)
             values[:, sides.periods, sides.topics] = *self._compute_residuals(sides), information
-            yield values[0], values[1], self.metric.tolerance / values[2, 1]
+            yield values[0], values[1], self._tolerances / values[2, 1]
 
     def _cap_counts(self, rows: Observations) -> Observations:
         """Reduce the counts to effective ones, given the errors that a firm's evaluations share."""
