@@ -31,7 +31,7 @@
 #include <openssl/ssl.h>
 #endif
 
-enum { QUEUE_SIZE = 1 << 14, INPUT_SIZE = 1 << 20, OUTPUT_SIZE = 1 << 18, EVENT_COUNT = 256 };
+enum { QUEUE_SIZE = 1 << 14, INPUT_SIZE = 1 << 22, OUTPUT_SIZE = 1 << 18, EVENT_COUNT = 256 };
 enum { MAX_PREFAULTED_COUNT = 1 << 20, USUAL_BODY_SIZE = 960 };
 static const double DRAIN_SECONDS = 5;
 /* Up to this rate the program sleeps between requests, so that it can run beside other load. Otherwise it spins. */

@@ -26,7 +26,7 @@ from benchmarks.routing.traffic import FeedbackTraffic, TextTraffic, Traffic, ch
 from fedrouter.router.feedback.files import list_feedback_files
 
 LATENCY_RATE = 15_000
-_MAX_FEEDBACK_RATE = 100_000
+_MAX_FEEDBACK_RATE = 80_000
 
 
 class TextSuite(NodeLoad):
@@ -115,7 +115,7 @@ class TextSuite(NodeLoad):
             side_keywords = {"traffic": tenth, "rate": text_rate / 10, "burst_size": 1, "connection_count": 256}
             texts, side = self.load_together(node, {}, side_keywords)
             alone = self.create_feedback(node, seconds * _MAX_FEEDBACK_RATE)
-            peak = self.load_node(node, alone, connection_count=256, generator_cpus=get_spare_cpus()[:1])
+            peak = self.load_node(node, alone, connection_count=512, generator_cpus=get_spare_cpus()[:1])
             check_feedback_files(
                 list_feedback_files(node.data_directory), alone.acknowledged_ids + tenth.acknowledged_ids
             )
@@ -134,7 +134,7 @@ class TextSuite(NodeLoad):
             (worker,) = (child for child in children if any(c.laddr.port == node.port for c in child.net_connections()))
             while row_count < 1_000_000:
                 traffic = self.create_feedback(node, (self.seconds + WARM_UP_SECONDS) * _MAX_FEEDBACK_RATE)
-                figures = self.load_node(node, traffic, connection_count=256, generator_cpus=get_spare_cpus()[:1])
+                figures = self.load_node(node, traffic, connection_count=512, generator_cpus=get_spare_cpus()[:1])
                 rates.append(figures["decisions_per_second"])
                 sizes.append(worker.memory_info().rss / 2**20)
                 row_count += len(traffic.acknowledged_ids)

@@ -23,7 +23,7 @@ class TableInfo(msgspec.Struct, frozen=True):
     blend_digest: str | None
 
 
-class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """Body of `POST /v1/feedback`. `model` is needed only if a fallback answered instead of the chosen model."""
 
     decision_id: str

@@ -202,6 +202,7 @@ def test_call_fails_within_its_time_limit(behavior, error_class, expected_second
 
 def test_feedback_passes_a_node_of_an_older_release_but_not_an_erasure():
     request = wire.create_feedback_request("id", 0.5, 0.1, None, {})
+    assert request.body == b'{"decision_id":"id","quality":0.5,"cost":0.1}'  # It refuses unknown fields.
     for behavior, expected_count in (((400, "invalid_input"), 3), ((404, "erased"), 1), ((409, "conflict"), 1)):
         simulation = Simulation(*[behavior] * 3)
         with pytest.raises(FedRouterError, match=behavior[1]):

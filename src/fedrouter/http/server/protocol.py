@@ -336,7 +336,10 @@ class HttpProtocol(asyncio.Protocol):
         if not self._is_closing:
             if self._body_reader is None:
                 self._deadline = self._state.seconds + self._state.limits.idle_timeout_seconds
-            self._consume_input(b"")
+            if self._buffer:
+                self._consume_input(b"")
+            else:
+                self._is_idle = self._body_reader is None and not self._deferred_count
         self._update_reading()
 
     def _update_reading(self) -> None:

@@ -1,6 +1,7 @@
 """Collects an event loop's feedback into groups, each of which costs one flush of the disk."""
 
 import asyncio
+import collections
 import concurrent.futures
 from collections.abc import Callable
 
@@ -12,12 +13,15 @@ from fedrouter.router.messages import Feedback
 # A group has a fixed cost of about 0.3 ms of CPU time. So when senders overlap, the next group waits to fill.
 _FILL_SECONDS = 0.004
 _FULL_GROUP_SIZE = 64
-# Bounds how long the writer thread holds the interpreter lock, and how long the replies of one group take.
-_MAX_GROUP_SIZE = 256
+# Bounds how long a writer thread holds the interpreter lock, and how long the replies of one group take.
+_MAX_GROUP_SIZE = 128
+# One group is prepared while another waits for the disk.
+_MAX_RUNNING_GROUP_COUNT = 2
 _MAX_WAITING_COUNT = 65536
 _OVERLOAD_ERROR = RetryLaterError("too much feedback is waiting for the disk", "overloaded")
 
 Report = Callable[[FeedbackOutcome], None]
+_Entries = list[tuple[Feedback | FedRouterError, Report]]
 
 
 class FeedbackQueue:
@@ -25,34 +29,43 @@ class FeedbackQueue:
 
     def __init__(self, log: FeedbackLog) -> None:
         self.loop, self._log = asyncio.get_running_loop(), log
-        self._executor = concurrent.futures.ThreadPoolExecutor(1, "fedrouter-feedback")
-        self._entries: list[tuple[Feedback | FedRouterError, Report]] = []
-        self._task: asyncio.Task[None] | None = None
-        self._full_event = asyncio.Event()
+        self._executor = concurrent.futures.ThreadPoolExecutor(_MAX_RUNNING_GROUP_COUNT, "fedrouter-feedback")
+        self._entries: _Entries = []
+        self._running_groups: collections.deque[tuple[_Entries, asyncio.Future[list[FeedbackOutcome]]]]
+        self._running_groups = collections.deque()
+        self._timer: asyncio.Handle | None = None
 
     def add_feedback(self, feedback: Feedback | FedRouterError, report: Report) -> None:
         """Call `report` later. An error in place of the feedback is reported in its turn."""
         entries = self._entries
         entries.append((feedback if len(entries) < _MAX_WAITING_COUNT else _OVERLOAD_ERROR, report))
-        if self._task is None:
-            self._task = self.loop.create_task(self._commit_groups())
-        elif len(entries) == _FULL_GROUP_SIZE:
-            self._full_event.set()
+        if len(entries) >= _MAX_GROUP_SIZE:
+            self._start_group()
+        elif self._timer is None and not self._running_groups:
+            self._timer = self.loop.call_soon(self._start_group)
 
-    async def _commit_groups(self) -> None:
-        while entries := self._entries[:_MAX_GROUP_SIZE]:
+    def _start_group(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if self._entries and len(self._running_groups) < _MAX_RUNNING_GROUP_COUNT:
+            entries = self._entries[:_MAX_GROUP_SIZE]
             del self._entries[:_MAX_GROUP_SIZE]
             group = [feedback for feedback, _ in entries if isinstance(feedback, Feedback)]
-            try:
-                outcomes = iter(await self.loop.run_in_executor(self._executor, self._log.record_group, group))
-            except Exception as error:
-                outcomes = iter([convert_exception(error)] * len(group))
-            has_other_senders = len(entries) + len(self._entries) > 1
+            future = self.loop.run_in_executor(self._executor, self._log.record_group, group)
+            future.add_done_callback(self._finish_groups)
+            self._running_groups.append((entries, future))
+
+    def _finish_groups(self, _: object) -> None:
+        sender_count = len(self._entries)
+        while self._running_groups and self._running_groups[0][1].done():
+            entries, future = self._running_groups[0]
+            error, sender_count = future.exception(), sender_count + len(entries)
+            outcomes = iter(future.result() if error is None else [convert_exception(error)] * len(entries))
             for feedback, report in entries:
                 report(next(outcomes) if isinstance(feedback, Feedback) else feedback)
-            if has_other_senders and len(self._entries) < _FULL_GROUP_SIZE:
-                self._full_event.clear()
-                timer = self.loop.call_later(_FILL_SECONDS, self._full_event.set)
-                await self._full_event.wait()
-                timer.cancel()
-        self._task = None
+            self._running_groups.popleft()
+        if len(self._entries) >= _FULL_GROUP_SIZE or (sender_count <= 1 and not self._running_groups):
+            self._start_group()
+        elif self._timer is None:
+            self._timer = self.loop.call_later(_FILL_SECONDS, self._start_group)

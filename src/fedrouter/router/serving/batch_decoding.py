@@ -25,7 +25,8 @@ _BASE64_STEP_SIZE = 128 << 10
 # A valid body has no nested object, so in one this can only match a key of the request itself.
 _search_rows = re.compile(rb'"(embeddings|queries)"[ \t\r\n]*+:[ \t\r\n]*+(?:(")|\[[ \t\r\n]*+(\])?)').search
 _match_separator = re.compile(rb"[ \t\r\n]*+(?:,[ \t\r\n]*+|(\]))").match
-_match_string = re.compile(rb'"(?:[^"\\]++|\\.)*+"', re.DOTALL).match
+# The first alternative is several times faster, and matches unless two backslashes precede a quote.
+_match_string = re.compile(rb'"[^"]*+(?:(?<=[^\\]\\)"[^"]*+)*(?<!\\)"|"(?:[^"\\]++|\\.)*+"', re.DOTALL).match
 _match_embedding = re.compile(rb'"[^"]*+"|\[[^\]]*+\]').match
 
 
