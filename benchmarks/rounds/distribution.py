@@ -1,8 +1,8 @@
 """The time from a publication until every routing node has it.
 
 Most nodes are simulated: they use the product's transport and protocol, each on its own connection, and stop the clock
-when a table or its delta has arrived. One in `--router-interval` is a real `Router`, which also verifies, persists and
-loads the table, and stops the clock at its first decision. Real nodes alone would measure the load machines' CPUs.
+when a table or its delta has arrived. Each of `--real-nodes` is a `Router` in its own process, which also verifies,
+persists and loads the table, and stops the clock at its first decision. Thousands of those would measure the CPUs.
 
 A version is its publication time, so each node computes its delay from its own clock. Without a subcommand, everything
 runs on this machine. On several machines with synchronized clocks, run `prepare` once, then `follow` on the firms'
@@ -10,7 +10,6 @@ machines and `publish` beside a coordinator, and then `report` on the files of b
 """
 
 import argparse
-import contextlib
 import dataclasses
 import json
 import logging
@@ -34,7 +33,7 @@ from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import SILENCE_BACKOFF_SECONDS, CoordinatorConnection, decode_reply
+from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.router.in_process import Router
 
 CHECK_INTERVAL_SECONDS = 0.02
@@ -48,7 +47,7 @@ _DECODE_LOCK = threading.Lock()
 
 
 def simulate_node(credentials, name, proofs, record_version):
-    """Poll for ever. `proofs` lets the nodes of a process decode each table once."""
+    """Poll until STOP_MODEL arrives. `proofs` lets the nodes of a process decode each table once."""
     connection, proof, log, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), None, ChangeLog(), 0.0
     spare_connection = CoordinatorConnection(credentials, retry_seconds=0)
     while True:
@@ -65,6 +64,8 @@ def simulate_node(credentials, name, proofs, record_version):
         if response.headers.get("content-type") == "application/json":
             reply = decode_reply(response, PollReply)
             log, proof = log.extend(reply.changes), proof if reply.delta is None else reply.delta.proof
+            if reply.delta is not None and reply.delta.models[-1].name == STOP_MODEL:
+                return
             if reply.delta is not None and reply.delta.models[-1].name == RECONNECT_MODEL:
                 connection.close()
                 connection, wait_seconds = spare_connection, 0.0
@@ -72,43 +73,50 @@ def simulate_node(credentials, name, proofs, record_version):
             with _DECODE_LOCK:
                 proof = proofs.get(content[-64:]) or proofs.setdefault(content[-64:], decode_table(content)[1])
         if old_proof not in (None, proof):
-            record_version("simulated", proof.version)
+            record_version(proof.version)
 
 
-def run_nodes(credentials, node_count, router_interval):
+def run_simulated_nodes(credentials, node_count):
     """Return [kind, version, seconds] for each node and new version, until STOP_MODEL joins the pool."""
+    delays, proofs = [], {}
+
+    def record_version(version):
+        delays.append(["simulated", version, time.time() - version / 1000])
+
+    CoordinatorConnection(credentials).close()  # Loads the certificates once.
+    with ThreadPoolExecutor(node_count) as executor:
+        names = [os.urandom(6).hex() for _ in range(node_count)]
+        list(executor.map(lambda name: simulate_node(credentials, name, proofs, record_version), names))
+    return delays
+
+
+def run_real_node(credentials):
+    """Return the same as `run_simulated_nodes`."""
     logging.disable(logging.WARNING)
-    delays, proofs, names = [], {}, [os.urandom(6).hex() for _ in range(node_count)]
-
-    def record_version(kind, version):
-        delays.append([kind, version, time.time() - version / 1000])
-
-    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        routers = [
-            stack.enter_context(Router(credentials, Path(directory, name), name=name, floor_directory=directory))
-            for name in names[::router_interval]
-        ]
-        for name in set(names).difference(names[::router_interval]):
-            threading.Thread(
-                target=simulate_node, args=(credentials, name, proofs, record_version), daemon=True
-            ).start()
-        query = np.random.default_rng(0).normal(size=routers[0].table.embedding_space.dimension)
-        versions = [router.route(query).table_version for router in routers]
-        while STOP_MODEL not in routers[0].table.models:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Router(
+            credentials, Path(directory, "data"), floor_directory=directory, timeout_seconds=TIMEOUT_SECONDS
+        ) as router,
+    ):
+        query = np.random.default_rng(0).normal(size=router.table.embedding_space.dimension)
+        version, delays = router.route(query).table_version, []
+        while STOP_MODEL not in router.table.models:
             time.sleep(CHECK_INTERVAL_SECONDS)
-            for index, router in enumerate(routers):
-                if router.table.version > versions[index]:
-                    versions[index] = router.route(query).table_version
-                    record_version("real", versions[index])
-    return list(delays)
+            if (new_version := router.route(query).table_version) > version:
+                version = new_version
+                delays.append(["real", version, time.time() - version / 1000])
+    return delays
 
 
 def follow_tables(credentials, arguments):
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # As in `router serve`.
-    process_count = min(arguments.nodes, len(os.sched_getaffinity(0)))
-    counts = [len(range(index, arguments.nodes, process_count)) for index in range(process_count)]
-    with workload.create_process_pool(process_count) as executor:
-        futures = [executor.submit(run_nodes, credentials, count, arguments.router_interval) for count in counts]
+    simulated_count = arguments.nodes - arguments.real_nodes
+    process_count = min(simulated_count, max(1, len(os.sched_getaffinity(0)) - arguments.real_nodes))
+    counts = [len(range(index, simulated_count, process_count)) for index in range(process_count)]
+    with workload.create_process_pool(process_count + arguments.real_nodes) as executor:
+        futures = [executor.submit(run_simulated_nodes, credentials, count) for count in counts]
+        futures += [executor.submit(run_real_node, credentials) for _ in range(arguments.real_nodes)]
         return [delay for future in futures for delay in future.result()]
 
 
@@ -144,7 +152,6 @@ def measure_reconnection(admin):
 
 def publish_tables(admin, arguments, paused_pid):
     """Return the scenario of each published version. `admin` must not use the coordinator with `paused_pid`."""
-    round_versions = [record.version for record in admin.list_tables(1000) if record.cause == "round"]
     model, scenarios = admin.list_models()[0].name, {}
 
     def publish_table(scenario, publish):
@@ -156,21 +163,22 @@ def publish_tables(admin, arguments, paused_pid):
         return admin.set_model_price(model, np.random.uniform(0.5, 2)).table_version
 
     def republish_other_round():
-        round_versions.reverse()
-        return admin.republish_table(round_versions[0]).version
+        latest, *earlier = admin.list_tables(1000)
+        source = next(record for record in earlier if record.cause == "round" and record.round_id != latest.round_id)
+        return admin.republish_table(source.version).version
 
     try:
         for _ in range(arguments.versions):
             publish_table("new table", republish_other_round)
             publish_table("price change", change_price)
-        wait_until_current(admin, arguments.nodes)
-        measure_reconnection(admin)
         if paused_pid:
-            time.sleep(SILENCE_BACKOFF_SECONDS)
             publish_table(
                 "price change, one coordinator paused", lambda: os.kill(paused_pid, signal.SIGSTOP) or change_price()
             )
+            wait_until_current(admin, arguments.nodes)
+            os.kill(paused_pid, signal.SIGCONT)
         wait_until_current(admin, arguments.nodes)
+        measure_reconnection(admin)
     finally:
         if paused_pid:
             os.kill(paused_pid, signal.SIGCONT)
@@ -214,7 +222,7 @@ def main():
     parser.add_argument("--credentials", help="a node's for `follow`, else the admin's")
     parser.add_argument("--firms", type=int, default=400)
     parser.add_argument("--nodes", type=int, default=1000, help="on this machine for `follow`, else in all")
-    parser.add_argument("--router-interval", type=int, default=100)
+    parser.add_argument("--real-nodes", type=int, default=2, help="on this machine")
     parser.add_argument("--versions", type=int, default=3)
     parser.add_argument("--pause-pid", type=int, help="for `publish`: a coordinator on this machine to pause once")
     arguments = parser.parse_args()
