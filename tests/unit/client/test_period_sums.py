@@ -4,7 +4,6 @@ import shutil
 from dataclasses import replace
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -18,18 +17,17 @@ from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, PriceChange, parse_model_pool
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.summary import Summary
-from fedrouter.formats.table import ModelChange, TableData
+from fedrouter.formats.table import ModelChange
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
-from tests.support.samples import create_table_data
+from tests.support.samples import change_table, create_table_data
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 FIRST_ROWS = create_rows(400, models=MODELS[:2])
 
 
 def create_table(version=100, **header_fields):
-    data = create_table_data(version, MODELS)
-    return RoutingTable(TableData(msgspec.structs.replace(data.header, **header_fields), data.arrays))
+    return RoutingTable(change_table(create_table_data(version, MODELS), **header_fields))
 
 
 def create_routed_rows(row_count, version=100, **options):
@@ -63,6 +61,13 @@ def test_routed_rows_of_a_new_topic_wait_for_their_own_centroid(ledger):
     rows = create_routed_rows(60, topics=[4])
     assert len(summarize_rows(FIRST_ROWS + rows[:15], ledger, table=create_table()).period_sums) == 0
     assert summarize_rows(FIRST_ROWS + rows, ledger, table=create_table()).counts[:, 2].sum() >= 40
+
+
+def test_topic_that_the_table_lacks_has_no_offsets(ledger):
+    table = RoutingTable(change_table(create_table().data, min_region_scores=1e6))
+    entries = summarize_rows(FIRST_ROWS + create_routed_rows(100, topics=[4, 5]), ledger, table=table).period_sums
+
+    assert len(entries) and not entries["quality_offset"].any() and not entries["cost_offset"].any()
 
 
 def test_totals_are_the_same_with_and_without_a_table():

@@ -10,7 +10,7 @@ from fedrouter.client.ledger.state import NO_INDEX, Ledger
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.pricing import remove_input_costs
-from fedrouter.policy.table.reference import Estimates, compute_center_estimates, compute_estimates
+from fedrouter.policy.table.reference import apply_quality_link, compute_center_estimates, compute_estimates
 
 _CHUNK_ROW_COUNT = 2048
 _QUALITY_RANGE = (1e-3, 1 - 1e-3)
@@ -24,34 +24,49 @@ class Predictor:
         self.table_version, self._ledger = table.header.version, ledger
         # Token sums account for the cost of the input.
         self._table = remove_input_costs(table)
-        self._predictions: list[tuple[Array, Array]] = []
+        # Evaluation indices, their scores, and whether the table is unfamiliar with their queries.
+        self._predictions: list[tuple[Array, Array, Array]] = [(np.empty(0, np.intp), np.empty((0, 2)), np.empty(0))]
 
     def add_evaluations(self, evaluation_indices: Array, model_indices: Array, embeddings: Array) -> None:
         """Predict new evaluations. Any thread may call this."""
         for start in range(0, len(embeddings), _CHUNK_ROW_COUNT):
             rows = slice(start, start + _CHUNK_ROW_COUNT)
-            scores = self._convert_estimates(compute_estimates(self._table, embeddings[rows]))
-            self._predictions.append((evaluation_indices[rows], scores[np.arange(len(scores)), model_indices[rows]]))
+            estimates = compute_estimates(self._table, embeddings[rows])
+            scores = self._convert_estimates(estimates.quality, estimates.cost)
+            scores = scores[np.arange(len(scores)), model_indices[rows]]
+            self._predictions.append((evaluation_indices[rows], scores, estimates.is_unfamiliar))
 
     def save_offsets(self) -> None:
         """Store the offsets of the added evaluations. Call this once the pass has saved its clusters."""
-        ledger, center_scores = self._ledger, self.compute_center_scores()
-        evaluations = ledger.evaluations.values
-        for all_indices, all_scores in self._predictions:
-            # A query that is never released has no cluster.
-            has_cluster = ledger.queries.values["cluster"][evaluations["query"][all_indices]] != NO_INDEX
-            indices, scores = all_indices[has_cluster], all_scores[has_cluster]
-            clusters = ledger.get_query_clusters(evaluations["query"][indices])
-            evaluations["offsets"][indices] = scores - center_scores[clusters, evaluations["model"][indices]]
+        indices, clusters, scores, is_new_topic = self._locate_predictions()
+        evaluations = self._ledger.evaluations.values
+        offsets = scores - self.compute_center_scores()[clusters, evaluations["model"][indices]]
+        evaluations["offsets"][indices] = offsets * ~is_new_topic[clusters, None]
 
     def compute_center_scores(self) -> Array:
-        """Return the scores [cluster_count, model_count, 2] at the ledger's cluster centers."""
-        return self._convert_estimates(compute_center_estimates(self._table, self._ledger.cluster_centers.values))
+        """Return the scores [cluster_count, model_count, 2] at the cluster centers; overall ones for a new topic."""
+        arrays, is_new_topic = self._table.arrays, self._locate_predictions()[-1]
+        _, _, quality, costs, *_ = compute_center_estimates(self._table, self._ledger.cluster_centers.values)
+        quality[is_new_topic], costs[is_new_topic] = apply_quality_link(arrays.quality_scores[-1]), arrays.costs[-1]
+        return self._convert_estimates(quality, costs)
 
-    def _convert_estimates(self, estimates: Estimates) -> Array:
+    def _locate_predictions(self) -> tuple[Array, Array, Array, Array]:
+        """Return the added evaluations, their clusters and scores, and which clusters are mostly unfamiliar."""
+        ledger, (indices, scores, is_unfamiliar) = (
+            self._ledger,
+            map(np.concatenate, zip(*self._predictions, strict=True)),
+        )
+        queries = ledger.evaluations.values["query"][indices]
+        # A query that is never released has no cluster.
+        has_cluster = ledger.queries.values["cluster"][queries] != NO_INDEX
+        clusters = ledger.get_query_clusters(queries[has_cluster])
+        is_new_topic = np.bincount(clusters, is_unfamiliar[has_cluster] - 0.5, ledger.cluster_centers.count) > 0
+        return indices[has_cluster], clusters, scores[has_cluster], is_new_topic
+
+    def _convert_estimates(self, quality: Array, costs: Array) -> Array:
         """Return scores [n, model_count, 2] for the ledger's models; NaN for one that the table lacks."""
-        quality = np.clip(estimates.quality, *_QUALITY_RANGE)
-        scores = np.log(np.stack([quality / (1 - quality), np.maximum(estimates.cost, _MIN_COST)], axis=2))
+        quality = np.clip(quality, *_QUALITY_RANGE)
+        scores = np.log(np.stack([quality / (1 - quality), np.maximum(costs, _MIN_COST)], axis=2))
         columns_by_name = {model.name: column for column, model in enumerate(self._table.header.models)}
         columns = np.array([columns_by_name.get(name, -1) for name in self._ledger.header.models])
         return np.where(columns[:, None] < 0, np.nan, scores[:, columns])
