@@ -5,7 +5,7 @@ nothing, so a pass over an incomplete or wrong log loses no evidence.
 
 Routed rows hold only the chosen model, so they cannot replace the rows that a rotation drops. In a ledger that has
 any, the released sums of the oldest rows therefore expire instead of retiring: for a limited number of rounds they
-stay in the uploads, outside the totals. See journal/learning-in-operation.md.
+stay in the uploads, outside the totals. See journal/expiring-logs.md.
 """
 
 from collections.abc import Collection, Sequence

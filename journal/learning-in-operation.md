@@ -1,0 +1,81 @@
+# Learning from routed rows
+
+## The problem
+
+On one frozen log, the table of release 0.2.1 was good. In a closed loop, where each table routes the next rows, it was
+not. These figures are from another simulator: 60 firms, 244,000 rows, 10% more per round, and a change in round 4.
+They are regret x 1,000, as the mean of rounds 4 to 16.
+
+| Change | 0.2.1 | With 2% exploration | Prototype |
+|---|---|---|---|
+| None | 5.6 | 5.3 | 5.3 |
+| The most used model gets worse | 8.1 | 8.2 | 6.4 |
+| A little-used model gets better | 14.2 | 14.2 | 6.8 |
+| A good model joins | 31.8 | 26.6 | 7.6 |
+| New topics take 30% of the traffic | 13.8 | 14.7 | 15.4 |
+
+Old rows outweighed a change, and explored rows scattered over clusters, so that few cells reached 5. The prototype sent
+one sum of residuals per model and round, and gave a changed model one offset. Its sums overlapped the frozen cells, so
+subtraction could isolate single rows. It could not locate a change, and new topics caused false alarms. Discarding a
+changed model's history was worse than doing nothing (16.4).
+
+## The design
+
+**Each evaluation is still in one frozen cell.** A cell now also has a period, a flag for routed rows and two offsets.
+The privacy argument is therefore unchanged, and the linear-combination test covers every new sum.
+
+**Offsets remove the selection.** The client predicts each new row with the shared table, and subtracts the prediction
+for its cluster's center. The builder uses the cell's mean as a known offset of its regression. The row's
+`expected_quality` is not used, because it may come from the firm's blend and has no reference point. Offsets are frozen
+with the cell: recomputing them under each table would give an observer ever more projections of 5 embeddings. They are
+rounded, because an exact sum of 5 known region scores could be decoded.
+
+**Routed rows are pooled at once.** Those that fill no cell in their cluster are pooled along a Ward tree of the firm's
+centroids, and the cell is credited to its members' medoid, with an offset relative to that. Naming all member clusters
+would reveal counts under 5.
+
+**A change shifts the old evidence.** Residuals against the previous table, net of firm effects, are averaged over 64
+topics before and after each recent period. A Bayesian spatial scan weighs a common shift in all topics against one in
+each neighborhood. The table stores only the period at which a change began, so that clients keep that boundary when
+they merge old periods. Its size and place are estimated anew each round. A change below the reporting threshold, a log
+Bayes factor of 6, is applied in proportion to its probability; for an improvement, that brings the traffic which
+settles it.
+
+## What each part gains
+
+All runs below have 60 firms at a hundredth of the full size, 2% of the requests offered for exploration, and no blend.
+Cells are the mean regret x 1,000 of rounds 5 to 8, for seed 1 and, where given, seed 2.
+
+| Variant | Unchanged | Worse | Better | Good model |
+|---|---|---|---|---|
+| All parts | 10.8, 10.6 | 12.1 | 13.5 | 11.7 |
+| No offsets | 20.7, 20.9, with false alarms | | | |
+| No pooling | 12.0, 13.3 | | 23.5 | 19.9, never adopted |
+| No change detection | | 16.5 | 24.4 | |
+
+## What did not work
+
+| Option | Result |
+|---|---|
+| Always leave out the two most deviating firms | A model with 100 rows a round has them from 7 firms, and its improvement was missed for 6 rounds. Those firms may now add 3 to the log Bayes factor and 30% to the size. |
+| Give pooled cells 0.6 of their weight | 11.6, 13.2 and 10.9 against 10.6, 10.4 and 10.5 (three seeds, rounds 5 to 9) |
+| Let a busy model's leftover rows wait for a narrower pool | 10.8, 11.0 and 10.3: no gain, and older cells |
+| Offsets for the first log too, once a table exists | 3% to 5% lower regret in round 2 and none later, for a second pass over the whole log |
+| Clusters of 30 queries instead of 40 | Better on one seed of three |
+| Withhold rows of a new topic that fall into an old cluster | 16.7 against 16.8 on new topics (four seeds) |
+| Shrink a thin topic's earlier level toward the others, also for a known change | The table already reflects that change, so the area came out too wide. It now applies only to a new change. |
+
+## Two mistakes with new topics
+
+A row of a new topic was predicted from the table's overall row, and its cluster's center from the nearest, unrelated
+region. The offset was then pure error: a model with 2,600 samples was underrated by 0.09. Such clusters now get no
+offsets, which lowered the regret of rounds 5 to 8 from 16.8 to 14.7 (four seeds).
+
+A new topic's first cells mix subtopics that later tables route differently, which looked like a change of a model in
+about one run of five. Such topics now have four times the tolerance.
+
+## Without a previous table
+
+The coordinator discards the previous table when a firm is removed. That also discarded the recorded changes, and a
+model that had got worse regained its estimates. The builder now fits twice in that case, and finds the changes again
+against its first fit.
