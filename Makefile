@@ -9,10 +9,10 @@ PYTEST := $(BIN)/pytest $(PYTEST_OPTIONS)
 
 .PHONY: demo install lint lock test test-lowest test-replicated
 
-demo: .venv/core.stamp .venv/kernels.stamp
+demo: .venv/core.stamp
 	$(BIN)/fedrouter demo
 
-install: .venv/development.stamp .venv/kernels.stamp
+install: .venv/development.stamp
 
 lint: install
 	$(BIN)/ruff check .
@@ -52,9 +52,4 @@ $(BIN)/uv:
 
 .venv/development.stamp: pyproject.toml requirements.lock | $(BIN)/uv
 	$(INSTALL) --editable ".[litellm,replicated]" --group test --group benchmark
-	touch $@
-
-# Numba's cache does not notice a change to a function that a kernel imports from another file.
-.venv/kernels.stamp: $(shell grep -rlE --include='*.py' 'njit|compile_inline' src) | $(BIN)/uv
-	find src -name '*.nb[ic]' -delete
 	touch $@
