@@ -17,10 +17,10 @@ reference decision function, which is already bit-exact, gives the predictions. 
 
 The result is a table of the same shape, so a decision costs nothing extra.
 
-## Options
+## Options in format version 1
 
-Mean regret, 60 firms, seed 1, scale 0.05 (`python -m benchmarks.alternatives.blend_variants`). Each row changes one
-part. The margin of the last section came later and is off in all rows.
+Mean regret, 60 firms, seed 1, scale 0.05, at commit `4cf0bb3`. Each row changes one
+part. The margin of the next section came later and is off in all rows.
 
 | Variant | Best models differ | Strict and lenient graders |
 |---|---|---|
@@ -40,7 +40,7 @@ Region effects and cost factors gain nothing here, because no simulated firm has
 own prices. They stay because real firms plausibly have both, and they shrink to nothing otherwise. The cost factors
 have a unit test; the gain of region effects is unmeasured.
 
-The blend costs 0.0003 to 0.0007 of regret where firms agree, so it is off by default.
+This version cost 0.0003 to 0.0007 of regret where firms agree, so it was off by default.
 
 ## A margin on untried models
 
@@ -71,3 +71,83 @@ table supplies everything else.
 
 A uniform sample of 32,768 rows would keep 2 of those 100 in a log of 2 million, so each model now has a reserved part
 of the sample. The own router is not given the calibration rows.
+
+## Format version 2: on by default
+
+Over 16 rounds in another simulator, 25 of 60 differing firms lost to their own router without a blend, and none with a
+fresh one each round. To be the default, the blend also had to cost nothing where firms are alike, and to be right on
+routed and outdated rows. Version 1 raised regret from 10.0 to 12.6 after a model got worse, probably because the firm's
+old rows undid what the table had learned. All regrets from here on are times 1,000.
+
+Version 2 is one Bayesian logistic regression. Its prior is the covariance of firms' preferences, which the builder fits
+and the table carries. That covariance is near 0 where firms are alike, and its correlations predict untried models.
+
+Each row changes one part, on the tables and logs of one closed loop with the shipped blend. Seed 201 prompted no change.
+Parentheses hold the firms, of 60, that lose to their own router, then those that lose significantly
+(`python -m benchmarks.alternatives.blend_variants`). "Version 1" is its arithmetic on the new sample.
+
+| | Alike, round 1 | Round 6 | Each differs, round 1 | Round 6 | Groups, round 1 | Round 6 |
+|---|---|---|---|---|---|---|
+| Own | 82.6 | 61.8 | 87.0 | 48.7 | 90.2 | 34.1 |
+| Shared | 13.8 | 8.6 | 66.2 (22, 21) | 56.7 (37, 34) | 52.8 (15, 13) | 45.0 (40, 36) |
+| Version 1 | 14.6 | 9.8 | 53.3 (11, 9) | 22.8 (3, 2) | 43.6 (2, 0) | 13.8 (5, 4) |
+| Blend | 13.7 | 8.4 | 56.9 (7, 6) | 18.8 (1, 0) | 48.5 | 8.3 |
+| No cost factors | 13.7 | 8.4 | 56.9 (8, 6) | 18.8 (1, 0) | 48.4 | 8.3 |
+| No preferences | 13.8 | 8.6 | 66.3 (22, 21) | 56.9 (37, 34) | 52.8 (15, 13) | 45.0 (40, 36) |
+| No topic effects | 13.8 | 8.5 | 57.1 (8, 6) | 19.0 (1, 0) | 48.5 | 8.3 |
+| No correlations | 13.7 | 8.4 | 56.9 (7, 5) | 19.1 (1, 1) | 53.0 | 10.7 (3, 0) |
+| Fixed prior | 13.9 | 8.6 | 53.4 (11, 8) | 20.2 (3, 2) | 43.8 (2, 1) | 13.3 (5, 4) |
+| Normal prior | 13.7 | 8.4 | 55.9 (7, 6) | 18.9 (1, 0) | 48.2 | 8.3 |
+| Leniency only | 13.8 | 8.5 | 58.2 (6, 5) | 19.3 (1, 1) | 49.5 (1, 0) | 8.4 |
+| No routed offset | 13.7 | 8.4 | 56.9 (7, 6) | 18.9 (1, 0) | 48.5 | 8.2 |
+| Table's margins kept | 13.8 | 8.4 | 57.6 (11, 8) | 18.9 (1, 0) | 48.2 | 8.3 |
+| No margin if untried | 13.7 | 8.4 | 50.2 (11, 8) | 18.8 (1, 0) | 30.4 | 8.3 |
+
+Correlations are the largest gain where firms form groups, and cost up to 0.7 where they do not. The cost factors, the
+offset of routed rows and the heavy-tailed prior gain nothing in these worlds. They stay for cases that the simulator
+lacks: a discount, another grader for feedback, and one firm that differs while the others agree. The first and the last
+have unit tests. With token counts but no list prices, the blend takes the worst cost error from 6 to 20% down to 3 to 4%.
+
+In the eight other families, in rounds 1 and 3, the blend is between 0.8 better and 0.3 worse than the shared table.
+Only `flat` has firms that lose: two in round 1, one of them significantly, and one in round 3. On RouterBench the score
+goes from 0.7305 to 0.7309. Sampling takes 1.1 s per 500,000 rows in memory, and applying a full blend 0.33 s.
+
+### Untried models on the first table
+
+The goal that no firm is significantly worse than its own router on the first table is **not reached**. Margins on the
+uncertain preferences, in four tuning worlds where firms differ:
+
+| Margin | Regret in each world | Firms that lose significantly, of 240 |
+|---|---|---|
+| None | 48.5; 25.0; 44.2; 39.2 | at least 18 |
+| 1 standard deviation, on every model | 48.2; 30.3; 46.6; 39.6 | at least 11 |
+| 2, on every model | 54.6; 36.3; 54.5; 45.7 | at least 12 |
+| 1, on untried models only | 48.7; 31.4; 47.3; 40.0 | 7 |
+| 2, on untried models only | 57.1; 38.0; 56.4; 47.2 | 4 |
+| Untried models barred | 80.7; 48.9; 72.2; 64.1 | 8 |
+| **2.3 in log-odds, less a lead that falls with the log's size (chosen)** | 49.9; 31.2; 51.5; 42.5 | 5 |
+
+The last row also has two small changes: the prior's scale is at least 1, and a region's prior variance is at least half
+of the table's own. Even barring untried models does not win every firm, because the own router's settings are chosen on
+the test queries, and a small firm can be lucky. Elsewhere the chosen rule did worse: 14 of 300 in five tuning worlds.
+Seven were in one world, most of them through one untried model that the table put about 0.2 too high for those firms.
+A lower lead, faster trust in own rows and more variance for models with few firms gave 9 of 300, for 6 more regret.
+That was not adopted.
+
+### What failed
+
+With feedback, uncertainty could be a reason to try a model. Mean regret of rounds 2 to 6, and the firms that lose in
+round 3, with the shared tables held fixed:
+
+| Bonus in standard deviations | Firms differ | Groups differ |
+|---|---|---|
+| **0 (chosen)** | 25.6 (3) | 12.1 (4) |
+| 0.25 | 24.9 (5) | 12.3 (5) |
+| 0.5 | 25.6 (4) | 12.7 (6) |
+
+A random draw per region, as in Thompson sampling, gave 29.2 against 27.3 in an earlier series. Most firms that still
+lose have under 200 graded rows per round for about ten untried models, so they lack evidence more than a better rule.
+
+Where the few firms that tried a model overrate it by 0.3, the shared table recovers but their blends believe them: mean
+regret is 13.3 against 9.8 in round 8. A normal prior gives 12.6. Their rows are the same as those of a firm for which the
+model really is better, so we left it.

@@ -157,3 +157,17 @@ Removing the suspect settles the target: with a table of one region, a batch of 
 on Zen 5, of which about 130 are its region step, and 1,450 to 1,710 on Zen 3, of which 360 to 550. Five times
 `KMeans.predict` on the default table allows about 570 and 830. What is left is many parts of 3 to 10% each: a compiled
 reply, [reused segment files](audit-durability.md), and deciding a large body while it arrives.
+
+## The figures of release 0.2.1
+
+The goal of 5 times `KMeans.predict` was later withdrawn, because no user waits for it. These runs had replies without a
+decision ID per row. Nanoseconds per row over HTTP in batches of 256, and the ratio to `KMeans.predict`:
+
+| Table | Zen 5, with VNNI | Zen 3, without |
+| --- | --- | --- |
+| About 400 regions | 1,482; 1,615; 1,350 (2.3 to 2.7) | 1,776; 1,811; 1,941 (2.1 to 2.2) |
+| 2,048 regions | 3,261; 2,609; 2,848 (3.5 to 4.8) | 5,528; 5,502; 5,371 (3.0 to 3.2) |
+| Real embeddings | 1,921; 1,578; 1,930 (2.1 to 2.9) | 2,528; 2,490; 2,541 (1.5 to 1.6) |
+| Gaussian noise as queries | 1,729; 1,765; 1,415 (1.8 to 2.3) | 3,084; 3,320; 3,055 (1.2 to 1.3) |
+
+The peak was 333 billion exact 8-bit products per second on Zen 5, and 79 to 83 on Zen 3, which needs 16-bit operands.

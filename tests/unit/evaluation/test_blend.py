@@ -14,7 +14,7 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.table import ModelChange
+from fedrouter.formats.table import ModelChange, convert_to_version_2
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.reference import compute_estimates
 from tests.support.samples import add_input_costs, change_table, create_table_data
@@ -172,3 +172,22 @@ def test_format_version_2_gives_the_recorded_table():
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
     assert compute_digest(np.array(values).tobytes())[:16] == "11d1504cf7242c7a"
+
+
+@pytest.mark.parametrize("row_count", [60, 3000])
+@pytest.mark.parametrize("factor", [30, 1000, 1e6])
+def test_one_extreme_cost_hardly_changes_the_costs(blend_table, row_count, factor):
+    rows = create_rows(row_count=row_count)
+    rows.loc[0, "cost"] = min(rows.cost[0] * factor, 900)
+    assert_allclose(get_cost_ratios(blend_table(rows), 4000), 1, rtol=0.25)
+
+
+@pytest.mark.parametrize("models", [("a",), ("a", "b", "c")])
+@pytest.mark.parametrize("quality", [0.0, 1.0])
+def test_constant_scores_keep_the_choices_of_a_table_of_format_version_2(blend_table, models, quality):
+    data, rows = convert_to_version_2(create_table_data(models=models, dimension=16)), create_rows(row_count=3000)
+    blended, shared = (
+        table.route_batch(np.stack(rows.embedding), 0).models
+        for table in (blend_table(rows.assign(quality=quality), data), RoutingTable(data))
+    )
+    assert blended == shared

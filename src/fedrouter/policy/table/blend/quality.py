@@ -40,6 +40,8 @@ _INVERSION_Z_SCORE = 3
 
 def correct_quality(table: TableData, predictions: Predictions, details: RowDetails) -> TableData:
     arrays, is_current = table.arrays, find_current_rows(table, "quality", predictions, details)
+    # Scores that are all equal, such as a placeholder, say nothing about the models.
+    is_current &= len(np.unique(predictions.observed_quality)) > 1
     rows = _reverse_inverted_scores(predictions.select_rows(is_current))
     posterior, residuals, slopes = _fit_preferences(table, rows, details.table_versions[is_current] > 0)
     effects = posterior.effects + _fit_topic_effects(arrays, rows, residuals, slopes)
