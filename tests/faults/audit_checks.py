@@ -1,12 +1,21 @@
-"""Checks of what a node keeps on its disk: one audit record per decision, visible gaps, and feedback."""
+"""Checks of what a node keeps on its disk: one audit record per decision, visible gaps, feedback and usage."""
 
 from collections import Counter
 
 import numpy as np
 
 from tests.faults.decision_checks import get_answered_decisions
-from tests.faults.history import ERASED_QUERY_INDEX, Feedback, NodeErasure, NodeState
-from tests.faults.replay_checks import compare_decisions
+from tests.faults.decision_file import parse_decision_id
+from tests.faults.history import (
+    ERASED_QUERY_INDEX,
+    GATEWAY_REGION,
+    Completion,
+    Feedback,
+    FeedbackRefusal,
+    NodeErasure,
+    NodeState,
+)
+from tests.faults.replay_checks import compare_decisions, split_by_node
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
 # A node flushes its audit log every second. This leaves room for a slow disk and a busy machine.
@@ -65,13 +74,14 @@ def get_erasure_times(history, node_name):
 def check_decisions_are_audited(history):
     """Each decision equals its audit record. Without one, it lies in a listed gap whose cause did occur.
 
-    The record of an erased query lacks only that query.
+    The record of an erased query lacks only that query. A log in `audit_capacities` may lack its oldest records.
     """
     for node_name in group_by(history.get_events(NodeState), "node_name"):
         gaps_by_stream, erasure_end_times = (
             _get_gaps_by_stream(history, node_name),
             get_erasure_times(history, node_name)[1],
         )
+        rotation_time = _get_rotation_time(history, node_name)
         for stream, recorded, records, missing in join_audit_records(history, node_name):
             may_be_erased = recorded["start_time"] <= erasure_end_times[recorded["query_index"]]
             is_erased = may_be_erased & (records["query_index"] == ERASED_QUERY_INDEX)
@@ -80,7 +90,7 @@ def check_decisions_are_audited(history):
             is_equal = compare_decisions(recorded, {name: records[name] for name in names})
             if not is_equal.all():
                 yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {records[~is_equal][0]}"
-            is_explained = np.zeros(len(missing), bool)
+            is_explained = missing["end_time"] < rotation_time
             for gap in gaps_by_stream.get(stream, ()):
                 is_explained |= _is_in_gap(missing, gap) & _has_cause(history, node_name, missing, gap.cause)
             if not is_explained.all():
@@ -95,8 +105,14 @@ def _is_in_gap(decisions, gap):
     return (decisions["sequence"] >= gap.first_sequence) & (decisions["sequence"] < end_sequence)
 
 
+def _get_rotation_time(history, node_name):
+    """Return the time after which the node made so few decisions that they fill only half of its audit log."""
+    parts = [decisions["end_time"] for _, name, decisions in split_by_node(history) if name == node_name]
+    times, count = np.sort(np.concatenate(parts)), history.setup.audit_capacities.get(node_name, np.inf) / 2
+    return times[-int(count)] if count < len(times) else -np.inf
+
+
 def _has_cause(history, node_name, decisions, cause):
-    """The workloads keep every audit log below its size limit, so no record is rotated out."""
     return (cause != "rotated") & (
         overlaps_fault(history, node_name, decisions, _FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
         | overlaps_fault(history, node_name, decisions, ("power_loss",), seconds_before=_MAX_UNFLUSHED_SECONDS)
@@ -117,9 +133,38 @@ def check_feedback_is_stored_once(history):
                     yield f"{node_name} has {count} rows of feedback on decision_id={decision_id}"
 
 
+def check_feedback_is_accepted(history):
+    """Any node takes a grade for any decision at any age, unless that node has erased the query."""
+    for refusal in history.get_events(FeedbackRefusal):
+        if refusal.code != "erased" or np.isinf(get_erasure_times(history, refusal.node_name)[1, refusal.query_index]):
+            yield f"{refusal} has no cause"
+
+
+def check_answers_are_billed_once(history):
+    """Each answer of a gateway or the plug-in has a usage record, and counts once toward the budget.
+
+    A stream that a crash has cut may lack it. A power loss, or a kill on a full disk, takes the latest records.
+    """
+    closed_times = [event.start_time for event in history.get_events(Completion) if event.ending == "closed"]
+    answered_by_name = get_answered_decisions(history)
+    for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
+        if any(state.billed_count != len(set(state.billed_ids)) for state in states):
+            yield f"{node_name} has monthly totals that differ from its usage records"
+        billed_ids = {parse_decision_id(decision_id) for state in states for decision_id in state.billed_ids}
+        answers = answered_by_name[node_name][answered_by_name[node_name]["region"] == GATEWAY_REGION]
+        is_valid = np.array([key in billed_ids for key in answers[["stream", "sequence"]].tolist()], bool)
+        is_valid |= np.isin(answers["start_time"], closed_times)
+        is_valid |= overlaps_fault(history, node_name, answers, ("full_disk_kill", "full_disk_kill_child"))
+        is_valid |= overlaps_fault(history, node_name, answers, ("power_loss",), _MAX_UNFLUSHED_SECONDS)
+        if not is_valid.all():
+            yield f"{node_name}: {(~is_valid).sum()} answers have no usage record: {answers[~is_valid][0]}"
+
+
 CHECKS = (
     check_decision_ids_are_unique,
     check_audit_logs_replay,
     check_decisions_are_audited,
     check_feedback_is_stored_once,
+    check_feedback_is_accepted,
+    check_answers_are_billed_once,
 )

@@ -1,6 +1,6 @@
 """Injects seeded faults into a new local cluster under load, and checks the history.
 
-Usage: python -m tests.faults.campaign --directory DIR --seed N --faults N [--replicated] [--packet-filter]
+Usage: python -m tests.faults.campaign --directory DIR --seed N --faults N [--text] [--replicated] [--packet-filter]
 
 The seed fixes the order, targets and durations of the faults, but not the interleaving of processes.
 """
@@ -25,17 +25,18 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.checker import print_report
 from tests.faults.client_faults import ClientFaults
-from tests.faults.firms import ALL_MODELS, BASE_MODELS, create_queries
+from tests.faults.firms import ALL_MODELS, BASE_MODELS, LARGE_POOL, MARKER
 from tests.faults.history import load_history
 from tests.faults.node_faults import RouterFaults
-from tests.faults.node_files import save_query_blend
+from tests.faults.node_files import create_initial_blend
 from tests.faults.node_state import record_node_state
 from tests.faults.processes import ProcessControl, create_trigger_environment
 from tests.faults.provider import create_embedding_space, create_provider
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.faults.service_faults import ServiceFaults
-from tests.faults.workload import MARKER, Workload
+from tests.faults.workload import Workload
 from tests.support.cluster import run_cluster
+from tests.support.embedder import get_test_model_directory, get_test_spec
 
 DIMENSION = 32
 EXPLORATION_RATE = 0.02
@@ -47,23 +48,27 @@ def find_marker(marker, paths):
     return [file for file in files if marker.encode() in file.read_bytes()]
 
 
-def configure_nodes(cluster):
+def configure_nodes(cluster, embedder_spec=None):
     """Add a gateway and an application with a `Router` to cluster.json, and return all nodes.
 
     router-0 has the default options. router-1 explores and has a blend, the gateway explores, and the application
-    has a blend. All of this applies from the next start.
+    has a blend. With an embedder, another application has the LiteLLM plug-in, and router-0 rotates its audit log.
+    All of this applies from the next start.
     """
     directory, nodes = Path(cluster.directory), msgspec.to_builtins(cluster.routers)
     cluster, token = load_cluster_info(directory), cluster.routers[0].token
     blend_paths = {name: str(directory / f"{name}.blend") for name in ("router-1", "application")}
     for path in blend_paths.values():
-        save_query_blend(create_queries(DIMENSION), create_embedding_space(DIMENSION), path)
+        create_initial_blend(DIMENSION, embedder_spec).save(path)
     nodes[1] |= {"exploration_rate": EXPLORATION_RATE, "blend_path": blend_paths["router-1"]}
     cluster.get_process("router-1").argv += [
         f"--exploration-rate={EXPLORATION_RATE}",
         f"--blend={blend_paths['router-1']}",
     ]
-    for kind in ("gateway", "application"):
+    if embedder_spec:
+        nodes[0] |= {"audit_size_mib": 1}
+        cluster.get_process("router-0").argv += ["--audit-size-mib=1"]
+    for kind in ("gateway", "application", *["plugin"] * bool(embedder_spec)):
         port, credentials_path = allocate_port(directory), directory / "credentials" / f"{kind}.json"
         with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
             admin.add_node(kind).save(credentials_path)
@@ -73,9 +78,11 @@ def configure_nodes(cluster):
             argv += ["--token-file", directory / "credentials" / "router-token"]
             options = {"exploration_rate": EXPLORATION_RATE}
         else:
-            options = {"blend_path": blend_paths[kind]}
+            options = {"blend_path": blend_paths[kind]} if kind in blend_paths else {}
             argv = [sys.executable, "-m", "tests.faults.application", credentials_path, directory / kind]
-            argv += ["127.0.0.1", port, json.dumps(options | {"floor_directory": str(directory / "floors")})]
+            argv += ["127.0.0.1", port, token, json.dumps(options | {"floor_directory": str(directory / "floors")})]
+        if kind == "plugin":
+            argv, options = [*argv, directory / "gateway.toml"], {"kind": "gateway", "is_plugin": True}
         paths = {"data_directory": str(directory / kind), "log_path": str(directory / "logs" / f"{kind}.log")}
         cluster.processes.append(
             ProcessInfo(name=kind, role="router", argv=list(map(str, argv)), ports=[port], **paths)
@@ -117,14 +124,20 @@ def inject_faults(cluster, workload, arguments):
 def run_campaign(arguments):
     directory = arguments.directory.resolve()
     os.environ.update(create_trigger_environment(directory / "triggers"))
-    settings = {"router_count": 2, "worker_count": 2, "dimension": DIMENSION, "replicated": arguments.replicated}
+    os.environ["XDG_STATE_HOME"] = str(directory / "operator")
+    embedders = [get_test_spec(seed=seed) for seed in range(2)] if arguments.text else []
+    settings = {"router_count": 2, "worker_count": 2, "replicated": arguments.replicated}
     settings |= {"coordinator_count": 3 if arguments.replicated else 2}
-    settings |= {"embedding_space": create_embedding_space(DIMENSION).name}
+    if embedders:
+        settings |= {"embedder": str(get_test_model_directory(0))}
+    else:
+        settings |= {"dimension": DIMENSION, "embedding_space": create_embedding_space(DIMENSION).name}
     floor_directory = directory / "cluster" / "floors"
     settings |= {"router_arguments": ["--floor-directory", floor_directory]}
-    with run_cluster(directory / "cluster", BASE_MODELS, **settings) as cluster:
-        nodes, control = configure_nodes(cluster), ProcessControl(cluster.directory)
-        workload = Workload(load_credentials(cluster.admin_credentials), nodes, directory / "history", arguments.seed)
+    with run_cluster(directory / "cluster", LARGE_POOL if embedders else BASE_MODELS, **settings) as cluster:
+        nodes, control = configure_nodes(cluster, *embedders[:1]), ProcessControl(cluster.directory)
+        admin_credentials = load_credentials(cluster.admin_credentials)
+        workload = Workload(admin_credentials, nodes, directory / "history", arguments.seed, embedders=embedders)
         config_path = control.directory / "gateway.toml"
         options = {"floor_directory": str(floor_directory), "exploration_rate": EXPLORATION_RATE}
         provider = create_provider(workload.queries, 0, config_path, **options)
@@ -159,6 +172,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", type=int, default=30, help="faults on coordinators and the store")
     parser.add_argument("--only", nargs="+", default=[], metavar="ROLE:KIND[:NODE]", help="in place of a random choice")
+    parser.add_argument("--text", action="store_true", help="texts, 14 models and an embedder that changes")
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--requests-per-second", type=float, default=1000, help="upper limit per routing node")
     parser.add_argument("--packet-filter", action="store_true", help="also partition the store; needs `unshare --net`")

@@ -11,6 +11,7 @@ import numpy as np
 
 from tests.faults import (
     audit_checks,
+    change_checks,
     completion_checks,
     decision_checks,
     erasure_checks,
@@ -29,9 +30,13 @@ from tests.faults.history import (
     Fault,
     Feedback,
     NodeErasure,
+    NodeState,
+    PermanentChange,
     RoundRead,
     TableRead,
+    ToolExchange,
     Upload,
+    has_texts,
     load_history,
 )
 
@@ -51,7 +56,9 @@ MIN_ACTIVITY = {
     "explored_decisions": 1,
     "blended_decisions": 1,
     "erased_matters": 1,
+    "feedback_on_other_nodes": 1,
 }
+MIN_TEXT_ACTIVITY = {"served_embedders": 2, "served_blends": 2, "tool_exchanges": 1, "billed_answers": 1}
 
 
 def count_activity(history):
@@ -60,11 +67,22 @@ def count_activity(history):
     states = Counter(read.state for read in history.get_events(RoundRead) if read.is_final)
     answered = decision_checks.get_answered_decisions(history).values()
     client_firm_ids, completions = {run.firm_id for run in client_runs}, history.get_events(Completion)
+    versions = {version for records in answered for version in np.unique(records["table_version"])}
+    headers = [
+        table.header for version, (table, _) in decision_checks.decode_tables(history).items() if version in versions
+    ]
+    grades = history.get_events(Feedback)
     return {
         "faults": len(history.get_events(Fault)),
         "decisions": sum(map(len, answered)),
         "unanswered_requests": sum(int((r["status"] == STATUS_NO_REPLY).sum()) for r in history.decisions.values()),
-        "served_versions": len({version for records in answered for version in np.unique(records["table_version"])}),
+        "served_versions": len(versions),
+        "served_embedders": len({header.embedder for header in headers} - {None}),
+        "served_signing_keys": len({header.key_chain for header in headers}),
+        "served_pool_sizes": sorted({len(header.models) for header in headers}),
+        "served_blends": len({blend_id for records in answered for blend_id in np.unique(records["blend_id"])} - {0}),
+        "permanent_changes": len(history.get_events(PermanentChange)),
+        "revoked_uploads": sum(upload.refusal_code == "unauthorized" for upload in uploads),
         "tables": len({read.version for read in history.get_events(TableRead)}),
         "acknowledged_uploads": len(acknowledgements),
         "repeated_acknowledgements": acknowledgements.total() - len(acknowledgements),
@@ -74,7 +92,11 @@ def count_activity(history):
         "refused_rounds": states["refused"],
         "client_uploads": sum(firm_id in client_firm_ids for _, firm_id in acknowledgements),
         "audit_records": sum(map(len, history.audit_records.values())),
-        "acknowledged_feedback": len({feedback.decision_id for feedback in history.get_events(Feedback)}),
+        "acknowledged_feedback": len({grade.decision_id for grade in grades}),
+        "feedback_on_other_nodes": len({g.decision_id for g in grades if g.node_name != g.deciding_node_name}),
+        "max_feedback_delay_seconds": round(max((grade.delay_seconds for grade in grades), default=0)),
+        "tool_exchanges": len(history.get_events(ToolExchange)),
+        "billed_answers": len({key for state in history.get_events(NodeState) for key in state.billed_ids}),
         "explored_decisions": sum(int(records["is_exploration"].sum()) for records in answered),
         "blended_decisions": sum(int(np.count_nonzero(records["blend_id"])) for records in answered),
         "stream_variants": sum(is_streamed(completion.query_index) for completion in completions),
@@ -89,7 +111,7 @@ def count_activity(history):
 
 def check_activity(history):
     activity = count_activity(history)
-    for name, minimum in MIN_ACTIVITY.items():
+    for name, minimum in (MIN_ACTIVITY | (MIN_TEXT_ACTIVITY if has_texts(history.queries) else {})).items():
         if activity[name] < minimum:
             yield f"{name}={activity[name]}, expected >= {minimum}"
     for name, records in decision_checks.get_answered_decisions(history).items():
@@ -105,7 +127,8 @@ def check_anomalies(history):
 
 
 CHECKS = (*round_checks.CHECKS, *decision_checks.CHECKS, *audit_checks.CHECKS, *privacy_checks.CHECKS)
-CHECKS += (*replay_checks.CHECKS, *completion_checks.CHECKS, *erasure_checks.CHECKS, check_activity, check_anomalies)
+CHECKS += (*replay_checks.CHECKS, *completion_checks.CHECKS, *erasure_checks.CHECKS, *change_checks.CHECKS)
+CHECKS += (check_activity, check_anomalies)
 
 
 def check_history(history, checks=CHECKS):

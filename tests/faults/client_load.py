@@ -7,7 +7,7 @@ import time
 from fedrouter.errors import FedRouterError
 from fedrouter.router.client import AsyncRouterClient, RouterClient
 from tests.faults.decision_file import DecisionFile
-from tests.faults.history import FAILOVER_CLIENT_PREFIX, ORDERED_CLIENT_PREFIX, ROUTE_OPTIONS
+from tests.faults.history import FAILOVER_CLIENT_PREFIX, ORDERED_CLIENT_PREFIX, ROUTE_OPTIONS, has_texts
 from tests.faults.node_requests import BATCH_ROW_COUNT, get_node_kind
 
 _SYNC_INTERVAL_SECONDS = 0.01
@@ -32,9 +32,12 @@ def _open_file(settings, prefix):
 def _choose_call(client, queries):
     """Return the query index, the option index, the method and its first argument."""
     query_index, option_index = random.randrange(len(queries) - BATCH_ROW_COUNT), random.randrange(len(ROUTE_OPTIONS))
+    rows, methods = queries[query_index : query_index + BATCH_ROW_COUNT], (client.route, client.route_batch)
+    if has_texts(queries):
+        rows, methods = rows.tolist(), (client.route_text, client.route_text_batch)
     if random.random() < 0.05:
-        return query_index, option_index, client.route_batch, queries[query_index : query_index + BATCH_ROW_COUNT]
-    return query_index, option_index, client.route, queries[query_index]
+        return query_index, option_index, methods[1], rows
+    return query_index, option_index, methods[0], rows[0]
 
 
 def run_sync_client(settings, queries, stop_event):

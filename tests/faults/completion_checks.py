@@ -4,7 +4,7 @@ import math
 
 from tests.faults.completions import get_contents, is_interrupted, is_refused
 from tests.faults.decision_checks import HARMLESS_KINDS
-from tests.faults.history import Completion, Fault
+from tests.faults.history import Completion, Fault, ToolExchange
 
 # A gateway finishes the answers in progress after SIGTERM, and continues them after a pause.
 _STREAM_PRESERVING_KINDS = {*HARMLESS_KINDS, "restart", "pause", "pause_child"}
@@ -33,13 +33,29 @@ def check_incomplete_streams_are_reported(history):
     faults = [fault for fault in history.get_events(Fault) if fault.kind not in _STREAM_PRESERVING_KINDS]
     for completion in history.get_events(Completion):
         expected = "error" if is_interrupted(completion.query_index) else "done"
-        is_excused = completion.ending == "closed" and any(
-            fault.start_time <= completion.end_time and completion.start_time <= fault.end_time
-            for fault in faults
-            if fault.target == completion.node_name
-        )
+        is_excused = completion.ending == "closed" and _overlaps_any(completion, faults)
         if completion.ending != expected and not is_excused:
             yield f"{completion} should have ending={expected}"
 
 
-CHECKS = (check_completions_come_from_the_named_model, check_incomplete_streams_are_reported)
+def check_tool_exchanges_keep_their_model(history):
+    """This holds across workers, tables and restarts. Only a failure of the model or a reboot ends it."""
+    reboots = [fault for fault in history.get_events(Fault) if fault.kind in ("reboot", "power_loss")]
+    for exchange in history.get_events(ToolExchange):
+        is_valid = exchange.first_model in (exchange.model, *exchange.unavailable_models)
+        if not (is_valid or _overlaps_any(exchange, reboots)):
+            yield f"{exchange} changed its model"
+
+
+def _overlaps_any(event, faults):
+    return any(
+        fault.target == event.node_name and fault.start_time <= event.end_time and event.start_time <= fault.end_time
+        for fault in faults
+    )
+
+
+CHECKS = (
+    check_completions_come_from_the_named_model,
+    check_incomplete_streams_are_reported,
+    check_tool_exchanges_keep_their_model,
+)

@@ -12,6 +12,10 @@ from tests.faults.decision_file import Reply
 from tests.faults.history import ROUTE_OPTIONS, Completion, HistoryWriter
 
 FAILING_MODEL = "a"
+# No workload retires or blocks these.
+STABLE_MODELS = ("e", "f")
+# The budget's controller runs, but must never raise a request's `cost_weight`.
+MONTHLY_BUDGET = 1e9
 _CHUNK_COUNT = 4
 # Long enough for a fault of the gateway to fall inside a stream.
 _CHUNK_INTERVAL_SECONDS = 0.015

@@ -13,6 +13,7 @@ from tests.faults.history import (
     STATUS_NO_REPLY,
     Fault,
     LatestVersionRead,
+    PermanentChange,
     PoolChange,
     StoreRestore,
     TableRead,
@@ -72,13 +73,20 @@ def check_only_pool_changes_alter_the_pool(history):
     A recovery publishes a change of EXTRA_MODEL only if the operator has asked for it since the backup or snapshot.
     """
     tables, reads = decode_tables(history), get_surviving_events(history, TableRead)
+    # `check_retirements_and_prices_last` covers these.
+    changes = history.get_events(PermanentChange)
+    changed_names = {name for change in changes for name in (change.retired_model, change.repriced_model)}
     causes = {read.version: read.cause for read in reads if read.cause}
-    for parent_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
+    versions_by_digest = {proof.digest: version for version, (_, proof) in tables.items()}
+    for previous_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
+        parent_version = versions_by_digest.get(tables[version][0].header.parent_digest, previous_version)
         pool, parent_pool = (tables[key][0].header.models for key in (version, parent_version))
         is_retirement = all(model.name != EXTRA_MODEL for model in pool)
         if causes[version].startswith("recover") and _is_change_requested(history, version, is_retirement):
             pool, parent_pool = ([m for m in models if m.name != EXTRA_MODEL] for models in (pool, parent_pool))
-        if pool != parent_pool and causes[version].startswith(("round", "republish", "recover")):
+        if causes[version].startswith("recover"):
+            pool, parent_pool = ([m for m in models if m.name not in changed_names] for models in (pool, parent_pool))
+        if pool != parent_pool and causes[version].startswith(("round", "republish", "recover", "rotate")):
             yield f"table version={version} with cause={causes[version]} has another pool than its parent"
 
 

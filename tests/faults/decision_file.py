@@ -54,7 +54,7 @@ class DecisionFile:
         if reply is None:
             self._rows.append((0, 0, 0, 0, 0, 0, query_index, NO_MODEL_INDEX, 0, 0, 0, NO_MODEL_INDEX, 0, *request))
         elif models := getattr(reply, "models", None):
-            (stream, sequence), blend_id = _parse_decision_id(reply.first_decision_id), get_blend_id(reply.blend_digest)
+            (stream, sequence), blend_id = parse_decision_id(reply.first_decision_id), get_blend_id(reply.blend_digest)
             unfamiliar_indices, exploration_indices = set(reply.unfamiliar_indices), set(reply.exploration_indices)
             self._rows += [
                 (
@@ -71,7 +71,7 @@ class DecisionFile:
             failed_mask = sum(1 << get_index(model) for model in failed_models) if failed_models else 0
             self._rows.append(
                 (
-                    *_parse_decision_id(reply.decision_id), reply.table_version, reply.expected_quality,
+                    *parse_decision_id(reply.decision_id), reply.table_version, reply.expected_quality,
                     reply.expected_cost, reply.region, query_index, get_index(reply.model, NO_MODEL_INDEX),
                     get_blend_id(reply.blend_digest), reply.is_unfamiliar, reply.is_exploration, fallback_index,
                     failed_mask, *request,
@@ -86,6 +86,6 @@ class DecisionFile:
         self._rows, self._flush_time = [], time.monotonic()
 
 
-def _parse_decision_id(decision_id):
+def parse_decision_id(decision_id):
     stream_id, _, sequence = get_short_decision_id(decision_id).partition("-")
     return hash_stream_id(stream_id), int(sequence)

@@ -3,8 +3,9 @@
 Usage: python -m tests.faults.deployment --cluster-file FILE --history-directory DIR COMMAND ...
 
 FILE has the keys `admin_credentials` and `routers` of cluster.json; node_requests.py has a node's further keys. The
-federation must have no firms, the models a, b and c, and the embedding space of `provider.create_embedding_space`.
-`rounds`, `routing` and `clients` run until SIGTERM; stop `rounds` last. docs/guarantees.md has the procedure.
+federation must have no firms, the models of `firms.LARGE_POOL`, and the first of --embedders. `rounds`, `routing` and
+`clients` run until SIGTERM; stop `rounds` last. On SIGUSR1, `rounds` revokes a firm, retires a model and lowers a
+price. Send it SIGUSR2 before a restore of the store and again after the recovery. docs/guarantees.md has the procedure.
 """
 
 import argparse
@@ -21,14 +22,14 @@ from pathlib import Path
 
 import numpy as np
 
+from fedrouter.embedders import resolve_embedder
 from fedrouter.formats.credentials import load_credentials
-from tests.faults.firms import ALL_MODELS, ClientFirm, create_queries, wait_for_uploads
+from tests.faults.firms import ALL_MODELS, MARKER, QUERY_COUNT, ClientFirm, create_texts, wait_for_uploads
 from tests.faults.history import HistoryWriter, load_history
-from tests.faults.node_files import save_query_blend
+from tests.faults.node_files import create_initial_blend
 from tests.faults.node_state import record_node_state
-from tests.faults.provider import create_embedding_space
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
-from tests.faults.workload import MARKER, RECOVERY_TIMEOUT_SECONDS, Workload
+from tests.faults.workload import RAW_FIRM_COUNT, RECOVERY_TIMEOUT_SECONDS, Workload
 
 # Per attempt of the last client of a machine.
 _ERASURE_PROBABILITY = 0.02
@@ -45,12 +46,15 @@ def wait_for_sigterm():
 
 
 def run_rounds(arguments, nodes, admin_credentials):
-    """Run the operator, the raw firms and two clients. Write DIR/NAME.json for each client on another machine."""
-    workload = Workload(admin_credentials, nodes, arguments.history_directory, arguments.seed, arguments.remote_firms)
+    """Run the operator, the raw firms and two clients. Write DIR/NAME.json for each remote firm and node."""
+    options = arguments.remote_firms, list(map(resolve_embedder, arguments.embedders)), arguments.raw_firms
+    workload = Workload(admin_credentials, nodes, arguments.history_directory, arguments.seed, *options)
+    signal.signal(signal.SIGUSR1, lambda *arguments: workload.make_permanent_change())
+    signal.signal(signal.SIGUSR2, lambda *arguments: workload.set_store_restored(not workload.is_store_restored))
     context, ports = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), itertools.count(arguments.first_port)
-    if arguments.remote_firms:
+    if arguments.remote_firms or arguments.remote_nodes:
         context.load_cert_chain(arguments.tls_certificate, arguments.tls_key)
-    for credentials in workload.remote_credentials:
+    for credentials in (*workload.remote_credentials, *map(workload.admin.add_node, arguments.remote_nodes)):
         credentials = workload.route_through_proxies(credentials, lambda: (arguments.host, next(ports), context))
         credentials.save(arguments.history_directory / f"{credentials.name}.json")
     try:
@@ -65,7 +69,7 @@ def run_rounds(arguments, nodes, admin_credentials):
 def run_routing(arguments, nodes, admin_credentials):
     """Send requests to the targets, which no other machine may have, and through the clients to all nodes."""
     directory = HistoryWriter(arguments.history_directory).directory
-    np.save(directory / "queries.npy", create_queries(arguments.dimension))
+    np.save(directory / "queries.npy", create_texts(QUERY_COUNT, MARKER))
     settings = RoutingLoadSettings(
         directory, nodes, ALL_MODELS, arguments.requests_per_second, arguments.processes,
         admin_credentials.ca_certificate, MARKER, tuple(arguments.targets), arguments.client_index,
@@ -77,16 +81,16 @@ def run_routing(arguments, nodes, admin_credentials):
 def run_clients(arguments, nodes, admin_credentials):
     """Upload in every round. The command may be killed and started again; DIR must not lose writes."""
     writer, stop_event = HistoryWriter(arguments.history_directory), threading.Event()
-    space = create_embedding_space(arguments.dimension)
     firms = [
         ClientFirm(
-            credentials, writer.directory / credentials.name, space, MARKER, writer,
+            credentials, writer.directory / credentials.name, None, MARKER, writer,
             secrets.randbits(64), arguments.state_directory / credentials.name,
         )
         for credentials in map(load_credentials, arguments.credentials)
     ]  # fmt: skip
 
     def run_client(firm):
+        firm.may_be_unconfirmed = arguments.confirm_ledgers
         while not stop_event.wait(0.3):
             if firm is firms[-1] and firm.success_count and random.random() < _ERASURE_PROBABILITY:
                 firm.request_erasure()
@@ -105,8 +109,9 @@ def run_clients(arguments, nodes, admin_credentials):
 
 def write_blend(arguments, nodes, admin_credentials):
     """Write the blend of every node that has a `blend_path`. Do this on its machine and on that of `rounds`."""
+    spec = resolve_embedder(arguments.embedders[0])
     for path in {node["blend_path"] for node in nodes if "blend_path" in node}:
-        save_query_blend(create_queries(arguments.dimension), create_embedding_space(arguments.dimension), path)
+        create_initial_blend(spec.dimension, spec).save(path)
 
 
 def read_node_state(arguments, nodes, admin_credentials):
@@ -119,7 +124,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--cluster-file", type=Path, required=True)
     parser.add_argument("--history-directory", type=Path, required=True)
-    parser.add_argument("--dimension", type=int, default=256)
+    parser.add_argument("--embedders", nargs=2, help="for `blend` and `rounds`: two models with 256 dimensions")
     subparsers = parser.add_subparsers(required=True)
 
     def add_command(name, function):
@@ -130,7 +135,9 @@ def main():
     add_command("blend", write_blend)
     add_argument = add_command("rounds", run_rounds)
     add_argument("--seed", type=int, default=0)
+    add_argument("--raw-firms", type=int, default=RAW_FIRM_COUNT)
     add_argument("--remote-firms", nargs="+", default=[], help="their uploads pass through this machine")
+    add_argument("--remote-nodes", nargs="+", default=[], help="likewise their polls, which a run with restores needs")
     add_argument("--host", help="the name under which remote firms reach this machine")
     add_argument("--first-port", type=int, default=9000)
     add_argument("--tls-certificate", help="for --host, signed by the federation's CA")
@@ -142,6 +149,7 @@ def main():
     add_argument("--client-index", type=int, default=0, help="unique among the machines")
     add_argument = add_command("clients", run_clients)
     add_argument("--credentials", nargs="+", required=True, help="files that `rounds` has written")
+    add_argument("--confirm-ledgers", action="store_true", help="for a run in which the store is restored")
     add_argument("--state-directory", type=Path, required=True)
     add_argument = add_command("node-state", read_node_state)
     add_argument("--name", required=True)

@@ -7,15 +7,18 @@ import numpy as np
 
 from tests.faults.audit_checks import get_erasure_times, join_audit_records
 from tests.faults.firms import MATTER_COUNT, QUALITY_STEP
-from tests.faults.history import ERASED_QUERY_INDEX, ClientRun, Feedback, NodeState, Upload
+from tests.faults.history import ERASED_QUERY_INDEX, ClientRun, Feedback, NodeState, Upload, has_texts
 from tests.faults.privacy_checks import read_arrays
 from tests.faults.timeline import group_by
 
 
-def find_matters(arrays):
+def find_matters(history, digest):
     """Return the matters whose marks, from `firms.add_matters`, are in an upload's centroids or quality sums."""
+    arrays = read_arrays(history, digest)
     steps = arrays["quality_sums"][:, :MATTER_COUNT] / QUALITY_STEP
-    is_marked = (arrays["centroids"][:, -MATTER_COUNT:] != 0) | (np.abs(steps - np.round(steps)) > 0.01)
+    is_marked = np.abs(steps - np.round(steps)) > 0.01
+    if not has_texts(history.queries):
+        is_marked |= arrays["centroids"][:, -MATTER_COUNT:] != 0
     return set(np.flatnonzero(is_marked.any(axis=0)).tolist())
 
 
@@ -28,7 +31,7 @@ def _list_uploads(history):
             (
                 upload,
                 runs[bisect.bisect(start_times, upload.send_time) - 1],
-                find_matters(read_arrays(history, upload.digest)),
+                find_matters(history, upload.digest),
             )
             for upload in uploads_by_firm.get(firm_id, ())
         ]

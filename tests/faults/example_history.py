@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.proofs import Receipt
-from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
+from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key, get_key_chain
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, decode_table
 from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend
 from fedrouter.policy.table.reference import quantize_embeddings
@@ -19,10 +19,10 @@ from tests.faults.history import (
     DECISION_DTYPE,
     ERASED_QUERY_INDEX,
     FAILOVER_CLIENT_PREFIX,
-    GATEWAY_INPUT_TOKENS,
     GATEWAY_REGION,
     ORDERED_CLIENT_PREFIX,
     ROUTE_OPTIONS,
+    TEXT_INPUT_TOKENS,
     AuditGap,
     BlendChange,
     ClientRun,
@@ -30,26 +30,30 @@ from tests.faults.history import (
     Completion,
     Fault,
     Feedback,
+    FeedbackRefusal,
     History,
     LedgerErasure,
     ManifestEntry,
     ModelBlock,
     NodeErasure,
     NodeState,
+    PermanentChange,
     PoolChange,
     RoundRead,
     Setup,
     StoreRestore,
     TableRead,
+    ToolExchange,
     Upload,
     get_blend_id,
+    hash_stream_id,
 )
 from tests.support.samples import create_summary, create_table_data
 
 PRIVATE_KEY = generate_private_key()
 MODELS = ("a", "b", "c")
 NODES = ("node-0", "node-1")
-STREAM = 7
+STREAM = hash_stream_id("s")
 WEIGHTS = {"large": 60, "small": 40}
 
 
@@ -111,6 +115,7 @@ class ExampleHistory(History):
         cause="round",
         pool=MODELS,
         untried_model=None,
+        private_key=PRIVATE_KEY,
         **fields,
     ):
         data = create_table_data(version, models=pool, seed=seed + version)
@@ -120,9 +125,8 @@ class ExampleHistory(History):
             data = TableData(data.header, dataclasses.replace(data.arrays, quality_margins=margins))
         parent_digest = decode_table(self.tables[parent_version].to_bytes())[1].digest if parent_version else ""
         arrays = dataclasses.replace(data.arrays, sample_counts=np.full_like(data.arrays.sample_counts, sample_count))
-        content = TableData(replace(data.header, firm_count=1, parent_digest=parent_digest, **fields), arrays).to_bytes(
-            PRIVATE_KEY
-        )
+        fields |= {"firm_count": 1, "parent_digest": parent_digest, "key_chain": get_key_chain(private_key)}
+        content = TableData(replace(data.header, **fields), arrays).to_bytes(private_key)
         self.tables[version] = RoutingTable.from_bytes(content)
         digest = self.add_content(content)
         self.events.append(TableRead(version=version, digest=digest, cause=cause, **during(time)))
@@ -141,10 +145,12 @@ class ExampleHistory(History):
         self.events.append(replace(read, **changes))
         return self.events[-1]
 
-    def add_decision(self, node_name, version, time, end_time=None, is_audited=True, options=(), **changes):
+    def add_decision(
+        self, node_name, version, time, end_time=None, is_audited=True, is_billed=True, options=(), **changes
+    ):
         """`options` are keywords of `route` that the request did not have."""
         options = {
-            "input_tokens": GATEWAY_INPUT_TOKENS if changes.get("region") == GATEWAY_REGION else None,
+            "input_tokens": TEXT_INPUT_TOKENS if changes.get("region") == GATEWAY_REGION else None,
             **dict(options),
         }
         decision = self.tables[version].route(self.queries[3], **ROUTE_OPTIONS[1] | options)
@@ -171,6 +177,8 @@ class ExampleHistory(History):
         }
         record = np.array([tuple(fields[name] for name in DECISION_DTYPE.names)], DECISION_DTYPE)
         self.decisions[node_name] = np.concatenate([self.decisions.get(node_name, record[:0]), record])
+        if is_billed and fields["region"] == GATEWAY_REGION:
+            self.events.append(NodeState(node_name=node_name, billed_ids=(f"s-{fields['sequence']}",), billed_count=1))
         if is_audited:
             audit_record = np.array([tuple(fields[name] for name in AUDIT_DTYPE.names)], AUDIT_DTYPE)
             self.audit_records["node-0"] = np.concatenate([self.audit_records["node-0"], audit_record])
@@ -246,6 +254,26 @@ class ExampleHistory(History):
         self.events.append(StoreRestore(**during(30, 35)))
         self.events.append(PoolChange(is_retirement=is_retirement, **during(request_time)))
         self.add_table(30, 40, 20, cause="recover", pool=(*MODELS, EXTRA_MODEL))
+
+    def add_permanent_change(self, retired_model="x", price_factor=1.0, unconfirmed_seconds=None):
+        """Version 30 follows the change, at time 40. With `unconfirmed_seconds`, the store is restored at time 35."""
+        fields = {"retired_model": retired_model, "repriced_model": "a", "price_factor": price_factor}
+        self.events.append(PermanentChange(revoked_firm_id="small", table_version=25, **fields, **during(25)))
+        if unconfirmed_seconds is not None:
+            self.events.append(StoreRestore(unconfirmed_seconds=unconfirmed_seconds, **during(24, 35)))
+        self.add_table(30, 40, 20, cause="start")
+
+    def add_adopted_table(self, first_read_time):
+        """Version 30 has a lost parent and a lost round. The store is restored at time 35."""
+        self.events.append(StoreRestore(**during(30, 35)))
+        self.add_table(30, first_read_time, 10, cause="", manifest_digest="0" * 64)
+        self.events.append(replace(self.events[-1], cause="adopted", **during(100)))
+
+    def add_tool_exchange(self, model, **changes):
+        self.events.append(ToolExchange(node_name="node-0", first_model="b", model=model, **during(31), **changes))
+
+    def refuse_feedback(self, code):
+        self.events.append(FeedbackRefusal(node_name="node-0", query_index=3, code=code, **during(50)))
 
     def add_client_state(self, uploads):
         self.events.append(ClientState(firm_id="large", upload_digests=tuple(upload.digest for upload in uploads)))

@@ -22,14 +22,20 @@ from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.reference import quantize_embeddings
-from tests.faults.history import Anomaly, ClientRun, ClientState, LedgerErasure, LedgerReset
+from tests.faults.completions import STABLE_MODELS
+from tests.faults.history import TEXT_INPUT_TOKENS, Anomaly, ClientRun, ClientState, LedgerErasure, LedgerReset
 from tests.faults.routing_load import PROCESS_TABLE_LOCK
 from tests.support.cluster import wait_until
 from tests.support.samples import create_summary
 
 BASE_MODELS, EXTRA_MODEL = ("a", "b", "c"), "d"
-ALL_MODELS = (*BASE_MODELS, EXTRA_MODEL)
+# A federation with an embedder starts with 14 models. Real clients evaluate only the first three.
+RETIRABLE_MODELS = tuple("ghijklmno")
+LARGE_POOL = (*BASE_MODELS, *STABLE_MODELS, *RETIRABLE_MODELS)
+ALL_MODELS = (*LARGE_POOL, EXTRA_MODEL)
 QUERY_COUNT = 1024
+# Every query text holds it.
+MARKER = "PRIVILEGED-5c1e8f30a9d47b62"
 # Each of these matters has one of the last coordinates of the embeddings and one model to itself.
 MATTER_COUNT = len(BASE_MODELS)
 # The qualities in a client's log are multiples of this, except in the rows of a matter.
@@ -48,17 +54,25 @@ _FORK_SERVER.set_forkserver_preload(
 class RawFirm:
     """Sends prepared summaries, so that it can send what the real client never would."""
 
-    def __init__(self, credentials, embedding_space, writer):
-        self._credentials, self._space, self._writer = credentials, embedding_space, writer
+    def __init__(self, credentials, writer):
+        self.name, self.may_be_revoked = credentials.name, False
+        self._credentials, self._writer = credentials, writer
         self._sent_uploads = []
 
-    def plan_uploads(self, round_id, models, rng):
-        """Return the (round ID, bytes) to send at about the same time in a round."""
+    def plan_uploads(self, round_id, models, space, embeddings, rng):
+        """Return the (round ID, bytes) to send at about the same time in a round.
+
+        With `embeddings`, the centroids lie near them, and BASE_MODELS cost what they do in the clients' logs.
+        """
 
         def encode_upload():
-            arguments = {"centroid_count": 32, "dimension": self._space.dimension, "seed": rng.getrandbits(32)}
-            summary = create_summary(self._credentials.name, models, round_id=round_id, **arguments)
-            return round_id, dataclasses.replace(summary, embedding_space=self._space).to_bytes()
+            arguments = {"centroid_count": 32, "dimension": space.dimension, "seed": rng.getrandbits(32)}
+            summary = create_summary(self.name, models, round_id=round_id, **arguments)
+            if embeddings is not None:
+                rows, middle = rng.sample(range(len(embeddings)), len(summary.sizes)), len(models) // 2
+                summary.centroids[:] = 0.8 * embeddings[rows] + 0.2 * summary.centroids
+                summary.cost_sums[:, [1, 2, middle, -1]] = summary.cost_sums[:, [middle, -1, 1, 2]]
+            return round_id, dataclasses.replace(summary, embedding_space=space).to_bytes()
 
         uploads = [encode_upload()]
         if rng.random() < 0.3:
@@ -76,7 +90,10 @@ class RawFirm:
             try:
                 connection.send_request("PUT", f"/v1/rounds/{round_id}/upload", content, timeout_seconds=4)
             except FedRouterError as error:
-                if error.http_status != 503 and error.code not in _EXPECTED_REFUSAL_CODES:
+                is_expected = error.code in _EXPECTED_REFUSAL_CODES or (
+                    error.http_status == 401 and self.may_be_revoked
+                )
+                if error.http_status != 503 and not is_expected:
                     self._writer.record_event(Anomaly(description=f"valid upload refused: {error.code}: {error}"))
 
 
@@ -122,6 +139,14 @@ def create_queries(dimension):
     return ((levels + offsets) * rng.uniform(0.001, 0.01, (QUERY_COUNT, 1))).astype(np.float32)
 
 
+def create_texts(count, marker, seed=1):
+    """Return texts of TEXT_INPUT_TOKENS on 8 topics. Each starts with `marker` and ends with its index."""
+    rng, words = np.random.default_rng(seed), sorted(name for name in sys.stdlib_module_names if name.isalpha())
+    word_lists = (rng.choice(words + 16 * words[topic::8], 64) for topic in rng.integers(8, size=count))
+    size = 4 * TEXT_INPUT_TOKENS - 5
+    return np.array([f"{' '.join([marker, *entry])[:size]} {index:4}" for index, entry in enumerate(word_lists)])
+
+
 def _run_command_line(name, arguments, output_pipe, file_size_limit):
     from fedrouter.cli.main import main
 
@@ -145,10 +170,12 @@ class ClientFirm:
     """Runs `fedrouter client upload` in a new process for each attempt, over a log that grows by a few rows."""
 
     def __init__(self, credentials, directory, embedding_space, marker, writer, seed, state_directory=None):
-        """An existing log in `directory` is continued, so `seed` must differ from that of its rows."""
+        """An existing log in `directory` is continued, so `seed` must differ from that of its rows.
+
+        If `embedding_space` is None, the log has texts in place of embeddings.
+        """
         self.name = credentials.name
         self.state_directory = state_directory or directory / "state"
-        dimension = embedding_space.dimension
         self.process = None
         self.file_size_limit = resource.RLIM_INFINITY
         # True while a fault makes a refusal the right outcome.
@@ -161,16 +188,17 @@ class ClientFirm:
         self.postponed_count = 0
         # Held during each attempt.
         self.lock = threading.Lock()
-        self._directory, self._dimension, self._marker, self._writer = directory, dimension, marker, writer
+        self._directory, self._space, self._marker, self._writer = directory, embedding_space, marker, writer
         self._rng = np.random.default_rng(seed)
         self._log_path = path = directory / "log.parquet"
-        self._log_arguments = (path, "--log-config", directory / "log.toml")
+        self._log_arguments = (path, "--log-config", directory / "log.toml") if embedding_space else (path,)
         self._rows = pq.read_table(path) if path.exists() else self._create_rows(1000)
         self._erased_matters_path = directory / "erased-matters.json"
         self._pending_matter = None
         directory.mkdir(exist_ok=True)
         credentials.save(directory / "credentials.json")
-        (directory / "log.toml").write_text(f'embedding_space = "{embedding_space.name}"')
+        if embedding_space:
+            (directory / "log.toml").write_text(f'embedding_space = "{embedding_space.name}"')
 
     def append_rows(self, row_count):
         """Add `row_count` new queries, and as many repeats of earlier rows, which must not count as queries."""
@@ -223,7 +251,12 @@ class ClientFirm:
             return is_reset
 
     def _create_rows(self, row_count):
-        return add_matters(create_log_rows(row_count, self._dimension, self._marker, self._rng), self._rng)
+        dimension = self._space.dimension if self._space else MATTER_COUNT
+        rows = add_matters(create_log_rows(row_count, dimension, self._marker, self._rng), self._rng)
+        if self._space:
+            return rows
+        texts = pa.array(create_texts(row_count, self._marker, self._rng))
+        return rows.drop_columns(["embedding", "query"]).append_column("query", texts)
 
     def _read_erased_matters(self):
         return tuple(json.loads(path.read_text())) if (path := self._erased_matters_path).exists() else ()

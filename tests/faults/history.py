@@ -17,6 +17,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from fedrouter.embedders import load_embedder
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -24,8 +25,8 @@ from fedrouter.formats.summary import Summary
 STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.
 BATCH_REGION, GATEWAY_REGION = -2, -3
-# Every prompt for a gateway has 4 bytes for each of this many tokens.
-GATEWAY_INPUT_TOKENS = 50
+# Every text of a routing request has 4 bytes for each of this many tokens.
+TEXT_INPUT_TOKENS = 50
 NO_MODEL_INDEX = 255
 # The `query_index` of an audit record whose query is the zero vector, and of one with a query that nobody sent.
 ERASED_QUERY_INDEX, UNKNOWN_QUERY_INDEX = 0xFFFE, 0xFFFF
@@ -59,7 +60,7 @@ DECISION_DTYPE = np.dtype(
     [
         *_DECISION_FIELDS,
         ("fallback_index", "u1"),
-        ("failed_mask", "u1"),
+        ("failed_mask", "u2"),
         ("option_index", "u1"),
         ("status", "u2"),
         ("start_time", "f8"),
@@ -82,13 +83,21 @@ def get_blend_id(blend_digest):
     return int(blend_digest[:8], 16) if blend_digest else 0
 
 
+def has_texts(queries):
+    """The queries are texts if the federation names an embedder, and otherwise embeddings."""
+    return queries.dtype.kind == "U"
+
+
 class Event(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     start_time: float = 0.0
     end_time: float = 0.0
 
 
 class Setup(Event):
-    """`models` lists every model that the run may add to the pool, and `failover_nodes` the nodes behind a client."""
+    """`models` lists every model that the run may add to the pool, and `failover_nodes` the nodes behind a client.
+
+    `audit_capacities` has the size in records of each audit log that is so small that old records are deleted.
+    """
 
     public_key: str
     models: tuple[str, ...]
@@ -96,6 +105,7 @@ class Setup(Event):
     marker: str = ""
     failover_nodes: tuple[str, ...] = ()
     exploration_rates: dict[str, float] = {}
+    audit_capacities: dict[str, int] = {}
 
 
 class Upload(Event):
@@ -120,6 +130,20 @@ class PoolChange(Event):
     """A request to add, retire or modify EXTRA_MODEL, which no coordinator has refused."""
 
     is_retirement: bool
+
+
+class PermanentChange(Event):
+    """Three acknowledged changes that the operator never undoes. `table_version` is the first table with all of them.
+
+    The token of `revoked_firm_id` is revoked, `retired_model` is retired, and `repriced_model` gets a `price_factor`
+    below all of its earlier ones.
+    """
+
+    revoked_firm_id: str
+    retired_model: str
+    repriced_model: str
+    price_factor: float
+    table_version: int
 
 
 class ManifestEntry(msgspec.Struct, frozen=True):
@@ -186,11 +210,30 @@ class ClientState(Event):
 
 
 class Feedback(Event):
-    """Feedback that a node acknowledged."""
+    """Feedback that a node acknowledged, on a decision that `deciding_node_name` made `delay_seconds` earlier."""
 
     node_name: str
     decision_id: str
     query_index: int = 0
+    deciding_node_name: str = ""
+    delay_seconds: float = 0.0
+
+
+class FeedbackRefusal(Event):
+    """Valid feedback that got a reply other than 200 or 503."""
+
+    node_name: str
+    query_index: int
+    code: str
+
+
+class ToolExchange(Event):
+    """`first_model` answered a request, and `model` the tool result that followed it."""
+
+    node_name: str
+    first_model: str
+    model: str
+    unavailable_models: tuple[str, ...] = ()
 
 
 class Completion(Event):
@@ -240,13 +283,18 @@ class AuditGap(msgspec.Struct, frozen=True):
 
 
 class NodeState(Event):
-    """One data directory of a node after the run: the outcome of `audit replay`, its feedback and its blends."""
+    """One data directory of a node after the run: the outcome of `audit replay`, its feedback and its blends.
+
+    `billed_ids` are the decisions with a usage record, and `billed_count` is the total that the budget rests on.
+    """
 
     node_name: str
     replay_errors: tuple[str, ...] = ()
     gaps: tuple[AuditGap, ...] = ()
     feedback_ids: tuple[str, ...] = ()
     blended_query_indices: tuple[int, ...] = ()
+    billed_ids: tuple[str, ...] = ()
+    billed_count: int = 0
 
 
 class LedgerReset(Event):
@@ -262,7 +310,12 @@ class Fault(Event):
 
 
 class StoreRestore(Event):
-    """The store was replaced at `end_time` by a backup taken at `start_time`, which loses the writes between."""
+    """The store was replaced at `end_time` by a backup taken at `start_time`, which loses the writes between.
+
+    If the coordinator rebooted too, it may not know of the loss for `unconfirmed_seconds`, until `admin recover`.
+    """
+
+    unconfirmed_seconds: float = 0.0
 
 
 class Anomaly(Event):
@@ -273,12 +326,12 @@ class Anomaly(Event):
 
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
 EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState | PoolChange | LedgerErasure | Completion
-EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure
+EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure | PermanentChange | FeedbackRefusal | ToolExchange
 
 
 @dataclass
 class History:
-    """`contents` maps a SHA-256 digest to the bytes of an upload, a table or a blend.
+    """`contents` maps a SHA-256 digest to the bytes of an upload, a table, a blend or an embedder's file.
 
     `decisions` and `audit_records` map a name to an array of DECISION_DTYPE and AUDIT_DTYPE.
     """
@@ -300,6 +353,15 @@ class History:
     def decode_summary(self):
         """A function from the digest of an upload to its Summary."""
         return cache(lambda digest: Summary.from_bytes(self.contents[digest]))
+
+    @cached_property
+    def embed_queries(self):
+        """A function from a table's `embedder` to the embeddings of the queries."""
+
+        def embed_texts(spec):
+            return load_embedder(spec, fetch_file=self.contents.__getitem__).embed_texts(self.queries.tolist())
+
+        return cache(lambda spec: embed_texts(spec) if spec else self.queries)
 
 
 class HistoryWriter:

@@ -26,11 +26,12 @@ class FaultInjector:
     """
 
     def __init__(self, cluster, workload, seed, state_loss_lock, has_packet_filter):
-        """`state_loss_lock` keeps a store restore apart from a reboot on an old disk. No promise covers both."""
+        """`state_loss_lock` keeps a store restore apart from the random reboots on an old disk."""
         self.cluster, self.workload = cluster, workload
         self.state_loss_lock, self.has_packet_filter = state_loss_lock, has_packet_filter
         self.control = ProcessControl(Path(cluster.directory))
         self.rng = random.Random(f"{type(self).__name__} {seed}")
+        self.fault_lock = contextlib.nullcontext()
 
     def generate_schedule(self):
         """Yield (role, kind) forever, each one once in every cycle."""
@@ -41,7 +42,7 @@ class FaultInjector:
         names, seconds = [node_name] if node_name else self.choose_names(role), self.choose_duration(role)
         time.sleep(self.rng.uniform(0, 1))
         print(f"{time.monotonic():.3f} {time.strftime('%T')} {role}:{kind} {names} for {seconds} s", flush=True)
-        with self.record_fault(role, kind, names):
+        with self.fault_lock, self.record_fault(role, kind, names):
             getattr(self, f"inject_{kind}")(names, seconds)
 
     @contextlib.contextmanager

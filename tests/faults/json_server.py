@@ -27,7 +27,7 @@ class ThreadedServer(ThreadingHTTPServer):
 
 
 def create_json_server(host, port, handle_request):
-    """`handle_request(path, fields)` returns the status and the reply of a POST. Every GET gets 200.
+    """`handle_request(path, fields)` returns a POST's status, reply and, optionally, headers. Every GET gets 200.
 
     A reply that is a generator yields the parts of an event stream. If it raises OSError, the connection is closed.
     """
@@ -46,11 +46,12 @@ def create_json_server(host, port, handle_request):
             for part in itertools.chain(parts, [b""]):
                 self.wfile.write(b"%x\r\n%b\r\n" % (len(part), part))
 
-        def send_reply(self, status, reply):
+        def send_reply(self, status, reply, headers=None):
             if inspect.isgenerator(reply):
                 return self.send_stream(reply)
             body = msgspec.json.encode(reply)
-            head = f"HTTP/1.1 {status} -\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
-            self.wfile.write(head.encode() + body)
+            head = f"HTTP/1.1 {status} -\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n"
+            head += "".join(f"{name}: {value}\r\n" for name, value in (headers or {}).items())
+            self.wfile.write(head.encode() + b"\r\n" + body)
 
     return ThreadedServer((host, port), Handler)

@@ -28,10 +28,15 @@ _BLOCKED_MODEL = "b"
 class RouterFaults(FaultInjector):
     """A node always returns cut off from the coordinators, which would otherwise hide an old table at once."""
 
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.fault_lock = self.workload.node_fault_lock
+
     def list_faults(self):
         kinds = ("restart", "kill_child", "pause_child", "kill_supervisor", "reboot", "corrupt_disk", "full_disk_kill")
         kinds += ("old_disk_while_running", "corrupt_disk_while_running", "full_disk_kill_child", "kill_beside_lag")
-        kinds += ("erase_queries", "block_model")
+        # An erasure finds records without labels by their embedding, which a change of the embedder makes useless.
+        kinds += ("block_model",) if self.workload.embedders else ("erase_queries", "block_model")
         return [("router", kind) for kind in (*FIRM_FAULT_KINDS, *kinds)]
 
     def choose_names(self, role):
@@ -166,21 +171,34 @@ class RouterFaults(FaultInjector):
 
     def inject_block_model(self, names, seconds):
         """The block outlasts new tables, and a restart on a disk that never held it."""
-        name, command_durations = names[0], []
+        self.copy_disk(names[0])
+        with self.block_model(names[0]):
+            self.workload.wait_for_progress()
+            with self.record_fault("router", "old_disk", names):
+                self.inject_kill(names, seconds, lambda: self.control.restore_disk(names[0]))
+            self.workload.wait_for_progress()
+
+    def copy_disk(self, name):
+        with self.record_fault("router", "pause", [name]):
+            self.control.copy_disk(name)
+
+    def restore_machine(self, name):
+        """Put back the copy of a stopped node's disk, and delete what a reboot would."""
+        self.control.restore_disk(name)
+        self._erase_second_floor(name)
+
+    @contextlib.contextmanager
+    def block_model(self, name):
+        command_durations = []
 
         def run_block_command(command):
             command_start_time = time.monotonic()
             run_command("router", command, _BLOCKED_MODEL, "--data-directory", self.control.directory / name)
             command_durations.append(time.monotonic() - command_start_time)
 
-        with self.record_fault("router", "pause", names):
-            self.control.copy_disk(name)
         start_time = time.monotonic()
         run_block_command("block")
-        self.workload.wait_for_progress()
-        with self.record_fault("router", "old_disk", names):
-            self.inject_kill(names, seconds, lambda: self.control.restore_disk(name))
-        self.workload.wait_for_progress()
+        yield
         run_block_command("unblock")
         fields = {"model": _BLOCKED_MODEL, "command_seconds": max(command_durations), "start_time": start_time}
         self.workload.writer.record_event(ModelBlock(node_name=name, **fields, end_time=time.monotonic()))
@@ -212,7 +230,8 @@ class RouterFaults(FaultInjector):
         )
 
     def _erase_second_floor(self, name):
-        open_floors(self._get_settings(name))[1].path.unlink()
+        (path := open_floors(self._get_settings(name))[1].path).unlink()
+        path.with_suffix(".blocked").unlink(missing_ok=True)
 
     def _wait_until_listening(self, name):
         wait_until(lambda: is_ready(self._get_node(name)["url"], "/healthz"), RECOVERY_TIMEOUT_SECONDS)

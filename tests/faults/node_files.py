@@ -5,9 +5,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import fedrouter
+from fedrouter.embedders import load_embedder
 from fedrouter.policy.table.blend import Blend, BlendHeader
 from fedrouter.policy.table.reference import quantize_embeddings
-from tests.faults.firms import BASE_MODELS
+from tests.faults.firms import BASE_MODELS, MARKER, QUERY_COUNT, create_queries, create_texts
+from tests.faults.provider import create_embedding_space
 
 # Per model. The tables expect about 0.55 of each, so the blend changes many decisions.
 _QUALITIES = np.array([0.35, 0.75, 0.55], np.float32)
@@ -18,10 +20,16 @@ def _get_model_indices(queries):
     return (np.arange(len(queries)) % len(BASE_MODELS)).astype(np.uint8)
 
 
-def save_query_blend(queries, embedding_space, path):
-    indices = _get_model_indices(queries)
-    header = BlendHeader(BASE_MODELS, embedding_space)
-    Blend(header, quantize_embeddings(queries), indices, _QUALITIES[indices], _COSTS[indices]).save(path)
+def create_query_blend(embeddings, embedding_space, qualities=_QUALITIES):
+    indices, header = _get_model_indices(embeddings), BlendHeader(BASE_MODELS, embedding_space)
+    return Blend(header, quantize_embeddings(embeddings), indices, np.float32(qualities)[indices], _COSTS[indices])
+
+
+def create_initial_blend(dimension, embedder_spec=None):
+    if embedder_spec is None:
+        return create_query_blend(create_queries(dimension), create_embedding_space(dimension))
+    embeddings = load_embedder(embedder_spec).embed_texts(create_texts(QUERY_COUNT, MARKER).tolist())
+    return create_query_blend(embeddings, embedder_spec.embedding_space)
 
 
 def create_query_ledger(queries, state_directory):

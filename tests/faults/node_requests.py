@@ -1,7 +1,8 @@
 """The HTTP requests that each kind of node takes. A node is an entry of `routers` in cluster.json.
 
 Its optional key `kind` is "server" (the default), "gateway" or "application", which hosts an in-process `Router`.
-The optional keys `exploration_rate` and `blend_path` state the options that the node runs with.
+A gateway with `is_plugin` is an application with the LiteLLM plug-in, and gets no streamed requests. The optional keys
+`exploration_rate`, `blend_path` and `audit_size_mib` state the options that the node runs with.
 """
 
 import base64
@@ -14,9 +15,10 @@ import httpx
 import msgspec
 import numpy as np
 
+from fedrouter.formats.federation import EmbeddingSpace
 from tests.faults.completions import is_streamed, parse_completion
 from tests.faults.decision_file import Reply
-from tests.faults.history import GATEWAY_INPUT_TOKENS, ROUTE_OPTIONS
+from tests.faults.history import ROUTE_OPTIONS, STATUS_NO_REPLY, TEXT_INPUT_TOKENS, has_texts
 
 BATCH_ROW_COUNT = 16
 # Long enough for a table swap to fall inside a batch now and then.
@@ -52,11 +54,14 @@ def decode_reply(node, body):
 
 def create_query(node, queries, query_index, options, marker=""):
     """Return the path and the JSON fields of a request for one decision."""
+    query = queries[query_index]
     if get_node_kind(node) == "gateway":
-        messages = [{"role": "user", "content": f"{marker} {query_index}".rjust(4 * GATEWAY_INPUT_TOKENS)}]
+        text = str(query) if has_texts(queries) else f"{marker} {query_index}".rjust(4 * TEXT_INPUT_TOKENS)
+        messages = [{"role": "user", "content": text}]
         fields = {"model": "auto", "messages": messages, "stream": is_streamed(query_index), "fedrouter": options}
         return "/v1/chat/completions", fields
-    query = queries[query_index]
+    if has_texts(queries):
+        return "/v1/route", {"query": str(query)} | options
     return "/v1/route", {
         "embedding": base64.b64encode(query).decode() if query_index % 16 else query.tolist()
     } | options
@@ -78,27 +83,43 @@ def encode_requests(node, queries, marker):
     singles = [
         encode_request(index, 1, *create_query(node, queries, index, get_options(index), marker))
         for index in range(len(queries))
+        if not (node.get("is_plugin") and is_streamed(index))
     ]
-    invalid_queries = [np.zeros_like(queries[0]), np.full_like(queries[0], np.nan), queries[0, :-1]]
+    embedding = np.ones(EmbeddingSpace().dimension, np.float32) if has_texts(queries) else queries[0]
+    invalid_queries = [np.zeros_like(embedding), np.full_like(embedding, np.nan), embedding[:-1]]
     for query in invalid_queries * 4 if get_node_kind(node) != "gateway" else ():
         singles.append(encode_request(0, 0, "/v1/route", {"embedding": base64.b64encode(query).decode()}))
-    batches = []
+    batches, field_name = [], "queries" if has_texts(queries) else "embeddings"
     for index in range(0, len(queries), BATCH_ROW_COUNT) if get_node_kind(node) != "gateway" else ():
-        fields = {"embeddings": queries[index : index + BATCH_ROW_COUNT].tolist(), **get_options(index)}
+        fields = {field_name: queries[index : index + BATCH_ROW_COUNT].tolist(), **get_options(index)}
         batches.append(encode_request(index, BATCH_ROW_COUNT, "/v1/route/batch", fields))
     for index in range(0, len(queries), RAW_BATCH_ROW_COUNT) if get_node_kind(node) == "server" else ():
+        if has_texts(queries):
+            fields = {"queries": queries[index : index + RAW_BATCH_ROW_COUNT].tolist(), **get_options(index)}
+            batches.append(encode_request(index, RAW_BATCH_ROW_COUNT, "/v1/route/batch", fields))
+            continue
         options = {name: ",".join(v) if isinstance(v, list) else v for name, v in get_options(index).items()}
         body = queries[index : index + RAW_BATCH_ROW_COUNT].tobytes()
         batches.append(encode_request(index, RAW_BATCH_ROW_COUNT, f"/v1/route/batch?{urlencode(options)}", body))
     return singles, batches
 
 
-def get_served_version(node, queries, ca_certificate=None):
-    """Return the version of one decision of the node, or 0 if it gives none."""
-    path, fields = create_query(node, queries, 0, {})
+def send_request(node, method, path, ca_certificate, **options):
+    """Send a request on a new connection. A failed connection gives STATUS_NO_REPLY."""
     headers, context = {"authorization": f"Bearer {node['token']}"}, create_tls_context(ca_certificate)
     try:
-        response = httpx.post(node["url"] + path, json=fields, headers=headers, verify=context, trust_env=False)
+        return httpx.request(method, node["url"] + path, headers=headers, verify=context, trust_env=False, **options)
     except httpx.RequestError:
-        return 0
-    return decode_reply(node, response.content).table_version if response.is_success else 0
+        return httpx.Response(STATUS_NO_REPLY)
+
+
+def fetch_decision(node, path, fields, ca_certificate):
+    """Return the Reply, or None if the node gives none."""
+    response = send_request(node, "POST", path, ca_certificate, json=fields)
+    return decode_reply(node, response.content) if response.is_success else None
+
+
+def get_served_version(node, queries, ca_certificate=None):
+    """Return the version of one decision of the node, or 0 if it gives none."""
+    reply = fetch_decision(node, *create_query(node, queries, 0, {}), ca_certificate)
+    return reply.table_version if reply else 0

@@ -2,12 +2,14 @@
 
 import contextlib
 import json
+import sqlite3
 from functools import cache, partial
 from io import FileIO
 
 import numpy as np
 
 from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.integrations.usage.store import open_usage_store
 from fedrouter.policy.table.blend import apply_blend, load_blend
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
 from fedrouter.policy.table.reference import quantize_embeddings
@@ -20,6 +22,7 @@ from tests.faults.decision_checks import decode_tables
 from tests.faults.history import (
     AUDIT_DTYPE,
     ERASED_QUERY_INDEX,
+    NO_MODEL_INDEX,
     UNKNOWN_QUERY_INDEX,
     AuditGap,
     NodeState,
@@ -33,7 +36,8 @@ _FINGERPRINT_SIZE = 8
 
 def record_node_state(node_name, data_directories, history, writer):
     """`data_directories` includes those that a fault took from the node. `history` has the tables and the queries."""
-    tables, find_queries = decode_tables(history), _create_query_finder(history.queries)
+    tables = decode_tables(history)
+    find_queries = _create_query_finder(history, {table.header.embedder for table, _ in tables.values()})
 
     @cache
     def load_table(directory, version, blend_digest, audit_format_version):
@@ -59,19 +63,34 @@ def record_node_state(node_name, data_directories, history, writer):
         blends = [load_blend(path) for path in directory.glob("blends/*.blend") if path.stat().st_size]
         blended_indices = {int(index) for blend in blends for index in find_queries(blend.queries)}
         contents = {"feedback_ids": feedback_ids, "blended_query_indices": tuple(sorted(blended_indices))}
+        contents |= _read_usage(directory)
         writer.record_event(NodeState(node_name=node_name, replay_errors=errors, gaps=gaps, **contents))
         with (writer.directory / "audit_records" / f"{node_name}.{index}").open("wb") as file:
-            for records in _read_audit_log(directory, find_queries):
+            for records in _read_audit_log(directory, find_queries, tables, history.setup.models):
                 records.tofile(file)
+
+
+def _read_usage(directory):
+    """Return the fields `billed_ids` and `billed_count` of a NodeState."""
+    for path in directory.glob("usage/usage.sqlite3"):
+        with open_usage_store(directory):  # Moves the spool files into the database.
+            pass
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            billed_ids = tuple(row[0] for row in connection.execute("SELECT decision_id FROM requests"))
+            billed_count = sum(row[0] for row in connection.execute("SELECT request_count FROM months"))
+        return {"billed_ids": billed_ids, "billed_count": billed_count}
+    return {}
 
 
 def _compute_fingerprints(quantized_queries):
     return np.ascontiguousarray(quantized_queries[:, :_FINGERPRINT_SIZE], np.int8).view("u8")[:, 0]
 
 
-def _create_query_finder(queries):
-    """Return a function from quantized queries to their indices in `queries`."""
-    fingerprints, query_indices = np.unique(_compute_fingerprints(quantize_embeddings(queries)), return_index=True)
+def _create_query_finder(history, embedder_specs):
+    """Return a function from quantized queries, in any of these spaces, to their indices in `history.queries`."""
+    embeddings = np.concatenate(list(map(history.embed_queries, embedder_specs)))
+    fingerprints, row_indices = np.unique(_compute_fingerprints(quantize_embeddings(embeddings)), return_index=True)
+    query_indices = row_indices % len(history.queries)
 
     def find_queries(quantized_queries):
         stored_fingerprints = _compute_fingerprints(quantized_queries)
@@ -81,8 +100,8 @@ def _create_query_finder(queries):
     return find_queries
 
 
-def _read_audit_log(directory, find_queries):
-    """Yield the intact records of each segment. Every pool of the workloads is a prefix of `Setup.models`."""
+def _read_audit_log(directory, find_queries, tables, models):
+    """Yield the intact records of each segment."""
     for segment in list_segments(directory):
         path = segment.get_path(directory)
         # The replay has reported a damaged header.
@@ -98,6 +117,9 @@ def _read_audit_log(directory, find_queries):
             records["blend_id"] = get_blend_id(header.blend_digest)
             records["is_unfamiliar"] = decisions["flags"] & FLAG_UNFAMILIAR
             records["is_exploration"] = decisions["flags"] & FLAG_EXPLORED
-            records["model_index"], records["region"] = decisions["ranking"] & NO_MODEL, decisions["region"]
+            pool = tables[header.table_version][0].header.models if header.table_version in tables else ()
+            model_indices = [*(models.index(model.name) for model in pool), NO_MODEL_INDEX]
+            records["model_index"] = np.take(model_indices, decisions["ranking"] & NO_MODEL, mode="clip")
+            records["region"] = decisions["region"]
             records["expected_quality"], records["expected_cost"] = decisions["quality"], decisions["cost"]
             yield records[is_intact]

@@ -12,6 +12,7 @@ from collections import Counter
 import numpy as np
 import safetensors.numpy
 
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE
 from tests.faults.history import ClientRun, ClientState, LedgerErasure, LedgerReset, TableRead, Upload
 from tests.faults.timeline import group_by
 
@@ -40,7 +41,8 @@ def check_uploads_meet_the_floors(history):
     for upload, arrays in itertools.chain(*get_client_uploads(history).values()):
         counts = arrays["counts"]
         has_stray_sum = ((counts == 0) & ((arrays["quality_sums"] != 0) | (arrays["cost_sums"] != 0))).any()
-        if arrays["sizes"].min() < 20 or ((counts > 0) & (counts < 5)).any() or has_stray_sum:
+        period_counts = np.frombuffer(bytes(arrays.get("period_sums", b"")), PERIOD_SUM_DTYPE)["count"]
+        if arrays["sizes"].min() < 20 or (np.append(counts[counts > 0], period_counts) < 5).any() or has_stray_sum:
             yield f"{upload} has a centroid below 20 queries or a sum below 5 evaluations"
 
 

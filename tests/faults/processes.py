@@ -44,6 +44,8 @@ def limit_file_size(processes, limit):
 def discard_unsynced_writes(directory, rng):
     """Cut each recently written file below `directory` as a power loss may: at or after the end of its last fsync."""
     for path in filter(Path.is_file, Path(directory).rglob("*")):
+        if ".sqlite" in path.name:  # SQLite does not sync through `os.fsync`, so its syncs are not recorded.
+            continue
         status, synced_size = path.stat(), 0
         with contextlib.suppress(FileNotFoundError):
             size, change_time, synced_path = os.readlink(_get_trigger_directory() / f"{status.st_ino}.synced").split(

@@ -12,8 +12,9 @@ from pathlib import Path
 import numpy as np
 
 from fedrouter.embedders import EmbedderSettings, create_embedder
-from tests.faults.completions import create_answer, get_delay_seconds
+from tests.faults.completions import MONTHLY_BUDGET, create_answer, get_delay_seconds
 from tests.faults.firms import ALL_MODELS
+from tests.faults.history import has_texts
 from tests.faults.json_server import create_json_server
 
 _EMBEDDER_NAME = "query-index"
@@ -34,12 +35,14 @@ def create_provider(queries, port, config_path, **node_options):
             time.sleep(get_delay_seconds(query_indices[0]))
             embeddings = (base64.b64encode(queries[index]).decode() for index in query_indices)
             return 200, {"data": [{"index": index, "embedding": text} for index, text in enumerate(embeddings)]}
-        return create_answer(fields["model"], int(fields["messages"][0]["content"].split()[-1]), fields.get("stream"))
+        text = next(message["content"] for message in fields["messages"] if message["role"] == "user")
+        return create_answer(fields["model"], int(text.split()[-1]), fields.get("stream"))
 
     server = create_json_server("127.0.0.1", port, handle_request)
     base_url = f'base_url = "http://127.0.0.1:{server.server_port}/v1"'
-    lines = [f'embedder = {{model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, {base_url}}}']
-    lines += [f"upstreams.{model}.{base_url}" for model in ALL_MODELS]
+    lines = [f"monthly_budget = {MONTHLY_BUDGET}", *(f"upstreams.{model}.{base_url}" for model in ALL_MODELS)]
+    if not has_texts(queries):
+        lines += [f'embedder = {{model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, {base_url}}}']
     lines += [f"node.{name} = {json.dumps(value)}" for name, value in node_options.items()]
     config_path.write_text("\n".join(lines))
     return server

@@ -15,13 +15,14 @@ from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
 from tests.faults.decision_checks import decode_tables, get_answered_decisions
 from tests.faults.history import (
     BATCH_REGION,
-    GATEWAY_INPUT_TOKENS,
     GATEWAY_REGION,
     NO_MODEL_INDEX,
     ROUTE_OPTIONS,
+    TEXT_INPUT_TOKENS,
     BlendChange,
     ModelBlock,
     get_blend_id,
+    has_texts,
 )
 from tests.faults.timeline import group_by, split_streams
 
@@ -66,8 +67,8 @@ def split_by_node(history):
 def check_decisions_replay(history):
     """Every decision equals that of the NumPy reference on the table version and the blend that it carries.
 
-    A gateway omits the models that failed, and those whose context size in that table is too small. Every node omits
-    a blocked model, and may do so while the commands that block and unblock it run.
+    A gateway omits the models that failed. A text excludes those whose context size in that table is too small. Every
+    node omits a blocked model, and may do so while the commands that block and unblock it run.
     """
     tables, blocks_by_node = decode_tables(history), group_by(history.get_events(ModelBlock), "node_name")
     blends = {get_blend_id(event.digest): event.digest for event in history.get_events(BlendChange)}
@@ -82,15 +83,16 @@ def check_decisions_replay(history):
         return compute_expected_decisions(history, blend_table(version, blend_id), excluded_mask, input_tokens)
 
     def replay_decisions(decisions, blocked_masks):
-        excluded_masks, is_gateway = decisions["failed_mask"] | blocked_masks, decisions["region"] == GATEWAY_REGION
-        keys = decisions["table_version"], decisions["blend_id"], excluded_masks, is_gateway * GATEWAY_INPUT_TOKENS
+        excluded_masks = decisions["failed_mask"] | blocked_masks
+        is_text = (decisions["region"] == GATEWAY_REGION) | has_texts(history.queries)
+        keys = decisions["table_version"], decisions["blend_id"], excluded_masks, is_text * TEXT_INPUT_TOKENS
         order, is_equal = np.lexsort(keys[::-1]), np.zeros(len(decisions), bool)
         boundaries = np.flatnonzero(np.any([np.diff(key[order]) for key in keys], axis=0)) + 1
         for rows in np.split(order, boundaries) if len(order) else ():
             version, blend_id, excluded_mask, input_tokens = (int(key[rows[0]]) for key in keys)
             if version in tables and blend_id in (0, *blends):
-                for index, model in enumerate(tables[version][0].header.models if input_tokens else ()):
-                    excluded_mask |= (model.context_tokens == 1) << index
+                for model in tables[version][0].header.models if input_tokens else ():
+                    excluded_mask |= (model.context_tokens == 1) << history.setup.models.index(model.name)
                 group, expected = (
                     decisions[rows],
                     get_expected_decisions(version, blend_id, excluded_mask, input_tokens),
@@ -118,7 +120,7 @@ def _decode_blend(content):
 
 def _get_blocked_masks(history, blocks, decisions):
     """Return for each decision the bits of the models that were surely blocked, and of those that may have been."""
-    required_masks, possible_masks = np.zeros((2, len(decisions)), np.uint8)
+    required_masks, possible_masks = np.zeros((2, len(decisions)), np.uint16)
     start_times, end_times = decisions["start_time"], decisions["end_time"]
     for block in blocks:
         bit, margin = 1 << history.setup.models.index(block.model), block.command_seconds
@@ -139,19 +141,15 @@ def compute_expected_decisions(history, table, excluded_mask, input_tokens):
     An exploration takes the model that the reference draws for the query, if that is not the usual choice. The usual
     choice is then the first fallback. A model without evidence is no fallback of one with evidence.
     """
-    estimates, names = (
-        reference.compute_estimates(table, history.queries, input_tokens),
-        [m.name for m in table.header.models],
-    )
+    embeddings, names = history.embed_queries(table.header.embedder), [model.name for model in table.header.models]
+    estimates = reference.compute_estimates(table, embeddings, input_tokens)
     model_indices = np.array([*map(history.setup.models.index, names), NO_MODEL_INDEX])
     models = {name for name in names if not excluded_mask >> history.setup.models.index(name) & 1}
     option_list = [
         entry | {"allowed_models": models & set(entry.get("allowed_models", names))} for entry in ROUTE_OPTIONS
     ]
     choices = np.stack([reference.choose_models(table, estimates, **options) for options in option_list])
-    explorations = np.stack(
-        [draw_explored_models(table, history.queries, options, input_tokens) for options in option_list]
-    )
+    explorations = np.stack([draw_explored_models(table, embeddings, options, input_tokens) for options in option_list])
     fallbacks = np.full_like(choices, -1)
     for (option_index, options), (index, name) in itertools.product(enumerate(option_list), enumerate(names)):
         other_options = options | {"allowed_models": options["allowed_models"] - {name}}
@@ -171,15 +169,21 @@ def compute_expected_decisions(history, table, excluded_mask, input_tokens):
 
 
 def check_nodes_use_their_blend(history):
-    """A node without a blend uses none. A node with one always uses it, and the latest after its restart."""
-    changes_by_node = group_by(history.get_events(BlendChange), "node_name")
+    """A node without a blend uses none. A node with one always uses it, unless the table has another space.
+
+    Once it has used a blend, or has restarted with it, it uses no earlier one.
+    """
+    tables, changes_by_node = decode_tables(history), group_by(history.get_events(BlendChange), "node_name")
     for name, node_name, decisions in split_by_node(history):
         changes = changes_by_node.get(node_name, [])
         is_valid = (decisions["blend_id"] == 0) & (not changes) | (node_name is None)
-        for change, next_change in itertools.zip_longest(changes, changes[1:]):
-            is_in_force = decisions["start_time"] <= (next_change.end_time if next_change else np.inf)
-            is_in_force &= decisions["end_time"] >= change.start_time
-            is_valid |= is_in_force & (decisions["blend_id"] == get_blend_id(change.digest))
+        for index, change in enumerate(changes):
+            end_time = min((later.end_time for later in changes[index + 1 :]), default=np.inf)
+            is_in_force = (decisions["start_time"] <= end_time) & (decisions["end_time"] >= change.start_time)
+            space = _decode_blend(history.contents[change.digest]).header.embedding_space
+            versions = [version for version, (table, _) in tables.items() if table.header.embedding_space == space]
+            blend_ids = np.isin(decisions["table_version"][is_in_force], versions) * get_blend_id(change.digest)
+            is_valid[is_in_force] |= decisions["blend_id"][is_in_force] == blend_ids
         if not is_valid.all():
             yield f"{name}: {(~is_valid).sum()} decisions of {node_name} have another blend: {decisions[~is_valid][0]}"
 

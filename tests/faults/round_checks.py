@@ -3,8 +3,9 @@
 import numpy as np
 
 from fedrouter.errors import FedRouterError
+from fedrouter.formats.signatures import get_signer_chain
 from tests.faults.decision_checks import decode_tables
-from tests.faults.history import ManifestEntry, RoundRead, TableRead, Upload
+from tests.faults.history import ManifestEntry, PermanentChange, RoundRead, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_adopted_versions, get_surviving_events, group_by
 
 _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
@@ -38,8 +39,11 @@ def check_receipts_match_requests(history):
 
 
 def check_one_receipt_per_round_and_firm(history):
+    """Only a rotation of the signing key changes a receipt, and only its signature."""
     for key, uploads in group_by(get_surviving_events(history, Upload), "round_id", "firm_id").items():
-        if len({upload.receipt for upload in uploads if upload.receipt}) > 1:
+        receipts = {upload.receipt for upload in uploads if upload.receipt}
+        contents = {(receipt.upload_digest, receipt.credited_weight) for receipt in receipts}
+        if len(contents) > 1 or len(receipts) > len({get_signer_chain(receipt.signature) for receipt in receipts}):
             yield f"(round_id, firm_id)={key} has several different receipts"
 
 
@@ -47,6 +51,7 @@ def check_acknowledged_uploads_are_durable(history):
     """A receipt's upload is in every manifest that is read later, and in the manifest of the sealed round."""
     reads_by_round = group_by(get_surviving_events(history, RoundRead), "round_id")
     final_reads = get_final_reads(history)
+    manifests = {id(read): set(read.manifest) for reads in reads_by_round.values() for read in reads}
     for upload in get_surviving_events(history, Upload):
         if upload.receipt is None:
             continue
@@ -54,13 +59,14 @@ def check_acknowledged_uploads_are_durable(history):
             yield f"{upload} belongs to a round that no longer exists"
         entry = ManifestEntry(upload.firm_id, upload.digest, upload.receipt.credited_weight)
         for read in reads_by_round.get(upload.round_id, ()):
-            if (read.state != "open" or read.start_time > upload.end_time) and entry not in read.manifest:
+            if (read.state != "open" or read.start_time > upload.end_time) and entry not in manifests[id(read)]:
                 yield f"{upload} is missing from the round in state={read.state} at time={read.start_time:.3f}"
                 break
 
 
 def check_refused_uploads_are_not_counted(history):
     """A counted upload was sent, and was not declared late or in conflict: its sender must get the receipt."""
+    changes = history.get_events(PermanentChange)
     sent_by_key = group_by(history.get_events(Upload), "round_id", "firm_id", "digest")
     surviving_by_key = group_by(get_surviving_events(history, Upload), "round_id", "firm_id", "digest")
     for round_id, read in get_final_reads(history).items():
@@ -72,19 +78,32 @@ def check_refused_uploads_are_not_counted(history):
             acknowledgement_time = min((upload.end_time for upload in uploads if upload.receipt), default=np.inf)
             for upload in uploads:
                 is_permanent = upload.refusal_code in ("round_closed", "upload_conflict")
-                if is_permanent or (upload.refusal_code and upload.start_time > acknowledgement_time):
+                is_revoked = upload.refusal_code == "unauthorized" and upload.firm_id in _list_revoked_firms(
+                    changes, upload
+                )
+                if is_permanent or (
+                    upload.refusal_code and upload.start_time > acknowledgement_time and not is_revoked
+                ):
                     yield f"{upload} was refused although round_id={round_id} counts it"
 
 
+def _list_revoked_firms(changes, event):
+    """Return the firms that may have been revoked before the end of `event`, in the order of their revocations."""
+    return [change.revoked_firm_id for change in changes if change.start_time <= event.end_time]
+
+
 def check_weight_is_counted_once(history):
-    registered_weight = sum(history.setup.sample_weights.values())
+    """A firm that was revoked before the opening adds nothing to the registered weight."""
+    weights, changes = history.setup.sample_weights, history.get_events(PermanentChange)
     for read in history.get_events(RoundRead):
+        revoked_weights = np.cumsum([0, *map(weights.get, _list_revoked_firms(changes, read))])
+        registered_weights = (sum(weights.values()) - revoked_weights).tolist()
         if len({entry.firm_id for entry in read.manifest}) != len(read.manifest):
             yield f"round_id={read.round_id} lists a firm twice"
         known_entries = [entry for entry in read.manifest if entry.upload_digest in history.contents]
         weight = sum(compute_credit(history, entry.firm_id, entry.upload_digest) for entry in known_entries)
-        if (read.acknowledged_weight, read.registered_weight) != (weight, registered_weight):
-            yield f"{read} should have acknowledged_weight={weight} and registered_weight={registered_weight}"
+        if read.acknowledged_weight != weight or read.registered_weight not in registered_weights:
+            yield f"{read} should have acknowledged_weight={weight} and one of registered_weights={registered_weights}"
 
 
 def check_coverage_decides_the_outcome(history):

@@ -12,15 +12,14 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import httptools
-import httpx
 import numpy as np
 import uvloop
 
-from fedrouter.formats.identifiers import get_short_decision_id
 from tests.faults.client_load import run_async_client, run_sync_client
 from tests.faults.completions import CompletionRecorder
 from tests.faults.decision_file import DecisionFile
-from tests.faults.history import STATUS_NO_REPLY, Anomaly, Feedback, HistoryWriter
+from tests.faults.follow_ups import send_feedback, send_tool_exchanges
+from tests.faults.history import STATUS_NO_REPLY, has_texts
 from tests.faults.node_requests import create_tls_context, decode_reply, encode_requests, get_node_kind
 
 REQUEST_TIMEOUT_SECONDS = 20.0
@@ -30,7 +29,6 @@ MAX_BURST_SIZE = 64
 BURSTS_PER_CONNECTION = 100
 # The rate of a gateway or an application, as a fraction of that of a server.
 _EMBEDDED_RATE_FRACTION = 0.1
-_FEEDBACK_INTERVAL_SECONDS = 0.5
 # `Process.start` polls all children. If another thread joins one meanwhile, that child's exit status becomes 255.
 PROCESS_TABLE_LOCK = threading.Lock()
 
@@ -122,32 +120,6 @@ async def _send_bursts(settings, node, requests, decision_file, stop_event):
         writer.transport.abort()
 
 
-def _send_feedback(settings, node, decision_file, stop_event):
-    """Each feedback is sent twice, and must leave one row."""
-    writer, context = HistoryWriter(settings.history_directory), create_tls_context(settings.ca_certificate)
-    headers = {"authorization": f"Bearer {node['token']}"}
-    with httpx.Client(headers=headers, verify=context, trust_env=False) as client:
-        while not stop_event.wait(_FEEDBACK_INTERVAL_SECONDS):
-            decision_id, query_index = decision_file.latest_decision or (None, None)
-            fields = {"decision_id": decision_id, "quality": 0.5, "cost": 0.01}
-            for _ in range(2 if decision_id else 0):
-                start_time = time.monotonic()
-                with contextlib.suppress(httpx.RequestError):
-                    status = client.post(f"{node['url']}/v1/feedback", json=fields).status_code
-                    times = {"start_time": start_time, "end_time": time.monotonic()}
-                    if status == 200:
-                        writer.record_event(
-                            Feedback(
-                                node_name=node["name"],
-                                decision_id=get_short_decision_id(decision_id),
-                                query_index=query_index,
-                                **times,
-                            )
-                        )
-                    elif status not in (404, 503):
-                        writer.record_event(Anomaly(description=f"{node['name']}: feedback got {status=}", **times))
-
-
 def _run_load_process(settings, process_index, started_barrier, stop_event):
     """The process with index `process_count` runs the clients and no direct requests."""
     queries, local_stop_event = np.load(settings.history_directory / "queries.npy"), threading.Event()
@@ -159,7 +131,9 @@ def _run_load_process(settings, process_index, started_barrier, stop_event):
             for _ in range(CONNECTION_COUNT):
                 coroutines.append(_send_bursts(settings, node, requests, files[-1], local_stop_event))
             if process_index == 0:
-                coroutines.append(asyncio.to_thread(_send_feedback, settings, node, files[-1], local_stop_event))
+                coroutines.append(asyncio.to_thread(send_feedback, settings, node, files[-1], local_stop_event))
+            if process_index == 0 and get_node_kind(node) == "gateway" and has_texts(queries):
+                coroutines.append(asyncio.to_thread(send_tool_exchanges, settings, node, queries, local_stop_event))
     if process_index == settings.process_count:
         coroutines.append(asyncio.to_thread(run_sync_client, settings, queries, local_stop_event))
         coroutines.append(run_async_client(settings, queries, local_stop_event))

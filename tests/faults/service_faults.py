@@ -10,8 +10,11 @@ import psutil
 
 from fedrouter.cluster.layout import get_coordinator_directory
 from fedrouter.cluster.processes import poll_until, send_signal
+from fedrouter.formats.files import create_volatile_directory
+from fedrouter.formats.floors import open_second_floor
 from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
+from tests.faults.node_faults import RouterFaults
 from tests.faults.processes import is_ready, step_clocks
 from tests.faults.recording_proxy import LinkFault
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
@@ -31,6 +34,9 @@ class ServiceFaults(FaultInjector):
 
     def list_faults(self):
         faults = [("coordinator", kind) for kind in (*_COORDINATOR_KINDS, *_TRANSACTION_KINDS, *_CLOCK_KINDS)]
+        if self.workload.embedders:
+            faults += [("coordinator", "rotate_key")]
+            faults += [("coordinator", "old_disk_with_nodes")] * (0 if self.cluster.settings.replicated else 2)
         if not self.cluster.settings.replicated:
             return faults + [("coordinator", kind) for kind in (*_DISK_KINDS, *_TRANSACTION_KINDS)]
         faults += [(role, kind) for role in ("postgres", "etcd", "machine") for kind in _STORE_KINDS]
@@ -159,6 +165,40 @@ class ServiceFaults(FaultInjector):
             self.control.erase_disk(names[0])
             run_command("coordinator", "restore", "--backup", backup_directory, "--directory", directory)
 
+    def inject_old_disk_with_nodes(self, names, seconds):
+        """The store and all nodes but one reboot on old disks. That one may be cut off until the recovery.
+
+        It has blocked a model since its own copy, and reboots on that copy afterwards.
+        """
+        options = self.cluster, self.workload, self.rng.random(), self.state_loss_lock, self.has_packet_filter
+        routers, node_names = RouterFaults(*options), [node["name"] for node in self.workload.nodes]
+        last_name, *restored_names = self.rng.sample(node_names, len(node_names))
+        directory = get_coordinator_directory(self.control.directory)
+        floor = open_second_floor(create_volatile_directory(), directory, self.workload.admin.credentials.public_key)
+        with routers.fault_lock:
+            for name in node_names:
+                routers.copy_disk(name)
+            with routers.block_model(last_name):
+                outages, partition = contextlib.ExitStack(), contextlib.ExitStack()
+                with outages, self._restore_store(seconds, partition.close) as coordinator_names:
+                    self.control.copy_disk(names[0], *coordinator_names)
+                    self.workload.wait_for_progress()
+                    self._lose_recent_writes(coordinator_names, seconds)
+                    self.control.restore_disk(names[0])
+                    floor.path.unlink()
+                    if self.rng.random() < 0.5:
+                        partition.enter_context(self.partition_party(last_name))
+                    for name in restored_names:
+                        outages.enter_context(routers.record_fault("router", "old_disk", [name]))
+                    self.inject_kill(restored_names, 0, lambda: list(map(routers.restore_machine, restored_names)))
+                with routers.record_fault("router", "old_disk", [last_name]):
+                    routers.inject_kill([last_name], seconds, lambda: routers.restore_machine(last_name))
+                self.workload.wait_for_progress()
+
+    def inject_rotate_key(self, names, seconds):
+        run_command("coordinator", "rotate-key", "--directory", get_coordinator_directory(self.control.directory))
+        self.workload.wait_for_progress()
+
     def inject_old_disk_beside_lag(self, names, seconds):
         self.control.copy_disk(names[0])
         self._lose_one_of_two_copies(names[0], seconds, self.control.restore_disk)
@@ -181,27 +221,33 @@ class ServiceFaults(FaultInjector):
         self.control.start(current_name)
 
     def _lose_recent_writes(self, coordinator_names, seconds):
+        self.workload.make_permanent_change()
         time.sleep(seconds)
-        self.workload.is_store_restored = True
-        for firm in self.workload.client_firms:
-            firm.may_be_unconfirmed = True
+        self.workload.set_store_restored(True)
         self.control.kill(*coordinator_names)
 
     @contextlib.contextmanager
-    def _restore_store(self, seconds):
-        """The block replaces the SQLite store by an older one. The operator recovers only some time later."""
+    def _restore_store(self, seconds, reconnect_members=None):
+        """The block replaces the SQLite store by an older one. The operator recovers only some time later.
+
+        With `reconnect_members`, which is called before that, the store may be unable to tell that it was restored.
+        """
         coordinator_names = [info.name for info in self.cluster.get_processes("coordinator")]
         with self.state_loss_lock:
             start_time = time.monotonic()
             yield coordinator_names
-            self.workload.writer.record_event(StoreRestore(start_time=start_time, end_time=time.monotonic()))
+            times = {"start_time": start_time, "end_time": time.monotonic()}
             for name in coordinator_names:
                 self.control.start(name)
             self.wait_until_recovered(coordinator_names)
             time.sleep(seconds)
+            if reconnect_members:
+                reconnect_members()
             self.workload.admin.recover()
+            unconfirmed_seconds = time.monotonic() - times["end_time"] if reconnect_members else 0
+            self.workload.writer.record_event(StoreRestore(unconfirmed_seconds=unconfirmed_seconds, **times))
             self.workload.wait_for_progress()
-            self.workload.is_store_restored = False
+            self.workload.set_store_restored(False)
 
     def _step_clocks(self, names, is_forward=False):
         return step_clocks(names, self.rng.choice([30, 2 * 86400]) * (1 if is_forward else self.rng.choice([-1, 1])))

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 STORE_FAULTS = ["postgres:pause_patroni", "machine:old_disk", "coordinator:pause_in_transaction", "machine:empty_disk"]
+TEXT_FAULTS = ["coordinator:rotate_key", "coordinator:old_disk_with_nodes"]
 
 
 @pytest.mark.timeout(1200)
@@ -14,6 +15,7 @@ STORE_FAULTS = ["postgres:pause_patroni", "machine:old_disk", "coordinator:pause
     "arguments",
     [
         pytest.param(["--seed", "1", "--faults", "15"], id="sqlite"),
+        pytest.param(["--seed", "1", "--text", "--only", *TEXT_FAULTS], id="text"),
         pytest.param(
             ["--seed", "1", "--replicated", "--only", *STORE_FAULTS], id="replicated", marks=pytest.mark.replicated
         ),

@@ -5,10 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedrouter.formats.federation import parse_model_pool
-from fedrouter.formats.signatures import generate_private_key
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE
+from fedrouter.formats.signatures import generate_private_key, generate_successor_key
 from tests.faults.checker import CHECKS, check_activity, check_history
 from tests.faults.completions import create_answer, get_contents, parse_completion
-from tests.faults.example_history import MODELS, STREAM, ExampleHistory, during
+from tests.faults.example_history import MODELS, PRIVATE_KEY, STREAM, ExampleHistory, during
 from tests.faults.history import (
     BATCH_REGION,
     ERASED_QUERY_INDEX,
@@ -24,6 +25,7 @@ from tests.faults.history import (
 )
 from tests.support.samples import create_table_data
 
+SUCCESSOR_KEY = generate_successor_key(PRIVATE_KEY)
 SAFETY_CHECKS = [check for check in CHECKS if check is not check_activity]
 
 
@@ -32,10 +34,15 @@ def add_to_first_entry(array, increment):
     return array
 
 
+def sign_with_successor_key(history, upload):
+    history.change_event(upload, receipt=upload.receipt.sign(SUCCESSOR_KEY))
+
+
 OPEN_AND_EMPTY = {"state": "open", "manifest": (), "acknowledged_weight": 0, "table_version": None}
 VALID_CHANGES = {
     "none": lambda h: None,
     "repeated receipt": lambda h: h.add_upload(1, "large", 50),
+    "receipt from a rotated key": lambda h: sign_with_successor_key(h, h.add_upload(1, "large", 50)),
     "unknown outcome, counted": lambda h: h.change_event(h.uploads[0], receipt=None),
     "unknown outcome, not counted": lambda h: h.add_unanswered_upload(),
     "read concurrent with an upload": lambda h: h.add_read(h.uploads[0], 1.2, **OPEN_AND_EMPTY),
@@ -91,6 +98,27 @@ VALID_CHANGES = {
         h.add_completion(7, "error"),
     ),
     "stream closed by a kill": lambda h: (h.add_fault("node-0"), h.add_completion(1, "closed", contents=("b 1 0",))),
+    "table that a node returned": lambda h: h.add_adopted_table(first_read_time=32),
+    "permanent change": lambda h: h.add_permanent_change(),
+    "old pool and token on a store that has heard from nobody": lambda h: (
+        h.add_permanent_change("c", unconfirmed_seconds=10),
+        h.add_upload(3, "small", 40),
+    ),
+    "repeat by a revoked firm": lambda h: (
+        h.add_permanent_change(),
+        h.add_upload(3, "small", 40, is_acknowledged=False, refusal_code="unauthorized"),
+    ),
+    "rotated key": lambda h: h.add_table(30, 40, 20, cause="rotate-key", private_key=SUCCESSOR_KEY),
+    "rotated audit log": lambda h: (
+        h.change_event(h.events[0], audit_capacities={"node-0": 4}),
+        h.add_decision("node-0", 10, 5, is_audited=False, sequence=0),
+    ),
+    "usage lost with the power": lambda h: (
+        h.add_fault("node-0", "power_loss"),
+        h.add_decision("node-0", 20, 29, is_billed=False, region=GATEWAY_REGION),
+    ),
+    "tool exchanges": lambda h: (h.add_tool_exchange("b"), h.add_tool_exchange("c", unavailable_models=("b",))),
+    "feedback on an erased query": lambda h: (h.erase_node_query(40), h.refuse_feedback("erased")),
     "erased query": lambda h: (h.erase_node_query(40), h.add_decision("node-0", 20, 50)),
     "upload without the erased matter": lambda h: h.add_upload_after_erasure(),
     "upload lost by a restore": lambda h: (
@@ -104,7 +132,10 @@ VIOLATIONS = {
         lambda h: h.change_event(h.uploads[0], receipt=h.uploads[1].receipt),
         lambda h: h.change_event(h.uploads[0], receipt=h.uploads[0].receipt.sign(generate_private_key())),
     ],
-    "check_one_receipt_per_round_and_firm": [lambda h: h.add_upload(1, "large", 2, sizes=np.full(8, 150))],
+    "check_one_receipt_per_round_and_firm": [
+        lambda h: h.add_upload(1, "large", 2, sizes=np.full(8, 150)),
+        lambda h: sign_with_successor_key(h, h.add_upload(1, "large", 2, sizes=np.full(8, 150))),
+    ],
     "check_acknowledged_uploads_are_durable": [
         lambda h: h.add_upload(1, "small", 2),
         lambda h: h.add_upload(4, "small", 30),
@@ -116,6 +147,7 @@ VIOLATIONS = {
         lambda h: h.events.remove(h.uploads[0]),
         lambda h: h.add_upload(1, "large", 50, is_acknowledged=False, refusal_code="round_closed"),
         lambda h: h.add_upload(1, "large", 50, is_acknowledged=False, refusal_code="ledger_conflict"),
+        lambda h: h.add_upload(1, "large", 50, is_acknowledged=False, refusal_code="unauthorized"),
     ],
     "check_weight_is_counted_once": [
         lambda h: h.change_event(h.reads[2], acknowledged_weight=80),
@@ -144,13 +176,46 @@ VIOLATIONS = {
     ],
     "check_derived_tables_come_from_published_rounds": [
         lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10", manifest_digest="0" * 64),
+        lambda h: h.add_adopted_table(first_read_time=40),
     ],
     "check_tables_are_whole_and_immutable": [
         lambda h: h.add_table(10, 50, seed=1),
         lambda h: h.events.append(TableRead(version=30, digest=h.add_content(h.tables[20].to_bytes()[:-1]))),
         lambda h: h.events.append(TableRead(version=30, digest=h.add_content(create_table_data(30).to_bytes()))),
     ],
-    "check_tables_form_one_chain": [lambda h: h.add_table(30, 40, parent_version=10, cause="republish 10")],
+    "check_tables_form_one_chain": [
+        lambda h: h.add_table(30, 40, parent_version=10, cause="republish 10"),
+        lambda h: h.add_adopted_table(first_read_time=40),
+    ],
+    "check_retirements_and_prices_last": [
+        lambda h: h.add_permanent_change("c"),
+        lambda h: h.add_permanent_change(price_factor=0.5),
+        lambda h: h.add_permanent_change("c", unconfirmed_seconds=0),
+        lambda h: h.add_permanent_change("c", unconfirmed_seconds=4),
+        lambda h: (h.add_permanent_change("c", unconfirmed_seconds=10), h.add_table(40, 41, 30, cause="recover")),
+    ],
+    "check_revoked_firms_cannot_upload": [
+        lambda h: (h.add_permanent_change(), h.add_upload(3, "small", 27)),
+        lambda h: (h.add_permanent_change(unconfirmed_seconds=10), h.add_upload(3, "small", 46)),
+    ],
+    "check_superseded_keys_sign_no_table": [
+        lambda h: (
+            h.add_table(30, 40, 20, cause="rotate-key", private_key=SUCCESSOR_KEY),
+            h.add_table(40, 41, 30, cause="recover"),
+        ),
+    ],
+    "check_tool_exchanges_keep_their_model": [
+        lambda h: h.add_tool_exchange("c"),
+        lambda h: (h.add_fault("node-0"), h.add_tool_exchange("c")),
+    ],
+    "check_feedback_is_accepted": [
+        lambda h: h.refuse_feedback("erased"),
+        lambda h: (h.erase_node_query(40), h.refuse_feedback("not_found")),
+    ],
+    "check_answers_are_billed_once": [
+        lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 29.9, is_billed=False, region=GATEWAY_REGION)),
+        lambda h: h.change_event(h.node_state, billed_ids=("s-1",), billed_count=2),
+    ],
     "check_only_pool_changes_alter_the_pool": [
         lambda h: h.add_table(30, 40, 20, cause="republish 10", models=parse_model_pool(("a", "b", "d"))),
         lambda h: h.add_table(30, 40, 20, cause="recover", models=parse_model_pool(("a", "b", "d"))),
@@ -242,6 +307,8 @@ VIOLATIONS = {
         lambda h: h.audit_records["node-0"]["query_index"].fill(ERASED_QUERY_INDEX),
         lambda h: h.audit_records["node-0"]["is_exploration"].fill(True),
         lambda h: h.erase_node_query(10),
+        lambda h: h.add_decision("node-0", 10, 5, is_audited=False, sequence=0),
+        lambda h: (h.change_event(h.events[0], audit_capacities={"node-0": 4}), h.lose_audit_record("kill", "rotated")),
         lambda h: h.lose_audit_record("kill", "crash"),
         lambda h: h.lose_audit_record("power_loss", "rotated"),
         lambda h: h.lose_audit_record("power_loss", "crash", time=50),
@@ -256,6 +323,7 @@ VIOLATIONS = {
         lambda h: h.add_unanswered_upload(sizes=np.full(8, 19)),
         lambda h: h.add_unanswered_upload(counts=np.full((8, 3), 4)),
         lambda h: h.add_unanswered_upload(counts=np.full((8, 3), 0)),
+        lambda h: h.add_unanswered_upload(period_sums=np.ones(1, PERIOD_SUM_DTYPE)),
     ],
     "check_upload_differences_meet_the_floors": [
         lambda h: h.add_unanswered_upload(sizes=add_to_first_entry(np.full(8, 100), 19)),

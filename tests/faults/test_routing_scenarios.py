@@ -79,9 +79,11 @@ def test_every_decision_replays_across_an_addition_a_retirement_and_a_republish(
     assert check_history(history, ROUTING_CHECKS) == {}
     for records in history.decisions.values():
         assert np.unique(records["table_version"]).tolist() == versions
-        models_by_version = [set(records["model_index"][records["table_version"] == version]) for version in versions]
-        assert [ALL_MODELS.index("d") in models for models in models_by_version] == [False, False, True, True, False]
-        assert [ALL_MODELS.index("a") in models for models in models_by_version] == [True, True, True, False, False]
+        new_model, retired_model = (records[records["model_index"] == ALL_MODELS.index(name)] for name in "da")
+        assert set(retired_model["table_version"]) == set(versions[:3])
+        # Without evidence, the new model gets only explorations, which the load's feedback has turned on.
+        assert set(new_model["table_version"][~new_model["is_exploration"]]) == set(versions[2:4])
+        assert versions[0] not in new_model["table_version"]
 
 
 def test_routing_loses_no_request_while_all_coordinators_are_down(federation, tmp_path):

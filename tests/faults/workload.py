@@ -1,6 +1,10 @@
-"""Runs rounds and uploads against a federation that has no firms and the models a, b and c, and records them."""
+"""Runs rounds and uploads against a federation that has no firms, and records them.
+
+Its pool is BASE_MODELS, or LARGE_POOL if it names an embedder.
+"""
 
 import random
+import sys
 import threading
 import time
 import traceback
@@ -12,11 +16,28 @@ import numpy as np
 
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.embedders import fetch_embedder_files, load_embedder
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
+from fedrouter.formats.admin_messages import NewEmbeddingSpace
+from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
-from tests.faults.firms import ALL_MODELS, EXTRA_MODEL, ClientFirm, RawFirm, create_queries, wait_for_uploads
-from tests.faults.history import Anomaly, BlendChange, HistoryWriter, Setup
-from tests.faults.node_requests import get_node_kind, get_served_version
+from tests.faults.completions import STABLE_MODELS
+from tests.faults.firms import (
+    ALL_MODELS,
+    BASE_MODELS,
+    EXTRA_MODEL,
+    MARKER,
+    QUERY_COUNT,
+    RETIRABLE_MODELS,
+    ClientFirm,
+    RawFirm,
+    create_queries,
+    create_texts,
+    wait_for_uploads,
+)
+from tests.faults.history import Anomaly, BlendChange, HistoryWriter, PermanentChange, Setup
+from tests.faults.node_files import create_query_blend
+from tests.faults.node_requests import create_query, fetch_decision, get_node_kind, get_served_version, send_request
 from tests.faults.observer import Observer
 from tests.faults.recording_proxy import RecordingProxy
 from tests.support.cluster import wait_until
@@ -28,20 +49,40 @@ CLIENT_FIRM_COUNT = 2
 RECOVERY_TIMEOUT_SECONDS = 150.0
 # A client's first run compiles its kernels, which is no part of a recovery.
 _START_TIMEOUT_SECONDS = 600.0
-# Every query text holds it.
-MARKER = "PRIVILEGED-5c1e8f30a9d47b62"
+_AUDIT_RECORD_SIZE = 348
+_EMBEDDER_CHANGE_INTERVAL_ROUNDS = 7
+_BLEND_REFRESH_INTERVAL_SECONDS = 5.0
+# Unlike a table, a blend reaches the workers of a node one by one, within this time.
+_BLEND_SWITCH_SECONDS = 1.0
+# With more raw firms than this, rounds last longer in proportion.
+_UNSCALED_FIRM_COUNT = 100
 
 
 class Workload:
     """Construction enrols the firms. `start` begins the load, and `finish` ends it and reads the final state."""
 
-    def __init__(self, admin_credentials, nodes, directory, seed, remote_firm_names=()):
-        """`remote_credentials` gets one entry for each of `remote_firm_names`, whose clients run elsewhere."""
+    def __init__(
+        self,
+        admin_credentials,
+        nodes,
+        directory,
+        seed,
+        remote_firm_names=(),
+        embedders=(),
+        raw_firm_count=RAW_FIRM_COUNT,
+    ):
+        """`remote_credentials` gets one entry for each of `remote_firm_names`, whose clients run elsewhere.
+
+        With `embedders`, queries and logs are texts, and the operator takes these specs in turn. The federation must
+        have the first.
+        """
         self.writer = HistoryWriter(directory)
         self.nodes = nodes
         self.proxies = []
         # True from a restore of the store until `admin recover`.
         self.is_store_restored = False
+        # Held during each fault of a routing node.
+        self.node_fault_lock = threading.Lock()
         self.admin = AdminClient(admin_credentials)
         # Stacked faults can keep the store down for longer than the default of `retry_seconds`.
         self._progress_admin = AdminClient(admin_credentials, RECOVERY_TIMEOUT_SECONDS)
@@ -51,20 +92,29 @@ class Workload:
         self._threads = []
         self._open_round_id, self._client_round_ids, self._round_count = None, {}, 0
         space = self.admin.get_status().embedding_space
-        self.queries = create_queries(space.dimension)
+        self.embedders, self._time_scale = embedders, max(1, raw_firm_count / _UNSCALED_FIRM_COUNT)
+        self.queries = create_texts(QUERY_COUNT, MARKER) if embedders else create_queries(space.dimension)
         np.save(directory / "queries.npy", self.queries)
+        self._embeddings_by_space = {}
+        for spec in embedders:
+            self._embeddings_by_space[spec.embedding_space] = load_embedder(spec).embed_texts(self.queries.tolist())
+            for path in fetch_embedder_files(spec).values():
+                self.writer.record_content(path.read_bytes())
 
         # A raw upload summarizes 3,200 samples, so some credits are capped.
-        raw_weights = {f"raw-{index}": self._rng.randint(2000, 3800) for index in range(RAW_FIRM_COUNT)}
-        weights = raw_weights | {f"client-{index}": 3000 for index in range(CLIENT_FIRM_COUNT)}
+        raw_weights = {f"raw-{index}": self._rng.randint(2000, 3800) for index in range(raw_firm_count)}
+        client_weights = {f"client-{index}": 3000 for index in range(CLIENT_FIRM_COUNT)}
+        raw_weights |= {f"revocable-{model}": 3000 for model in RETIRABLE_MODELS if embedders}
+        weights = raw_weights | client_weights
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
         remote_weights = dict.fromkeys(remote_firm_names, 1000)
         self.remote_credentials = list(self.admin.add_firms(remote_weights).values()) if remote_weights else []
-        self.raw_firms = [RawFirm(credentials[name], space, self.writer) for name in raw_weights]
+        self.raw_firms = [RawFirm(credentials[name], self.writer) for name in raw_weights]
+        self._revocable_firms = [firm for firm in self.raw_firms if firm.name.startswith("revocable")]
+        log_space = None if embedders else space
         self.client_firms = [
-            ClientFirm(credentials[name], directory / name, space, MARKER, self.writer, self._rng.getrandbits(32))
-            for name in weights
-            if name not in raw_weights
+            ClientFirm(credentials[name], directory / name, log_space, MARKER, self.writer, self._rng.getrandbits(32))
+            for name in client_weights
         ]
         self.erasing_firm = self.client_firms[-1]
         self._operator = AdminClient(self.route_through_proxies(admin_credentials), retry_seconds=5)
@@ -76,6 +126,11 @@ class Workload:
                 sample_weights=weights | remote_weights,
                 marker=MARKER,
                 failover_nodes=failover_nodes,
+                audit_capacities={
+                    node["name"]: (node["audit_size_mib"] << 20) // _AUDIT_RECORD_SIZE
+                    for node in nodes
+                    if "audit_size_mib" in node
+                },
                 exploration_rates={
                     node["name"]: node.get("exploration_rate", float(DEFAULT_EXPLORATION_RATE)) for node in nodes
                 },
@@ -90,6 +145,31 @@ class Workload:
         digest = self.writer.record_content(Path(node["blend_path"]).read_bytes())
         times = {"start_time": start_time, "end_time": time.monotonic()}
         self.writer.record_event(BlendChange(node_name=node["name"], digest=digest, **times))
+
+    def set_store_restored(self, is_restored):
+        self.is_store_restored = is_restored
+        for firm in self.client_firms:
+            firm.may_be_unconfirmed = True
+
+    def make_permanent_change(self):
+        """Make and record a PermanentChange, unless no model is left to retire."""
+        if (index := sum(firm.may_be_revoked for firm in self._revocable_firms)) == len(self._revocable_firms):
+            return
+        admin, firm, start_time = self._progress_admin, self._revocable_firms[index], time.monotonic()
+        retired_model, repriced_model, price_factor = RETIRABLE_MODELS[index], STABLE_MODELS[0], 1 - (index + 1) / 16
+        firm.may_be_revoked = True
+        admin.revoke_member(firm.name)
+        admin.set_model_price(repriced_model, price_factor)
+        change = PermanentChange(
+            revoked_firm_id=firm.name,
+            retired_model=retired_model,
+            repriced_model=repriced_model,
+            price_factor=price_factor,
+            table_version=admin.retire_model(retired_model).table_version,
+            start_time=start_time,
+            end_time=time.monotonic(),
+        )
+        self.writer.record_event(change)
 
     def route_through_proxies(self, credentials, create_listener=lambda: None):
         """Return credentials whose every link to a coordinator is recorded and can fail."""
@@ -110,7 +190,10 @@ class Workload:
             self._start_loop(lambda firm=firm: self._run_client(firm))
         for url in self.admin.credentials.coordinator_urls:
             observer = Observer(msgspec.structs.replace(self.admin.credentials, coordinator_urls=(url,)), self.writer)
-            self._start_loop(observer.read_latest_state, interval_seconds=0.2)
+            self._start_loop(observer.read_latest_state, interval_seconds=0.2 * self._time_scale)
+        for node in self.nodes if self.embedders else ():
+            if "blend_path" in node and get_node_kind(node) == "server":
+                self._start_loop(lambda node=node: self._refresh_blend(node), _BLEND_REFRESH_INTERVAL_SECONDS)
         wait_for_uploads(self.client_firms, _START_TIMEOUT_SECONDS)
         # The other client never erases, so that any two of its uploads can be compared.
         wait_until(self.erasing_firm.erase_matter, RECOVERY_TIMEOUT_SECONDS, 1)
@@ -184,18 +267,25 @@ class Workload:
         if status.latest_round and not status.latest_round.is_finished:
             operator.close_round(status.latest_round.round_id, timeout_seconds=5)
             return
-        duration_seconds, has_short_deadline = rng.choice([0.3, 1.0, 2.0, 3.0]), rng.random() < 0.25
-        report = operator.open_round(duration_seconds if has_short_deadline else 30)
+        if self.embedders:
+            spec = self.embedders[self._round_count // _EMBEDDER_CHANGE_INTERVAL_ROUNDS % len(self.embedders)]
+            if spec.embedding_space != status.embedding_space:
+                operator.change_embedder(NewEmbeddingSpace(spec.embedding_space, spec))
+        duration_seconds, has_short_deadline = rng.choice([0.3, 1.0, 2.0, 3.0]) * self._time_scale, rng.random() < 0.25
+        report = operator.open_round(duration_seconds if has_short_deadline else 30 * self._time_scale)
+        # A restore may have changed the space before the opening.
+        space = (operator.get_status() if self.embedders else status).embedding_space
         self._open_round_id = report.round_id
         self._round_count += 1
-        firms = rng.sample(self.raw_firms, RAW_FIRM_COUNT // 2 if self._round_count % 5 == 0 else RAW_FIRM_COUNT)
-        early_uploads = self._submit_uploads(firms[LATE_FIRM_COUNT:], report, duration_seconds / 2)
+        firms = rng.sample(self.raw_firms, len(self.raw_firms) // (2 if self._round_count % 5 == 0 else 1))
+        early_firms = self._revocable_firms + firms[LATE_FIRM_COUNT:]
+        early_uploads = self._submit_uploads(early_firms, report, space, duration_seconds / 2 / self._time_scale**2)
         self._stop_event.wait(duration_seconds - (RACE_SECONDS if has_short_deadline else 0))
         if not has_short_deadline:
-            wait(early_uploads, timeout=5)
+            wait(early_uploads, timeout=5 * self._time_scale)
             # On a slow machine an attempt outlasts every round, so a round stays open for a client that keeps missing.
             poll_until(lambda: all(firm.postponed_count < 2 for firm in self.client_firms), timeout_seconds=20)
-        self._submit_uploads(firms[:LATE_FIRM_COUNT], report, RACE_SECONDS)
+        self._submit_uploads(firms[:LATE_FIRM_COUNT], report, space, RACE_SECONDS)
         self._stop_event.wait(rng.random() * RACE_SECONDS)
         self._open_round_id = None
         if not has_short_deadline:
@@ -206,11 +296,11 @@ class Workload:
             self._change_extra_model(status.models[-1])
         operator.wait_for_round(report.round_id, timeout_seconds=5)
 
-    def _submit_uploads(self, firms, report, max_delay_seconds):
-        futures = []
+    def _submit_uploads(self, firms, report, space, max_delay_seconds):
+        futures, embeddings = [], self._embeddings_by_space.get(space)
         for firm in firms:
             delay_seconds = self._rng.random() * max_delay_seconds
-            uploads = firm.plan_uploads(report.round_id, report.models, self._rng)
+            uploads = firm.plan_uploads(report.round_id, report.models, space, embeddings, self._rng)
             futures += [self._executor.submit(firm.send_upload, *upload, delay_seconds) for upload in uploads]
         return futures
 
@@ -229,6 +319,36 @@ class Workload:
             self._operator.set_model_price(model.name, self._rng.uniform(0.5, 2))
         else:
             self._operator.set_model_context(model.name, 1_000_000 if model.context_tokens == 1 else 1)
+
+    def _refresh_blend(self, node):
+        """Send a new blend, and wait until the node uses it or has a table in another embedding space."""
+        ca_certificate, start_time = self.admin.credentials.ca_certificate, time.monotonic()
+
+        def fetch_space():
+            response = send_request(node, "GET", "/v1/table", ca_certificate)
+            return msgspec.convert(response.json()["embedding_space"], EmbeddingSpace) if response.is_success else None
+
+        def send_blend():
+            return send_request(node, "PUT", "/v1/blend", ca_certificate, content=content).is_success
+
+        def is_blend_used():
+            reply = fetch_decision(node, *create_query(node, self.queries, 0, {}), ca_certificate)
+            return reply is not None and reply.blend_digest == digest
+
+        if (space := fetch_space()) is None:
+            return
+        qualities = [random.uniform(0.3, 0.8) for _ in BASE_MODELS]
+        content = create_query_blend(self._embeddings_by_space[space], space, qualities).to_bytes()
+        digest, end_time = self.writer.record_content(content), sys.float_info.max
+        try:
+            for step in (send_blend, is_blend_used):
+                wait_until(
+                    lambda step=step: step() or fetch_space() not in (None, space), RECOVERY_TIMEOUT_SECONDS, 0.2
+                )
+            end_time = time.monotonic() + _BLEND_SWITCH_SECONDS if is_blend_used() else end_time
+        finally:
+            times = {"start_time": start_time, "end_time": end_time}
+            self.writer.record_event(BlendChange(node_name=node["name"], digest=digest, **times))
 
     def _run_client(self, firm):
         """Try once in each round."""
