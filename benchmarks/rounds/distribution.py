@@ -37,6 +37,8 @@ from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.router.in_process import Router
 
 CHECK_INTERVAL_SECONDS = 0.02
+# With over 100, their threads contend for the interpreter lock for tens of seconds after a publication.
+NODES_PER_PROCESS = 25
 PAUSE_SECONDS = 4.0
 TIMEOUT_SECONDS = 90.0
 # Adding one of these models to the pool tells the nodes what to do.
@@ -112,7 +114,7 @@ def run_real_node(credentials):
 def follow_tables(credentials, arguments):
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # As in `router serve`.
     simulated_count = arguments.nodes - arguments.real_nodes
-    process_count = min(simulated_count, max(1, len(os.sched_getaffinity(0)) - arguments.real_nodes))
+    process_count = -(-simulated_count // NODES_PER_PROCESS)
     counts = [len(range(index, simulated_count, process_count)) for index in range(process_count)]
     with workload.create_process_pool(process_count + arguments.real_nodes) as executor:
         futures = [executor.submit(run_simulated_nodes, credentials, count) for count in counts]
