@@ -38,4 +38,6 @@ into the cache file's name. A kernel must import such values by name: `module.CO
 
 The table's four kernels take 9 to 11 s to compile. While a thread compiles them, `RoutingTable` decides with
 `reference_decisions`, the NumPy specification. A test compares the two on 3,000 random requests for each of several
-tables, byte for byte, so the switch does not show in the audit log.
+tables, byte for byte, so the switch does not show in the audit log. With an empty cache, a new process made its
+first decision through `Router` after 1.4 to 1.8 s in three runs. A bare `load_table` starts no such thread, because a
+simulation gains more from waiting for the kernels.

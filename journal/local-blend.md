@@ -134,6 +134,9 @@ Seven were in one world, most of them through one untried model that the table p
 A lower lead, faster trust in own rows and more variance for models with few firms gave 9 of 300, for 6 more regret.
 That was not adopted.
 
+The margin is expensive for large logs. With eight times the rows, on seed 201, first-round regret is 52.2 with 3 such firms,
+against 43.5 with 9 under version 1's smaller margin. It ends with the first feedback, and no firm loses in round 3.
+
 ### What failed
 
 With feedback, uncertainty could be a reason to try a model. Mean regret of rounds 2 to 6, and the firms that lose in
