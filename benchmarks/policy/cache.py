@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.policy.pooled_ridge import score_pooled_ridge
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.files import write_file_atomically
@@ -19,7 +20,7 @@ from fedrouter.simulation.scoring import Score
 from fedrouter.simulation.workers import map_firms
 from fedrouter.simulation.world import World
 
-BASELINE_NAMES = ("single", "local", "published", "centralized")
+BASELINE_NAMES = ("single", "local", "published", "pooled-ridge")
 
 
 def summarize_firm(world: World, firm_index: int, ledger=None, log=None, models=None) -> Summary:
@@ -57,12 +58,10 @@ def _compute_baseline(name: str, world: World, executor: Executor) -> dict:
         score = baselines.score_best_single_model(world)
     elif name == "local":
         score = baselines.score_local_routers(world, executor)
+    elif name == "pooled-ridge":
+        score = executor.submit(score_pooled_ridge, world).result()
     else:
-        if name == "published":
-            tuned_score = baselines.score_published_method(world, executor)
-        else:
-            tuned_score, plain_score = baselines.score_centralized_router(world, executor)
-            details["regret_without_offsets"] = plain_score.mean_regret
+        tuned_score = baselines.score_published_method(world, executor)
         score = tuned_score.score
         details |= {"region_count": tuned_score.region_count, "regrets": tuned_score.regrets_by_region_count}
     return vars(score) | {"details": json.dumps(details)}

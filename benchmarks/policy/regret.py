@@ -6,23 +6,22 @@ from fedrouter.simulation.scoring import compare_scores, compute_spend_saved
 
 
 def measure_regret(context: Context) -> dict:
-    """Targets: at most half the published method's regret, at most the centralized router's, and at full size at most
+    """Targets: at most half the published method's regret, at most the pooled ridge's, and at full size at most
     a tenth of the local routers'.
     """
     regret = context.first_score.mean_regret
     local_regret = context.load_baseline("local")[0].mean_regret
     published, published_details = context.load_baseline("published")
-    centralized, centralized_details = context.load_baseline("centralized")
+    ridge_regret = context.load_baseline("pooled-ridge")[0].mean_regret
     local_ratio = regret / local_regret
     return {
         "Single": context.load_baseline("single")[0].mean_regret,
         "Local": local_regret,
         "Published (K)": f"{published.mean_regret:.4f} ({published_details['region_count']})",
-        "Centralized, no offsets": centralized_details["regret_without_offsets"],
-        "Centralized": centralized.mean_regret,
+        "Pooled ridge": ridge_regret,
         "Shared": regret,
         "/ published": check_target(regret / published.mean_regret, regret <= published.mean_regret / 2),
-        "/ centralized": check_target(regret / centralized.mean_regret, regret <= centralized.mean_regret),
+        "/ pooled ridge": check_target(regret / ridge_regret, regret <= ridge_regret),
         "/ local": (
             check_target(local_ratio, local_ratio <= 0.1, ".3f")
             if context.case.size == "full"

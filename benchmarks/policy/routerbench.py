@@ -8,6 +8,7 @@ from collections import defaultdict
 import numpy as np
 
 from benchmarks.policy import routerbench_protocol as protocol
+from benchmarks.policy.few_sources import compute_coverages
 from benchmarks.policy.routerbench_protocol import COST_WEIGHTS, DataSet, FirmLog, compute_score
 from benchmarks.policy.run import add_settings_option, parse_settings
 from fedrouter.client.evaluation.shrinkage import sum_cells
@@ -27,13 +28,17 @@ _OTHER_REGION_COUNTS = (5, 10, 40, 80)
 _NEIGHBOR_COUNTS = (20, 50, 100, 200, 400)
 
 
-def score_shared_table(data: DataSet, logs: list[FirmLog], test_rows: np.ndarray, settings: PolicySettings) -> float:
+def build_shared_table(data: DataSet, logs: list[FirmLog], settings: PolicySettings) -> RoutingTable:
     space = EmbeddingSpace(dimension=data.embeddings.shape[1])
     summaries = [
         summarize_with_ledger(Ledger(), log, firm_id=f"firm-{index}", models=data.models, embedding_space=space)
         for index, log in enumerate(logs)
     ]
-    table = RoutingTable(build_table_data(summaries, data.models, None, version=1, settings=settings).data)
+    return RoutingTable(build_table_data(summaries, data.models, None, version=1, settings=settings).data)
+
+
+def score_shared_table(data: DataSet, logs: list[FirmLog], test_rows: np.ndarray, settings: PolicySettings) -> float:
+    table = build_shared_table(data, logs, settings)
     embeddings = data.embeddings[test_rows]
     choices = [get_model_indices(table.route_batch(embeddings, weight).models, data.models) for weight in COST_WEIGHTS]
     return compute_score(data, test_rows, np.stack(choices))
@@ -94,13 +99,20 @@ def score_baselines(data: DataSet, logs: list[FirmLog], test_rows: np.ndarray) -
 def main() -> None:
     parser = protocol.create_parser(__doc__)
     parser.add_argument("--baselines", action="store_true", help="also score the baselines")
+    parser.add_argument("--coverage", action="store_true", help="also report how often the intervals hold the truth")
+    parser.add_argument("--max-rows", type=int, help="keep only this many rows of each firm's log")
     add_settings_option(parser)
     arguments = parser.parse_args()
     data, scores_by_router = protocol.load_data_set(arguments.data_path), defaultdict(list)
     for seed in arguments.seeds:
-        split = data, *protocol.split_firms(data, seed)
+        logs, test_rows = protocol.split_firms(data, seed)
+        logs = [FirmLog(data, log.rows[: arguments.max_rows], log.model_indices[: arguments.max_rows]) for log in logs]
+        split = data, logs, test_rows
         scores = score_baselines(*split) if arguments.baselines else {}
         scores["Shared table"] = score_shared_table(*split, parse_settings(arguments.set))
+        if arguments.coverage:
+            table = build_shared_table(data, logs, parse_settings(arguments.set))
+            scores |= compute_coverages(table.data, data.embeddings[test_rows], data.quality[test_rows])
         for name, score in scores.items():
             scores_by_router[name].append(score)
     print(protocol.format_scores(scores_by_router))

@@ -14,6 +14,7 @@ from pathlib import Path
 from benchmarks.policy import (
     blend,
     cache,
+    few_sources,
     incremental,
     pool_changes,
     regret,
@@ -33,6 +34,8 @@ EXPERIMENTS = {
     "blend": blend.measure_blend,
     "dropout": robustness.measure_dropout,
     "bad-firms": robustness.measure_bad_firms,
+    "few-sources": few_sources.measure_few_sources,
+    "coverage": few_sources.measure_coverage,
     "thin-regions": thin_regions.measure_thin_regions,
     "pool-changes": pool_changes.measure_pool_changes,
     "new-model": pool_changes.measure_new_model,
