@@ -13,28 +13,20 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.policy import routerbench_protocol
-from benchmarks.policy.cases import TUNING_SEEDS, Case
+from benchmarks.policy.cases import SIZES, TUNING_SEEDS, Case
 from benchmarks.policy.context import Context
 from benchmarks.policy.routerbench import score_shared_table
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
+from fedrouter.simulation.families import FAMILIES
 from fedrouter.simulation.workers import create_worker_pool
 
-CASES = [
-    Case(family, size, TUNING_SEEDS[0])
-    for family, size in (
-        ("default", "twentieth"),
-        ("confounded", "twentieth"),
-        ("rare-topics", "twentieth"),
-        ("nonlinear", "twentieth"),
-        ("default", "36-firms"),
-        ("flat", "36-firms"),
-    )
-]
 CHANGES = {
     "Defaults": {},
+    "Another clustering seed": {"seed": 1},
     "No slopes": {"max_feature_count": 0},
     "One slope group": {"max_group_count": 1},
-    "No floor or gate on slopes": {"slope_floor": 0.0, "full_reliability": 1e-9},
+    "One prior for all features": {"slope_freedom": 1e9},
+    "No trend between regions": {"has_trend": False},
     "No curvature": {"max_curvature_count": 0},
     "Grader offset only": {"has_grader_scale": False},
     "No selection term": {"has_selection_term": False},
@@ -45,20 +37,18 @@ CHANGES = {
     "No merging": {"merge_distance": 0.0},
     "No search for missed topics": {"max_outlier_count": 0},
     "No outlier variances": {"outlier_deviations": 1e9},
-    "At most 256 regions": {"max_region_count": 256},
-    "At most 512 regions": {"max_region_count": 512},
-    "At most 2,048 regions": {"max_region_count": 2048},
+    "No firm left out": {"suspect_thresholds": ()},
+    "No thin evidence left out": {"thin_scale": 1e9, "thin_penalty": 0.0},
+    "No variance in the margin": {"variance_penalty": 0.0},
 }
-_SCORED_FIRM_STEP = 4
+_SCORED_FIRM_COUNT = 25
 _ROUTERBENCH_SEEDS = range(10)
 
 
-def measure_case(cache_directory: Path, case: Case, changes: dict) -> str:
-    """Return 1,000 times the regret, and the region count. Of 400 firms, every fourth is scored."""
+def measure_case(cache_directory: Path, case: Case, changes: dict) -> float:
     context = Context(case, cache_directory, None, replace(DEFAULT_SETTINGS, **changes))
-    firm_count, table = context.world.firm_count, context.first_round.table
-    score = context.score_table(table, range(0, firm_count, _SCORED_FIRM_STEP if firm_count >= 400 else 1))
-    return f"{1000 * score.mean_regret:.2f} ({table.region_count})"
+    firm_indices = range(0, context.world.firm_count, context.world.firm_count // _SCORED_FIRM_COUNT)
+    return context.score_table(context.first_round.table, firm_indices).mean_regret
 
 
 def measure_routerbench(path: Path, changes: dict) -> str:
@@ -71,18 +61,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cache-directory", type=Path, required=True)
     parser.add_argument("--routerbench", type=Path, help="RouterBench as an .npz file")
+    parser.add_argument("--size", choices=SIZES, default="100-firms")
+    parser.add_argument("--workers", type=int, help="process count; by default one per core")
     arguments = parser.parse_args()
-    columns = {f"{case.family}, {case.size}": partial(measure_case, arguments.cache_directory, case) for case in CASES}
+    cases = [Case(family, arguments.size, TUNING_SEEDS[0]) for family in FAMILIES]
+    columns = [partial(measure_case, arguments.cache_directory, case) for case in cases]
     if arguments.routerbench:
-        columns["RouterBench"] = partial(measure_routerbench, arguments.routerbench)
-    print(f"| Change | {' | '.join(columns)} |\n{'|---' * (len(columns) + 1)}|")
-    with create_worker_pool(None) as executor:
-        rows = {
-            name: [executor.submit(measure, changes) for measure in columns.values()]
-            for name, changes in CHANGES.items()
-        }
+        columns.append(partial(measure_routerbench, arguments.routerbench))
+    print("| Change | Regret, geometric mean | Largest rise | RouterBench |\n|---|---|---|---|")
+    with create_worker_pool(arguments.workers) as executor:
+        rows = {name: [executor.submit(column, changes) for column in columns] for name, changes in CHANGES.items()}
+        default_regrets = np.array([future.result() for future in rows["Defaults"][: len(cases)]])
         for name, futures in rows.items():
-            print(f"| {name} | {' | '.join(future.result() for future in futures)} |", flush=True)
+            results = [future.result() for future in futures]
+            ratios = results[: len(cases)] / default_regrets
+            mean, worst = np.expm1(np.log(ratios).mean()), f"{ratios.max() - 1:+.0%} ({cases[ratios.argmax()].family})"
+            print(f"| {name} | {mean:+.1%} | {worst} | {''.join(results[len(cases) :])} |", flush=True)
 
 
 if __name__ == "__main__":

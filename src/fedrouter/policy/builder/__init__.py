@@ -116,6 +116,6 @@ def _fit_table(
         )
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
-    flags = describe_flags(evidence.firm_ids, pool, is_inverted, quality, cost)
+    flags = describe_flags(evidence.firm_ids, pool, is_inverted, is_provisional, quality, cost)
     fitted = TableData(header, complete_input_costs(arrays, pool))
     return BuildResult(succession.complete_table(fitted, regions.metric), flags)

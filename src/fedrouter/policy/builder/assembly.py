@@ -23,6 +23,7 @@ from fedrouter.policy.table.reference import invert_quality_link
 _FAMILIAR_SCORE_RATIO = 0.4
 # This share of the mean region vector is subtracted from all. That changes no ranking and saves int8 range.
 _CENTERING_SHARE = 0.9
+_MAX_MARGIN_SCORE = 2.5
 _COVARIANCE_ITERATION_COUNT, _COVARIANCE_PRIOR_COUNT = 8, 5.0
 
 
@@ -58,10 +59,14 @@ def assemble_arrays(
     (scores, variances), (log_costs, _) = tree_averages
     smoother = executor.submit(Smoother, centroids, regions, weights, quality)
     uncertainty = compute_uncertainty(quality, variances, weights, executor)
-    qualities, bounds, lower_qualities, upper_qualities = (
+    qualities, lower_qualities, upper_qualities = (
         smoother.result().compute_qualities(scores + shifts)
-        for shifts in (0, -uncertainty.margins, -uncertainty.deviations, uncertainty.deviations)
+        for shifts in (0, -uncertainty.deviations, uncertainty.deviations)
     )
+    # Near a quality of 1, even a large margin in logits would remove little.
+    capped_scores = np.minimum(scores, _MAX_MARGIN_SCORE)
+    upper, lower = (smoother.result().compute_qualities(capped_scores - shifts) for shifts in (0, uncertainty.margins))
+    bounds = qualities * lower / np.maximum(upper, 1e-30)
     is_extrapolated = find_extrapolated_estimates(design, weights)
     bounds[is_extrapolated], lower_qualities[is_extrapolated], upper_qualities[is_extrapolated] = 0, 0, 1
     margins = _append_mean_row(np.maximum(qualities - bounds, 0), weights)

@@ -30,6 +30,7 @@ _FREE_VARIANCE = 1e4
 _PRIOR_PRECISION = 10.0
 # A disputed model has this many times the suspects, as long as MIN_SCREENED_FIRM_COUNT sources remain.
 _DISPUTED_SUSPECT_FACTOR, _MAX_DISPUTED_P_VALUE = 3, 0.02
+_LOW_STANDARD_SCORE = -2.0
 
 
 class Uncertainty(NamedTuple):
@@ -38,21 +39,25 @@ class Uncertainty(NamedTuple):
     is_disputed: NDArray[np.bool_]  # [M]; whether a model has few sources, and they disagree.
 
 
+class _Suspects(NamedTuple):
+    is_favorable: NDArray[np.bool_]  # [firm_count, M]
+    is_dominant: NDArray[np.bool_]  # [firm_count, M]
+    is_disputed: NDArray[np.bool_]  # [M]
+    # Of each model's level [M], from all its sources and without the favorable ones.
+    level_variances: tuple[Floats, Floats]
+
+
 def compute_uncertainty(
     quality: QualityRegression, variances: Floats, weights: Floats, executor: Executor
 ) -> Uncertainty:
     """`variances` [K, M] are posterior variances given the firm effects, and `weights` [K] the regions' traffic."""
-    design, settings = quality.design, quality.settings
+    design, settings, sources = quality.design, quality.settings, quality.design.contribution_firm_models
     contributions, prior = quality.compute_contributions(), quality.firms.get_prior()
-    means, precisions = quality.estimate_levels()
-    levels = SourceMeans(means, precisions * ~quality.is_excluded)
-    # A source that screening has excluded as too favorable counts as one of the suspects.
-    suspect_counts = design.suspect_count - np.count_nonzero(quality.quality_errors.means > 0, axis=0)
-    is_disputed, spare_counts = _find_disputed_models(levels), levels.count_sources() - MIN_SCREENED_FIRM_COUNT
-    disputed_counts = is_disputed * np.minimum(_DISPUTED_SUSPECT_FACTOR * design.suspect_count, spare_counts)
-    is_favorable = _select_favorable_sources(levels, np.maximum(suspect_counts, disputed_counts))
-    is_dominant = _select_dominant_sources(design, contributions, weights, suspect_counts)
+    is_favorable, is_dominant, is_disputed, (full_variances, level_variances) = _select_suspects(
+        quality, contributions, weights
+    )
     free_prior = prior._replace(source_variances=np.where(is_favorable, _FREE_VARIANCE, prior.source_variances))
+    trusted_shares = _compute_trusted_shares(design, quality.is_excluded).ravel()[design.contribution_region_models]
 
     def refit(source_prior: SourcePrior, shares: ArrayLike) -> TreePosterior:
         remaining = Contributions(*(np.multiply(values, shares) for values in contributions))
@@ -61,25 +66,29 @@ def compute_uncertainty(
     # The favorable sources lose their say in the level, and for a disputed model also in the regions.
     futures = (
         executor.submit(refit, prior, 1.0),
-        executor.submit(refit, free_prior, ~(is_favorable & is_disputed).ravel()[design.contribution_firm_models]),
-        executor.submit(refit, prior, ~is_dominant.ravel()[design.contribution_firm_models]),
-        executor.submit(refit, prior, _compute_trusted_shares(design).ravel()[design.contribution_region_models]),
+        executor.submit(refit, free_prior, ~(is_favorable & is_disputed).ravel()[sources]),
+        executor.submit(refit, prior, ~is_dominant.ravel()[sources]),
+        executor.submit(refit, prior, trusted_shares),
     )
-    full, *partial_fits = (future.result() for future in futures)
-    level_gains, dominant_gains, thin_gains = (np.maximum(full.means - fit.means, 0) for fit in partial_fits)
-    # The firms that tried a model are a sample too. Without any but the favorable ones, the bound is 0.
-    level_variances = 1 / ((levels.precisions * ~is_favorable).sum(axis=0) + 1 / ROOT_VARIANCE)
+    full, *others, trusted = (future.result() for future in futures)
+    level_gains, dominant_gains, thin_gains = (np.maximum(full.means - fit.means, 0) for fit in (*others, trusted))
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
-    region_variances = (1 - feedback) * (variances + np.maximum(partial_fits[-1].variances - full.variances, 0))
-    margins = settings.variance_penalty * (level_variances + region_variances) + level_gains
-    # Honest evidence moves a region a little, which the third power ignores. A large move is more than undone.
-    margins += (dominant_gains / settings.dominant_scale) ** 3 + (
-        thin_gains / settings.thin_scale / (1 + feedback)
-    ) ** 3
-    return Uncertainty(
-        margins, np.sqrt(variances + level_variances + level_gains**2), is_disputed & (disputed_counts == spare_counts)
-    )
+    region_margins = settings.variance_penalty * (variances + np.maximum(trusted.variances - full.variances, 0))
+    # Luck decides most in a region where little else predicts the model.
+    region_margins += settings.thin_penalty * thin_gains * np.minimum(trusted.variances, 1)
+    margins = level_gains + settings.variance_penalty * level_variances + (1 - feedback) * region_margins
+    # Honest evidence changes an estimate a little, which the third power ignores. A large change is more than undone.
+    for changes, scale in (
+        (np.sqrt(np.maximum(level_variances - full_variances, 0)), settings.level_scale),
+        (dominant_gains, settings.dominant_scale),
+        (thin_gains / (1 + feedback), settings.thin_scale),
+    ):
+        margins += (changes / scale) ** 3
+    # The firms' mean leniency is uncertain too. It is the same for all models, so it is no part of the margin.
+    deviations = np.sqrt(variances + level_variances + level_gains**2 + quality.firms.variances[0] / design.firm_count)
+    max_source_count = _DISPUTED_SUSPECT_FACTOR * design.suspect_count + MIN_SCREENED_FIRM_COUNT
+    return Uncertainty(margins, deviations, is_disputed & (design.firm_counts[-1] <= max_source_count))
 
 
 def find_extrapolated_estimates(design: Design, weights: Floats) -> NDArray[np.bool_]:
@@ -91,12 +100,32 @@ def find_extrapolated_estimates(design: Design, weights: Floats) -> NDArray[np.b
     return np.asarray(~is_tried & (weights @ is_tried < _MIN_TRIED_SHARE))
 
 
-def _find_disputed_models(levels: SourceMeans) -> NDArray[np.bool_]:
-    """Return [M]: whether a model's sources differ more than firms usually do, by Cochran's Q test."""
+def _select_suspects(quality: QualityRegression, contributions: Contributions, weights: Floats) -> _Suspects:
+    design, errors, (means, precisions) = quality.design, quality.quality_errors.means, quality.estimate_levels()
+    levels = SourceMeans(means, precisions * ~quality.is_excluded)
+    # A source that screening has excluded as too favorable counts as one of the suspects.
+    counts = design.suspect_count - np.count_nonzero(errors > 0, axis=0)
+    is_disputed = _find_disputed_models(levels, means * np.sqrt(precisions))
+    kept_counts = np.maximum(MIN_SCREENED_FIRM_COUNT - np.count_nonzero(errors < 0, axis=0), 1)
+    disputed_counts = np.minimum(_DISPUTED_SUSPECT_FACTOR * design.suspect_count, levels.count_sources() - kept_counts)
+    is_favorable = _select_favorable_sources(levels, np.maximum(counts, is_disputed * disputed_counts))
+    full, remaining = (1 / ((levels.precisions * mask).sum(axis=0) + 1 / ROOT_VARIANCE) for mask in (1, ~is_favorable))
+    is_dominant = _select_dominant_sources(design, contributions, weights, counts)
+    return _Suspects(is_favorable, is_dominant, is_disputed, (full, remaining))
+
+
+def _find_disputed_models(levels: SourceMeans, standard_scores: Floats) -> NDArray[np.bool_]:
+    """Return [M]: whether a model's sources differ more than firms usually do, by Cochran's Q test.
+
+    A model is also disputed if a third source supports those that screening excluded as too low. `standard_scores`
+    [firm_count, M] include the excluded sources.
+    """
     means = (levels.precisions * levels.means).sum(axis=0) / np.maximum(levels.precisions.sum(axis=0), 1e-9)
     squares = (levels.precisions * (levels.means - means) ** 2).sum(axis=0)
     freedoms = np.maximum(levels.count_sources() - 1, 1)
-    return np.asarray(chdtrc(freedoms, squares) < _MAX_DISPUTED_P_VALUE)
+    has_support = np.count_nonzero(standard_scores < _LOW_STANDARD_SCORE, axis=0) >= MIN_SCREENED_FIRM_COUNT
+    has_excluded_source = ((standard_scores < 0) & (levels.precisions == 0)).any(axis=0)
+    return np.asarray((chdtrc(freedoms, squares) < _MAX_DISPUTED_P_VALUE) | (has_support & has_excluded_source))
 
 
 def _select_favorable_sources(levels: SourceMeans, counts: NDArray[np.intp]) -> NDArray[np.bool_]:
@@ -133,9 +162,9 @@ def _compute_routed_shares(design: Design) -> Floats:
     return np.asarray(np.maximum(by_model, by_region[:, None]))
 
 
-def _compute_trusted_shares(design: Design) -> Floats:
+def _compute_trusted_shares(design: Design, is_excluded: NDArray[np.bool_]) -> Floats:
     """Return [K, M]: 0 for thin evidence, and 1 for sufficient evidence."""
-    counts = design.sample_counts[:-1]
-    strengths = compute_evidence_strengths(counts, design.firm_counts[:-1])
+    counts, firm_counts = design.count_evidence(is_excluded)
+    strengths = compute_evidence_strengths(counts, firm_counts)
     threshold = np.quantile(strengths, _MAX_THIN_SHARE, weights=counts, method="inverted_cdf")
     return np.asarray(np.interp(strengths / min(threshold, MIN_EVIDENCE_STRENGTH), (_MIN_STRENGTH_SHARE, 1), (0, 1)))

@@ -51,6 +51,7 @@ class Design:
     contributions: NDArray[np.intp]  # [C]; one index per firm, region and model.
     contribution_firm_models: NDArray[np.intp]  # The firm and model of each contribution.
     contribution_region_models: NDArray[np.intp]
+    contribution_counts: NDArray[np.float64]
     sample_counts: NDArray[np.float64]  # [K + 1, M]; the cooperative's totals are last.
     firm_counts: NDArray[np.float64]  # [K + 1, M]
     source_counts: NDArray[np.float64]  # [firm_count, M]; samples.
@@ -61,6 +62,14 @@ class Design:
     quality: NDArray[np.float32]  # [C]
     costs: NDArray[np.float32]  # [C]
     input_tokens: NDArray[np.float32]  # [C]; NaN if unknown.
+
+    def count_evidence(self, is_excluded: NDArray[np.bool_]) -> list[NDArray[np.float64]]:
+        """Return the samples and the firms [K, M] that remain without the sources `is_excluded` [firm_count, M]."""
+        is_included = ~is_excluded.ravel()[self.contribution_firm_models]
+        return [
+            sum_cells(self.contribution_region_models, is_included * values, self.region_count, self.model_count)
+            for values in (self.contribution_counts, 1.0)
+        ]
 
     def sum_by_source(self, values: NDArray[Any] | None) -> NDArray[np.float64]:
         """Return sums [firm_count, M] of `values` [C]. A source is one firm's evidence on one model."""
@@ -137,6 +146,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         contributions=contributions,
         contribution_firm_models=contribution_firm_models,
         contribution_region_models=contribution_region_models,
+        contribution_counts=np.bincount(contributions, counts).astype(np.float64),
         sample_counts=np.vstack([sample_counts, sample_counts.sum(axis=0)]),
         firm_counts=np.vstack([firm_counts, np.count_nonzero(source_counts, axis=0)]),
         source_counts=source_counts,

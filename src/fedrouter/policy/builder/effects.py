@@ -44,16 +44,15 @@ class RegionEffects:
         # A few firms could otherwise make their model look so uneven that it explains anything that they report.
         is_rare = design.firm_counts[-1] <= _MAX_SOURCES_PER_SUSPECT * design.suspect_count
         self._max_contrast_ratios = np.where(is_rare, _MAX_CONTRAST_RATIO, np.inf)
-        self._is_well_observed = (design.sample_counts[:-1] >= _MIN_OUTLIER_SAMPLE_COUNT) & (
-            design.firm_counts[:-1] >= _MIN_OUTLIER_FIRM_COUNT
-        )
         self.values: Cells = np.zeros_like(design.counts)
 
     def create_solver(self, precisions: Floats, tree_index: int = 0) -> TreeSolver:
         covariances = [*self.covariances, create_covariance(self._design.model_count, 0, ROOT_VARIANCE)]
         return TreeSolver(self._design.trees[tree_index], covariances, precisions, self.outlier_variances)
 
-    def update(self, posterior: TreePosterior, precisions: Floats, weighted_sums: Floats) -> None:
+    def update(
+        self, posterior: TreePosterior, precisions: Floats, weighted_sums: Floats, is_excluded: NDArray[np.bool_]
+    ) -> None:
         prior_count = self._settings.covariance_prior_count
         self.covariances = [
             limit_contrasts(update_covariance(covariance, statistics, prior_count), self._max_contrast_ratios)
@@ -66,7 +65,9 @@ class RegionEffects:
         residuals = (weighted_sums - precisions * self.scores) / residual_precisions
         variances = np.maximum(1 / residual_precisions - self.outlier_variances, 0)
         excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
-        self.outlier_variances = np.where(self._is_well_observed, excess, 0)
+        sample_counts, firm_counts = self._design.count_evidence(is_excluded)
+        is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
+        self.outlier_variances = np.where(is_well_observed, excess, 0)
 
 
 class SlopeEffects:

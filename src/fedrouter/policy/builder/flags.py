@@ -19,10 +19,11 @@ def describe_flags(
     firm_ids: Sequence[str],
     pool: Sequence[ModelSpec],
     is_inverted: NDArray[np.bool_],
+    is_provisional: NDArray[np.bool_],
     quality: QualityRegression,
     cost: CostRegression,
 ) -> dict[str, str]:
-    """Return the reason for each flagged firm, by firm ID."""
+    """Return the reason for each flagged firm, by firm ID. Low scores of a provisional model may be the true ones."""
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
         return {}
     is_paid, (firm_errors, source_errors) = cost.sources.precisions > 0, cost.cost_errors
@@ -33,7 +34,8 @@ def describe_flags(
     quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2)
     sources_by_reason = {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
-        "scores of {models} are far below the other firms'; not used": quality_errors < -_MIN_QUALITY_ERROR,
+        "scores of {models} are far below the other firms'; not used": (quality_errors < -_MIN_QUALITY_ERROR)
+        & ~is_provisional,
         "costs of {models} are about {ratio:.3g} times the other firms' (discount or wrong unit?); not used": (
             (np.abs(cost_errors) > np.log(_MIN_COST_RATIO)) & (is_price_known | (source_errors >= 0))
         ),

@@ -55,9 +55,11 @@ class NoiseModel:
             self.variances[1:] = _MIN_VARIANCES[1:]
             return
         typical_ratio = max(float(np.median(firm_totals[has_cells] / firm_counts[has_cells])), 1e-6)
+        # One wrong source says little about the firm's other sources.
+        firm_totals = np.minimum(totals, _MAX_GRADER_DISPERSION * typical_ratio * counts).sum(axis=1, keepdims=True)
         dispersions = np.ones(1)
         for total, count in ((firm_totals, firm_counts), (totals, counts)):
-            prior_total = _DISPERSION_PRIOR_COUNT * np.minimum(dispersions, _MAX_GRADER_DISPERSION)
+            prior_total = _DISPERSION_PRIOR_COUNT * dispersions
             dispersions = (total / typical_ratio + prior_total) / (count + _DISPERSION_PRIOR_COUNT)
         dispersions = np.maximum(dispersions, _MIN_DISPERSION)
         penalties = np.maximum(dispersions / _MAX_GRADER_DISPERSION, 1) ** 2

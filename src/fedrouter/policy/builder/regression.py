@@ -146,7 +146,7 @@ class Regression(ABC):
         fit = fit_jointly(self.design, regions, firms.get_prior(), self.compute_contributions(), firms.source_effects)
         self.residuals += regions.values + self._source_values
         self.joint_fit, firms.source_effects = fit, np.where(self.is_excluded, self.sources.means, fit.source_effects)
-        regions.update(fit.posterior, fit.precisions, fit.weighted_sums)
+        regions.update(fit.posterior, fit.precisions, fit.weighted_sums, self.is_excluded)
         self._source_values = firms.source_effects.astype(np.float32).ravel()[self.design.firm_models]
         self.residuals += self.slopes.values - regions.values - self._source_values
         self.slopes.update(self.residuals, self.weights)

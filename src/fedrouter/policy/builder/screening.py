@@ -95,7 +95,10 @@ def find_cost_errors(sources: SourceMeans, source_variance: float) -> CostErrors
         _, tolerances = sources.compute_intervals(variance)
         # A firm with a discount on most of its models is no evidence that its other models are expensive.
         min_firm = -5 * np.median(np.abs(firms))
-        min_prices = _select_ranked(values - np.maximum(firms, min_firm) - tolerances, ranks)
+        # Three high costs are unlikely to be chance together, so each needs a narrower interval.
+        min_prices = _select_ranked(
+            values - np.maximum(firms, min_firm) - tolerances * np.where(ranks > 1, 0.7, 1), ranks
+        )
         is_discounted = (values - firms + tolerances < min_prices).filled(False)
         prices = compute_medians(np.ma.masked_array(values - firms, is_discounted))
     errors = (values - firms - prices).filled(0)
@@ -130,7 +133,7 @@ def _select_ranked(values: np.ma.MaskedArray, ranks: NDArray[np.intp]) -> Floats
 
 
 def _compute_weights(design: Design) -> Cells:
-    factors = np.minimum(_MAX_SAMPLE_COUNT / np.bincount(design.contributions, design.counts), 1)
+    factors = np.minimum(_MAX_SAMPLE_COUNT / design.contribution_counts, 1)
     return np.asarray(design.counts * factors[design.contributions])
 
 

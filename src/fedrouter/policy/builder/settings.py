@@ -62,9 +62,13 @@ class PolicySettings:
     suspect_thresholds: tuple[int, ...] = (30, 80)
     # Logits of margin per unit of posterior variance.
     variance_penalty: float = 1.0
+    # The same per unit of the variance without thin evidence, and per logit by which that evidence raises the estimate.
+    thin_penalty: float = 10.0
     # In logits. If the dominant firms, or thin evidence, raise an estimate by this much, its margin grows by 1.
     dominant_scale: float = 0.8
     thin_scale: float = 0.6
+    # The same for the standard error that a model's level gains without its most favorable firms.
+    level_scale: float = 0.4
 
     # Rounds for which a region may be carried over.
     max_region_age: int = 3
