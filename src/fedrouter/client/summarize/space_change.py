@@ -123,11 +123,12 @@ def _replace_embeddings(
             continue
         origin = compute_origin([values]) if origin is None else origin
         embeddings, signatures[queries] = encode_rows([values[rows[is_first]]], origin)
-        is_found[queries], labels = True, ledger.get_query_clusters(queries)
+        is_found[queries] = True
         # A query that was barred from the start has no cluster.
-        has_cluster = (ledger.queries.values["cluster"][queries] != NO_INDEX).astype(np.float64)
-        sums += create_membership_matrix(labels, len(sums), has_cluster) @ embeddings
-        masses += np.bincount(labels, has_cluster, len(masses))
+        has_cluster = ledger.queries.values["cluster"][queries] != NO_INDEX
+        labels = ledger.get_query_clusters(queries[has_cluster])
+        sums += create_membership_matrix(labels, len(sums), np.ones(len(labels))) @ embeddings[has_cluster]
+        masses += np.bincount(labels, minlength=len(masses))
         group_indices = ledger.queries.values["group"][queries].tolist()
         for query, group, embedding in zip(queries.tolist(), group_indices, embeddings, strict=True):
             if group >= 0 and group_sizes[group]:
