@@ -68,7 +68,7 @@ class _Call(msgspec.Struct, eq=False):
 
 
 class CompletionService:
-    """The event loop calls each of `listeners` after the reply of a finished exchange has been written."""
+    """The event loop calls each of `listeners` with every finished exchange. No reply waits for one."""
 
     def __init__(
         self, router: TextRouter, upstreams: Mapping[str, Upstream], metrics: GatewayMetrics, max_attempts: int
@@ -105,12 +105,10 @@ class CompletionService:
         header_lines = call.upstream.header_lines + encode_headers(call.attempt.decision.create_headers())
         if request.is_stream:
             await self._forward_stream(call, _StreamWriter(connection, header_lines, head.is_keep_alive))
-        else:
-            routing.record_turn(call.attempt, call.upstream.answer.identifiers)
-            self._finish_answer(call, Outcome.SUCCESS)
-            content = _insert_decision(call.upstream.body, call.attempt.decision)
-            connection.write(encode_reply(200, content, headers=header_lines))
-        return b""
+            return b""
+        routing.record_turn(call.attempt, call.upstream.answer.identifiers)
+        self._finish_answer(call, Outcome.SUCCESS)
+        return encode_reply(200, _insert_decision(call.upstream.body, call.attempt.decision), headers=header_lines)
 
     async def _find_answer(self, exchange: _Exchange, attempt: Attempt | None) -> _Call | None:
         """Return the first call that has content, starting with `attempt`."""
