@@ -33,9 +33,13 @@ def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path
             with pytest.MonkeyPatch.context() as patch:
                 # The firm's machine has no copy of the model.
                 patch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-                check, upload = (
-                    json.loads(run_command("client", name, path, *options).stdout) for name in ("check", "upload")
-                )
+                check = json.loads(run_command("client", "check", path, *options).stdout)
+                if seed:
+                    refusal = run_command("client", "upload", path, *options, expected_status=1)
+                    assert "embedder_not_accepted" in refusal.stdout + refusal.stderr
+                    assert len(list(tmp_path.glob("state/uploads/*.summary"))) == 1
+                    options += "--accept-embedding-space", check["embedding_space"]["name"]
+                upload = json.loads(run_command("client", "upload", path, *options).stdout)
             assert check["embedding_space"]["name"] == get_test_spec(seed=seed).embedding_space.name
             assert upload["statistics"]["released_query_count"] == expected_count
             assert admin.close_round().state == "published"

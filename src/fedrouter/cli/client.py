@@ -4,6 +4,7 @@ import signal
 import sys
 import threading
 import time
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -81,6 +82,9 @@ def upload_summary(
     approved_digest: Annotated[
         str | None, typer.Option(help="Send only content with this content_digest from `client preview`.")
     ] = None,
+    accept_embedding_space: Annotated[
+        str | None, typer.Option(help="Consent to the federation's new embedder, by the name of its space.")
+    ] = None,
     max_age_days: MaxAgeOption = None,
     expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
@@ -100,12 +104,13 @@ def upload_summary(
     refresher = client_blend.create_blend_refresher(
         log, log_config, state_directory, data_directories, node_urls, node_token_file, prices
     )
+    settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     result = upload_log(
         log,
         member,
         state_directory,
         log_config=log_config,
-        settings=_create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds),
+        settings=replace(settings, accepted_embedding_space=accept_embedding_space),
         approved_digest=approved_digest,
         retry_seconds=retry_seconds,
     )

@@ -27,6 +27,9 @@ class ReleaseSettings:
     `expired_round_count` is the number of uploads that repeat a released sum after a log with routed rows has dropped
     its rows by rotation.
 
+    `accepted_embedding_space` is the firm's consent to the federation's new embedder: the name of its space. Only the
+    first upload after a change needs it.
+
     `thread_count` defaults to OMP_NUM_THREADS, or else to the available CPUs, at most 8. It does not affect results.
     """
 
@@ -36,6 +39,7 @@ class ReleaseSettings:
     queries_per_centroid: int = 40
     max_age_days: float | None = None
     expired_round_count: int = DEFAULT_EXPIRED_ROUND_COUNT
+    accepted_embedding_space: str | None = None
     thread_count: int | None = None
     report_progress: ProgressCallback | None = None
 

@@ -4,6 +4,7 @@ The order makes a kill at any point safe: commit the ledger, write the exact byt
 number at the coordinator, send, then store the verified receipt. A later run resumes at the first missing step.
 """
 
+import shlex
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -194,6 +195,8 @@ def _prepare_upload(
     if prepared := load_pending_upload(session, header, source, settings):
         _check_approval(Summary.from_bytes(prepared.content), approved_digest)
     else:
+        if approved_digest is None:
+            _check_embedder_consent(session, header, settings)
         with update_ledger(session.store, source) as ledger:
             summary, statistics = create_round_summary(session, ledger, source, settings)
             _check_approval(summary, approved_digest)
@@ -236,6 +239,18 @@ def _check_approval(summary: Summary, approved_digest: str | None) -> None:
             f"the upload has content_digest={digest}, but approved_digest={approved_digest}; nothing was sent. "
             "The log, the table or the settings changed after the preview",
             "not_approved",
+        )
+
+
+def _check_embedder_consent(session: LedgerSession, header: LedgerHeader, settings: ReleaseSettings) -> None:
+    """A model with one coordinate per word would make each centroid a list of its queries' words."""
+    embedder, space = session.status.embedder, session.status.embedding_space
+    if embedder and header.embedding_space not in (None, space) and settings.accepted_embedding_space != space.name:
+        raise ConflictError(
+            f"the operator changed the embedder to model={embedder.model!r} with dimension={space.dimension}; nothing "
+            "was sent. The embedder decides what a centroid reveals. If the firm agrees, run `fedrouter client upload` "
+            f"once with --accept-embedding-space {shlex.quote(space.name)}",
+            "embedder_not_accepted",
         )
 
 
