@@ -48,7 +48,7 @@ def test_text_export_from_check_to_blended_decision(create_cluster, tmp_path):
             refusal = run_client("check", "--json", config_text=config.replace("mock", "other"), expected_status=1)
             assert refusal["error"]["code"] == "embedding_space_mismatch"
             assert run_client("check", "--json")["usable_row_count"] == 1500
-            assert MARKER not in str(server.inputs)
+            assert set(server.inputs) == {"Summarize the attached lease.", "What is the derivative of a logarithm?"}
             server.inputs.clear()
             assert run_client("evaluate", "--json", expected_status=75)["error"]["code"] == "no_table"
             admin.open_round(600)

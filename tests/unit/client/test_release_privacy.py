@@ -12,12 +12,13 @@ import pytest
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
-from fedrouter import summarize_log
 from fedrouter.client.erasure.erase import bar_existing_queries, erase_rows
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.space_change import follow_embedding_space
+from fedrouter.client.summarize.summarizer import create_summary
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.period_sums import SumFlag, has_flag
@@ -25,7 +26,7 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.leak_checker import INPUT_PRICE, QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
-from tests.support.samples import create_table_data
+from tests.support.samples import change_table, create_table_data
 
 
 class SimulatedCrashError(Exception):
@@ -42,7 +43,7 @@ class History:
         self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(thread_count=1)
         self.first_sequence = 0
         self.upload_settings = []
-        self.table = None
+        self.table, self.space, self.format_version, self.input_price = None, EmbeddingSpace(), 2, None
 
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
@@ -95,6 +96,19 @@ class History:
         floors = {"min_centroid_size": int(rng.integers(20, 70)), "min_cell_size": int(rng.integers(5, 13))}
         self.settings = ReleaseSettings(**floors, max_centroid_count=1 + size % 6, thread_count=1)
 
+    def change_embedder(self, size, rng):
+        """The new space has the same vectors, so the sums of both spaces can be subtracted."""
+        self.space = EmbeddingSpace(f"space-{size}")
+
+    def toggle_format_version(self, size, rng):
+        self.format_version = 3 - self.format_version
+
+    def toggle_list_prices(self, size, rng):
+        self.input_price = None if self.input_price else INPUT_PRICE
+
+    def fill_token_counts(self, size, rng):
+        self.log = self.log.replace_columns(input_tokens=(1e6 * self.log.cost / (2 * INPUT_PRICE)).astype(np.int64))
+
     def erase_queries(self, size, rng):
         query = int(rng.integers(self.next_query))
         identifiers = {"query_id": [f"query-{query}"]} if size % 4 else {"client": [f"client-{query // 16}"]}
@@ -121,7 +135,7 @@ class History:
     def lose_and_reset_ledger(self, size, rng):
         shutil.rmtree(self.directory)
         ledger, store = Ledger(), LedgerStore(self.directory)
-        ledger.bind_identity("firm", EmbeddingSpace())
+        ledger.bind_identity("firm", self.space)
         bar_existing_queries(ledger, self.removed_rows + self.log, parse_model_pool(TRACEABLE_MODELS), self.settings)
         with store.hold_lock():
             store.save_ledger(ledger)
@@ -130,10 +144,15 @@ class History:
         self.first_sequence = len(self.uploads)
 
     def release_summary(self):
-        with suppress(InvalidLogError):
-            options = {"state_directory": self.directory, "settings": self.settings, "table": self.table}
-            options["models"] = [ModelSpec(name, input_price=self.table and INPUT_PRICE) for name in self.models]
-            self.uploads.append(summarize_log(self.log, firm_id="firm", **options).to_bytes())
+        store, table = LedgerStore(self.directory), self.table.data if self.table and self.format_version > 1 else None
+        pool = [ModelSpec(name, input_price=self.input_price) for name in self.models]
+        with suppress(InvalidLogError), store.hold_lock():
+            with store.update_ledger() as ledger:
+                follow_embedding_space(ledger, self.log, pool, self.space, self.settings)
+                arguments = "firm", pool, self.space, self.settings, table, self.format_version
+                content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
+                ledger.header.append_release("summary", upload_digest=compute_digest(content))
+            self.uploads.append(content)
             self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
 
@@ -154,6 +173,10 @@ class History:
 class RoutedHistory(History):
     """Each release is followed by a new table, which routes most later rows, some to another topic's model."""
 
+    def __init__(self, directory, initial_count):
+        super().__init__(directory, initial_count)
+        self.input_price = INPUT_PRICE
+
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
         self._append_evaluations(queries, rng.choice(TRACEABLE_MODELS[size % 6 :], len(queries)).tolist())
@@ -162,7 +185,9 @@ class RoutedHistory(History):
     def release_summary(self):
         super().release_summary()
         version = self.table.version + 1 if self.table else 10
-        self.table = RoutingTable(create_table_data(version, self.models, seed=version))
+        self.table = RoutingTable(
+            change_table(create_table_data(version, self.models, seed=version), embedding_space=self.space)
+        )
 
 
 OPERATIONS = [name for name in vars(History) if not name.startswith("_") and name != "release_summary"]

@@ -11,7 +11,7 @@ from fedrouter.client.erasure.cache_locations import list_cache_directories
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.ledger.retirement import erase_frozen_sums, find_tagged_queries, find_unknown_hashes
+from fedrouter.client.ledger.retirement import find_tagged_queries, find_unknown_hashes, withhold_queries
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource
@@ -154,8 +154,7 @@ def _erase_identifiers(ledger: Ledger, store: LedgerStore, identifiers: Identifi
     hashes = sorted(hash_identifiers(identifiers))
     header, query_indices = ledger.header, find_tagged_queries(ledger, hashes)
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
-    ledger.queries.values["is_barred"][query_indices] = True
-    groups, cells = erase_frozen_sums(ledger, query_indices)
+    groups, cells = withhold_queries(ledger, query_indices)
     intervals: set[tuple[int, int]] = set()
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
         intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
@@ -222,8 +221,7 @@ def bar_existing_queries(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings
 ) -> None:
     """Mark every query of `ledger` and of `source` as never to be released."""
-    ledger.queries.values["is_barred"] = True
-    erase_frozen_sums(ledger, np.arange(ledger.queries.count))
+    withhold_queries(ledger, np.arange(ledger.queries.count))
     ledger.cluster_masses.values[:] = 1
     ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute_max_copy_distance, find_cell_roles
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
+from fedrouter.client.ledger.price_factors import compute_price_bands
 from fedrouter.client.ledger.state import NO_INDEX, VALUE_FIELDS, Ledger
 from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag
 from fedrouter.numerics.arrays import Array
@@ -50,8 +51,14 @@ class CellCutter:
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
         self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
 
-    def freeze_cells(self, is_cluster_released: NDArray[np.bool_]) -> None:
-        ledger, members = self._ledger, self._select_waiting_evaluations()
+    def freeze_cells(self, is_cluster_released: NDArray[np.bool_], price_factors: Array) -> None:
+        members = self._select_waiting_evaluations()
+        bands = compute_price_bands(price_factors[members])
+        for band in np.unique(bands):
+            self._freeze_members(members[bands == band], is_cluster_released)
+
+    def _freeze_members(self, members: Array, is_cluster_released: NDArray[np.bool_]) -> None:
+        ledger = self._ledger
         evaluations, own_clusters = ledger.evaluations.values, np.arange(len(is_cluster_released))
         is_poolable = (evaluations["is_routed"][members] > 0) & ~np.isnan(evaluations["offsets"][members, 0])
         if self._center_scores is None or not is_poolable.any() or not is_cluster_released.any():
@@ -93,7 +100,9 @@ class CellCutter:
         members, roles = members[order], roles[order]
         member_cells = np.cumsum(roles == CELL_START) - 1
         evaluations["cell"][members] = ledger.cells.count + member_cells
-        # A copy keeps row_count=0 and zero values. With votes, many copies would outweigh the other members.
+        # A copy has row_count=0 and zero values. With votes, many copies would outweigh the other members.
+        for name in VALUE_FIELDS:
+            evaluations[name][members[roles == CELL_COPY]] = 0
         self._append_cells(members[roles != CELL_COPY], member_cells[roles != CELL_COPY], proxies)
 
     def _append_cells(self, members: Array, member_cells: Array, proxies: Array) -> None:

@@ -1,10 +1,13 @@
 """Replaces the values of frozen cells whose rows were edited, if the old and new sums together reveal no row."""
 
+import itertools
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import CurrentValues
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.formats.federation import MIN_CELL_SIZE
 from fedrouter.numerics.arrays import Array
 
 # Smaller differences are rounding by another export format, not edits.
@@ -15,7 +18,7 @@ _RATIO_TOLERANCE = 1e-3
 _QUALITY_FIELD, _COST_FIELD = 1, 2
 
 
-def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> NDArray[np.bool_]:
+def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Array, min_size: int) -> NDArray[np.bool_]:
     """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log."""
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     # A mean over another number of rows is the effect of repeats or rotation, and is no edit.
@@ -39,7 +42,17 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> N
         sizes = cells["size"][candidates]
         old_values = evaluations[name][members]
         new_values = np.where(is_edited[members], getattr(values, name)[members], old_values)
-        is_safe, is_proportional = _classify_corrections(old_values, new_values, sizes, min_size)
+        starts = np.cumsum(sizes) - sizes
+        ratios = _find_common_ratios(old_values, new_values, sizes)
+        is_proportional = ratios > 0
+        # With the exact new values, new sum - ratio * old sum would hold only those that deviate from the ratio.
+        is_scaled = is_proportional.repeat(sizes)
+        new_values[is_scaled] = (old_values * ratios.repeat(sizes))[is_scaled]
+        is_safe = ~is_proportional
+        is_safe[is_safe.copy()] = ~_has_partial_rule(old_values[~is_scaled], new_values[~is_scaled], sizes[is_safe])
+        if field == _COST_FIELD:
+            factors = price_factors[members]
+            is_safe &= np.minimum.reduceat(factors, starts) == np.maximum.reduceat(factors, starts)
         # A second correction could revert all but one value of the first. A common factor reveals nothing new.
         is_first = (cells["corrected_fields"][candidates] & field) == 0
         is_accepted = is_proportional | (is_safe & is_first)
@@ -51,22 +64,32 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> N
     return is_different
 
 
-def _classify_corrections(old_values: Array, new_values: Array, sizes: Array, min_size: int) -> tuple[Array, Array]:
-    """Return, per cell, whether new sum - ratio * old sum isolates no fewer than `min_size` values, and whether all
-    values changed by one ratio.
-
-    If 5 of 6 costs are divided by 100, the two sums are two equations that give the sixth cost.
-    """
-    is_safe, is_proportional = np.ones(len(sizes), np.bool_), np.zeros(len(sizes), np.bool_)
+def _find_common_ratios(old_values: Array, new_values: Array, sizes: Array) -> Array:
+    """Return, per cell, the median ratio if all values changed by about that ratio, or else 0."""
     starts, member_cells = np.cumsum(sizes) - sizes, np.repeat(np.arange(len(sizes)), sizes)
-    for position in range(sizes.max(initial=0)):
-        references = starts + np.minimum(position, sizes - 1)
-        has_ratio = (old_values[references] > 0) & (new_values[references] > 0)
-        ratios = new_values[references] / np.where(has_ratio, old_values[references], 1)
-        is_other = np.abs(new_values - ratios[member_cells] * old_values) > _RATIO_TOLERANCE * new_values
-        other_counts = np.bincount(member_cells, is_other)
-        is_proportional |= has_ratio & (other_counts == 0)
-        # Any single value has some ratio, but an observer cannot know it.
-        is_shared = has_ratio & ((other_counts < sizes - 1) | (ratios == 1))
-        is_safe &= ~(is_shared & (other_counts > 0) & (other_counts < min_size))
-    return is_safe, is_proportional
+    ratios = new_values / np.where(old_values > 0, old_values.astype(np.float64), np.nan)
+    middles = starts + np.bincount(member_cells[old_values > 0], minlength=len(sizes)) // 2
+    medians = np.nan_to_num(ratios[np.lexsort((ratios, member_cells))[middles]])
+    is_other = np.abs(new_values - medians[member_cells] * old_values) > _RATIO_TOLERANCE * new_values
+    return np.where(np.bincount(member_cells, is_other) > 0, 0, medians)
+
+
+def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDArray[np.bool_]:
+    """Return the cells in which several edited values, but not all values, follow one linear function.
+
+    If 5 of 6 costs are divided by 100, or 5 of 6 scores move to another scale, the two sums give the sixth. Any one
+    value has a ratio, and any two lie on a line, but an observer cannot know those.
+    """
+    (has_rule, has_common_rule), is_edited = np.zeros((2, len(sizes)), np.bool_), new_values != old_values
+    starts, member_cells = np.cumsum(sizes) - sizes, np.repeat(np.arange(len(sizes)), sizes)
+    tolerances = _RATIO_TOLERANCE * np.maximum(new_values, _RATIO_TOLERANCE * old_values)
+    for position, step in itertools.product(range(sizes.max(initial=0)), range(MIN_CELL_SIZE)):
+        first, second = starts + position % sizes, starts + (position + step) % sizes
+        # At step 0, the line passes through the origin.
+        old_spans, new_spans = (values[first] - bool(step) * values[second] for values in (old_values, new_values))
+        slopes = new_spans / np.where(old_spans == 0, np.nan, old_spans.astype(np.float64))
+        intercepts = new_values[first] - slopes * old_values[first]
+        is_on_line = np.abs(new_values - slopes[member_cells] * old_values - intercepts[member_cells]) <= tolerances
+        has_rule |= np.bincount(member_cells, is_on_line & is_edited) > 1 + bool(step)
+        has_common_rule |= np.bincount(member_cells, is_on_line) == sizes
+    return np.asarray(has_rule & ~has_common_rule)

@@ -57,6 +57,12 @@ def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Arra
     return groups, cells
 
 
+def withhold_queries(ledger: Ledger, query_indices: Array) -> tuple[Array, Array]:
+    """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
+    ledger.queries.values["is_barred"][query_indices] = True
+    return erase_frozen_sums(ledger, query_indices)
+
+
 def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
     """Update, once per pass, the number of consecutive passes in which each evaluation had no row."""
     counts = ledger.evaluations.values["absent_pass_count"]

@@ -13,6 +13,7 @@ from threadpoolctl import ThreadpoolController
 from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.price_factors import compute_row_factors
 from fedrouter.client.ledger.registration import (
     Candidates,
     find_first_rows,
@@ -202,7 +203,7 @@ class _Ingestion:
                 first_times_ms = ledger.evaluations.values["time_ms"][records["evaluation"][selected]]
                 row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
                 tokens = np.stack([window.input_tokens[selected], window.output_tokens[selected]], axis=1)
-                factors = _compute_price_factors(model, row_times_ms, np.where(tokens < 0, np.nan, tokens))
+                factors = compute_row_factors(model, row_times_ms, first_times_ms, np.where(tokens < 0, np.nan, tokens))
                 records["cost"][selected] = window.cost[selected] / factors
         return is_new
 
@@ -225,15 +226,6 @@ class _Ingestion:
                 erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
                 ledger.queries.values["is_barred"][erased_queries] = True
                 self._erased_queries.append(erased_queries)
-
-
-def _compute_price_factors(model: ModelSpec, times_ms: Array, tokens: Array) -> Array:
-    """Return each row's price over that at registration: from its `tokens` [n, 2], or else for a typical request."""
-    change_counts = np.searchsorted([change.effective_time_ms for change in model.price_changes], times_ms, "right")
-    factors = np.array([1.0, *(change.factor for change in model.price_changes)])[change_counts]
-    prices = np.array([model.get_list_prices(change) for change in (None, *model.price_changes)], np.float64)
-    list_costs, registered_costs = (tokens * prices[change_counts]).sum(axis=1), tokens @ prices[0]
-    return np.asarray(np.divide(list_costs, registered_costs, factors, where=list_costs * registered_costs > 0))
 
 
 def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array) -> None:

@@ -12,8 +12,9 @@ import numpy as np
 from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.identity.relocated_rows import find_relocated_queries, hash_values, record_waiting_values
 from fedrouter.client.ledger.groups import compute_group_mean
-from fedrouter.client.ledger.retirement import erase_frozen_sums
+from fedrouter.client.ledger.retirement import withhold_queries
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, Ledger
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.settings import ReleaseSettings
@@ -22,8 +23,6 @@ from fedrouter.errors import LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
-
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def follow_embedding_space(
@@ -40,11 +39,12 @@ def _convert_ledger(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, settings: ReleaseSettings
 ) -> None:
     header, old_query_count = ledger.header, ledger.queries.count
+    record_waiting_values(ledger)
     old_keys, old_queries = _compute_value_keys(ledger)
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
-    _withhold_queries(ledger, np.flatnonzero(~is_found))
+    withhold_queries(ledger, np.flatnonzero(~is_found))
     ingest_log(ledger, source, pool, settings, get_time_ms())
     # A row that seems new, but has the values of a query that was not found, may be that query.
     keys, queries = _compute_value_keys(ledger)
@@ -56,20 +56,13 @@ def _convert_ledger(
             "their order, or run `fedrouter client reset-ledger` to release only later rows",
             "embedding_space_changed",
         )
-    _withhold_queries(ledger, queries[is_unlinked])
-
-
-def _withhold_queries(ledger: Ledger, query_indices: Array) -> None:
-    ledger.queries.values["is_barred"][query_indices] = True
-    erase_frozen_sums(ledger, query_indices)
+    withhold_queries(ledger, np.union1d(queries[is_unlinked], find_relocated_queries(ledger, old_query_count)))
 
 
 def _compute_value_keys(ledger: Ledger) -> tuple[Array, Array]:
     """Return a hash of the model, quality and cost of each of `ledger.rows`, and its query."""
     rows, evaluations = ledger.rows.values, ledger.evaluations.values
-    keys = evaluations["model"][rows["evaluation"]].astype(np.uint64)
-    for name in ("quality", "cost"):
-        keys = keys * _HASH_MULTIPLIER + rows[name].view(np.uint32)
+    keys = hash_values(evaluations["model"][rows["evaluation"]], rows["quality"], rows["cost"])
     return keys, evaluations["query"][rows["evaluation"]]
 
 

@@ -10,16 +10,19 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
+from fedrouter.client.identity.relocated_rows import find_relocated_queries, record_waiting_values
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.price_factors import compute_evaluation_factors
 from fedrouter.client.ledger.retirement import (
     Liveness,
     LogCoverage,
     count_absent_passes,
     erase_frozen_sums,
     find_tagged_queries,
+    withhold_queries,
 )
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
@@ -197,8 +200,12 @@ def create_summary(
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
+    record_waiting_values(ledger)
+    old_query_count = ledger.queries.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
-    coverage, groups, cells = _freeze_evidence(ledger, settings, settings.get_min_time_ms(now_ms), predictor)
+    if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
+        withhold_queries(ledger, relocated_queries)
+    coverage, groups, cells = _freeze_evidence(ledger, pool, settings, settings.get_min_time_ms(now_ms), predictor)
     changes = table.header.model_changes if table else ()
     summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
     entries = summary.list_entries()
@@ -258,11 +265,11 @@ def _ingest_with_exclusions(
 
 
 def _freeze_evidence(
-    ledger: Ledger, settings: ReleaseSettings, min_time_ms: int, predictor: Predictor | None
+    ledger: Ledger, pool: Sequence[ModelSpec], settings: ReleaseSettings, min_time_ms: int, predictor: Predictor | None
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
-    values = compute_current_values(ledger)
-    is_edited = apply_corrections(ledger, values, settings.min_cell_size)
+    values, price_factors = compute_current_values(ledger), compute_evaluation_factors(ledger, pool)
+    is_edited = apply_corrections(ledger, values, price_factors, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count)
     groups = coverage.classify_groups()
@@ -273,7 +280,7 @@ def _freeze_evidence(
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
-    cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size)
+    cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, price_factors)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
         groups, cells = coverage.classify_groups(), coverage.classify_cells()

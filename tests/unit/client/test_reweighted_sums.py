@@ -1,0 +1,56 @@
+"""Neither a price change nor a correction gives one evaluation a weight that sets it apart from its cell."""
+
+import numpy as np
+import pytest
+
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.formats.federation import ModelSpec, PriceChange
+from tests.support.client_logs import create_rows, summarize_rows
+
+# Four cells, of which the last has six evaluations.
+ROWS = create_rows(21, topics=[0], models=["small"]).replace_columns(timestamp=1000 * np.arange(1, 22))
+
+
+def create_pool(*changes):
+    return [ModelSpec("small", price_changes=tuple(PriceChange(*change) for change in changes))]
+
+
+def test_nearly_equal_price_factors_do_not_isolate_a_cost():
+    first_sum = summarize_rows(ROWS, ledger := Ledger(), create_pool()).cost_sums.sum()
+    second_sum = summarize_rows(ROWS, ledger, create_pool((0, 2.0), (21_000, 2.001))).cost_sums.sum()
+    assert (2 * second_sum - first_sum) / (2 / 2.001 - 1) == pytest.approx(0, abs=ROWS.cost[-1] / 100)
+
+
+def test_known_price_factors_within_a_cell_do_not_correct_it():
+    summarize_rows(ROWS, ledger := Ledger(), create_pool())
+    pool = create_pool((1000, 1.1), (2000, 1.102), (3000, 1.104), (4000, 1.106), (5000, 0.3), (6000, 1.0))
+    summary = summarize_rows(ROWS, ledger, pool)
+    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((16, ROWS.cost[5:].sum()))
+
+
+def test_row_under_a_briefly_mistyped_price_waits():
+    summary = summarize_rows(ROWS, models=create_pool((3000, 1e-3), (4000, 1.0)))
+    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((20, ROWS.cost.sum() - ROWS.cost[2]))
+
+
+def test_repeat_under_a_briefly_mistyped_price_does_not_dominate():
+    rows = ROWS + ROWS[:1].replace_columns(timestamp=50_000)
+    summary = summarize_rows(rows, models=create_pool((50_000, 1e-6), (51_000, 1.0)))
+    assert summary.cost_sums.sum() == pytest.approx(ROWS.cost.sum() + 7.5 * ROWS.cost[0])
+
+
+@pytest.mark.parametrize(("slope", "intercept"), [(-1, 1), (0.5, 0.5), (0, 0)])
+def test_rescaling_all_scores_of_a_cell_but_one_retires_it(slope, intercept):
+    summarize_rows(ROWS, ledger := Ledger())
+    quality = np.append(slope * ROWS.quality[:-1] + intercept, ROWS.quality[-1])
+    summary = summarize_rows(ROWS.replace_columns(quality=quality), ledger)
+    assert (summary.counts.sum(), summary.quality_sums.sum()) == pytest.approx((15, quality[:15].sum()))
+
+
+def test_rescaling_part_of_a_merged_cell_is_not_released():
+    """If a cell of five was once sent alone, the change of six costs would give the sixth."""
+    summarize_rows(ROWS, ledger := Ledger())
+    rows = ROWS.replace_columns(cost=ROWS.cost * np.repeat([100, 1], [11, 10]))
+    extra_rows = create_rows(20, seed=1, topics=[0], models=["large"])
+    summarize_rows(ROWS + extra_rows, ledger, min_cell_size=20)
+    assert summarize_rows(rows + extra_rows, ledger).counts.sum(axis=0).tolist() == [0, 0, 20]
