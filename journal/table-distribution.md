@@ -1,4 +1,4 @@
-# Answering 1,000 long polls
+# Getting a table to thousands of nodes
 
 ## Problem
 
@@ -23,4 +23,43 @@ The reader runs every 0.2 s. A long poll simply waits for that read. A poll with
 
 With all 1,000 nodes on one fully loaded machine, the last served after 3.5, 3.4 and 4.4 s. The coordinator answered 4,881 requests with 680 shared reads and 9.8 s of CPU time in 54 s.
 
-Each publication moves 482 MB through one process. With tables of several megabytes that would become the limit, and the remedy is more coordinators, over which nodes already spread at random. Deltas and compression were not tried: the table is mostly int8 and float arrays that change in every round.
+Each publication moves 482 MB through one process. With tables of several megabytes that would become the limit, and the remedy is more coordinators, over which nodes already spread at random.
+
+## From 1,000 to 8,000 nodes
+
+The next targets were for three coordinators at 1 Gbit/s each and a round trip of 80 ms: a new table everywhere in 10 s, a pool change in 2 s, and at most 3 s more for a paused coordinator, which cost 11 s. [The manual](../docs/performance/rounds.md) has the setup. The pool change meets its target at 1.5 s. The new table misses at 11.7 s, and the paused coordinator at 4.3 s more.
+
+### Deltas
+
+A pool change keeps the estimates, so the node derives the table from its own and verifies the signature as usual. The coordinator offers a delta only after deriving the same bytes itself, which also covers a node that is several changes behind. A byte-level diff was not tried: retiring a model removes a column from every row.
+
+### The size of a table
+
+Ten seconds allow 470 KB per node at the full line rate. For a table of 400 firms and 573 KB:
+
+| Change | gzip, KB | LZMA, KB | Decisions changed |
+|---|---|---|---|
+| None | 495 | 460 | |
+| Region centers on an 8-bit grid | 415 | 379 | 0 |
+| Also 16 significant bits in float32 arrays | 381 | 332 | 0.008% |
+| Also 11 bits (chosen) | 348 | 303 | 0.07% |
+| Also 8 bits | 315 | 275 | 0.7% |
+
+That experiment had one grid for all centers; the builder scales it per region. The table of 4,000 firms is 670 KB, and 438 KB with gzip. HTTPX decodes gzip by itself, also in old nodes. LZMA would save another 13%, which is about 1.3 s, and needs an encoding of our own. The centers are over a third of the bytes and no decision uses them, so sending them only to builders would meet the target. Release 0.2 requires them in the signed bytes, which rules that out for now.
+
+Each coordinator releases its waiting nodes at `--table-mbit-s`. The reason is arithmetic: 2,700 simultaneous downloads exceed any queue on the uplink, and would delay the heartbeats. Its gain was not measured by itself.
+
+### Noticing a paused coordinator
+
+| Option | Result |
+|---|---|
+| Polls of 1.5 s | Not tried: 5,300 requests per second while nothing happens |
+| A heartbeat each second, and a `/readyz` probe after a missed one | Collapsed. A probe that times out closes its connection, so every late node opened a TLS connection per second. The coordinators stayed at 100% of a core, and the 8,000 nodes were not all current after 280 s |
+| Heartbeats; after 1.8 s of silence ask the next coordinator, and double that timeout for a minute | Chosen. With one process per coordinator it still saturated, and the nodes were not all current after 90 s |
+| The same with four workers per coordinator | All nodes current about 30 s after their simultaneous start |
+
+A waiting node costs its coordinator 0.15 ms of CPU time per second on loopback, and about 0.3 ms on the virtual machines, where 2,700 nodes thus fill a core. That is the price of the heartbeats. The 4.3 s include the 1.8 s of silence, or 3.6 s for a node in backoff, and 2,700 new TLS connections; their shares were not isolated.
+
+### What the load generator hid
+
+Tails of 5 to 49 s after a price change came from the load machines. First, packing a table ran a QR decomposition on all BLAS threads while it held the interpreter lock, which stalled eight in-process routers on eight cores; it now uses one thread. Then 166 simulated nodes per process gave tails of up to 33 s, and 25 per process gave 1.9 s.
