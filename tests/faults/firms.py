@@ -7,6 +7,7 @@ import multiprocessing
 import multiprocessing.connection
 import os
 import random
+import re
 import resource
 import sys
 import threading
@@ -276,6 +277,9 @@ class ClientFirm:
         """Return the exit status and the error code, and record an unexpected failure."""
         is_excused = self.may_be_refused
         exit_status, error_code, output = self._run_command(command, *options)
+        while error_code == "embedder_not_accepted":
+            consent = re.search(r"--accept-embedding-space [\w@./-]+", output)[0].split()
+            exit_status, error_code, output = self._run_command(command, *options, *consent)
         if error_code == "ledger_unconfirmed" and self.may_be_unconfirmed and not self.may_be_refused:
             exit_status, error_code, output = self._run_command("confirm-ledger")
             exit_status = exit_status or 75
