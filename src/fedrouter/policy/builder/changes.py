@@ -24,6 +24,8 @@ from fedrouter.policy.builder.residuals import TableResiduals
 _CHANGE_LOG_ODDS = np.log(0.05)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
 _MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
+# A step of this size brings an improved model the traffic that settles the question, and costs little if it is wrong.
+_MAX_UNRECORDED_STEP = 0.35
 # The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.
 _MAX_TRIMMED_LOG_BAYES_FACTOR, _MAX_TRIMMED_STEP_SHARE = 3.0, 0.3
 _MAX_CHANGES_PER_MODEL = 8
@@ -169,7 +171,9 @@ class _ModelHistory:
             return 0, np.zeros(self.shifts.shape[1]), False
         best = int(np.argmax(log_factors))
         steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * self._estimate_steps(pairs[best])
-        return candidates[best], steps, log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR
+        if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
+            return candidates[best], steps, True
+        return candidates[best], np.clip(steps, -_MAX_UNRECORDED_STEP, _MAX_UNRECORDED_STEP), False
 
     def _estimate_changes(self) -> None:
         """Align the periods between two changes with all later ones, beginning with the latest."""

@@ -166,7 +166,9 @@ class PeriodComparison:
     def _compute_residuals(self, rows: Observations) -> tuple[Array, Array]:
         """Return observed minus predicted scores, and precisions under which their weighted sum is unbiased."""
         metric = self.metric
-        residuals = metric.link(rows.observed) - metric.link(rows.predicted)
+        # Without two evaluations at the prediction, a few perfect scores would be a huge residual.
+        means = rows.predicted + (rows.observed - rows.predicted) * rows.counts / (rows.counts + 2)
+        residuals = (metric.link(means) - metric.link(rows.predicted)) * (1 + 2 / rows.counts)
         linear_residuals = (rows.observed - rows.predicted) / metric.compute_derivative(rows.predicted)
         ratios = np.divide(linear_residuals, residuals, np.ones_like(residuals), where=np.abs(residuals) > 1e-2)
         return residuals, ratios * rows.counts * metric.compute_information(rows.predicted) / self._dispersion
