@@ -13,7 +13,7 @@ from pathlib import Path
 from benchmarks.year.bandit import score_bandit
 from benchmarks.year.loop import DEFAULT_EXPLORATION_RATE, Run, simulate_rounds
 from benchmarks.year.refitted import score_baselines
-from benchmarks.year.report import compute_figures, summarize_round
+from benchmarks.year.report import CHANGE_PERIOD, compute_figures, summarize_round
 from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT
 from fedrouter.simulation.events import EVENTS
 from fedrouter.simulation.families import FAMILIES
@@ -57,7 +57,7 @@ def main() -> None:
         for family, seed in itertools.product(options.families, options.seeds):
             world, series_by_event = create_world(family, seed, *SIZES[options.size]), {}
             for event in options.events:
-                year = create_year(world, EVENTS[event])
+                year = create_year(world, EVENTS[event], CHANGE_PERIOD)
                 with tempfile.TemporaryDirectory() as directory:
                     run = Run(
                         year,
@@ -68,7 +68,7 @@ def main() -> None:
                         options.expired_rounds,
                     )
                     series = series_by_event[event] = measure_year(run, executor, options.baselines)
-                figures = compute_figures(year, series, series_by_event.get("unchanged"))
+                figures = compute_figures(year.event, series, series_by_event.get("unchanged"))
                 case = {"event": event, "family": family, "size": options.size, "seed": seed}
                 print(*case.values(), *(f"{name}={value:.2f}" for name, value in figures.items()))
                 for name, values in series.items():

@@ -3,8 +3,10 @@
 import numpy as np
 from scipy import stats
 
+from fedrouter.simulation.events import Event
 from fedrouter.simulation.year import Year
 
+CHANGE_PERIOD = 4
 REGRET_SERIES = ("regret", "greedy", "shared", "own", "pooled", "bandit")
 # A change must be followed by the table that has seen this many periods of it.
 _FOLLOWING_ROUND_COUNT = 2
@@ -37,9 +39,9 @@ def summarize_round(year: Year, results: dict) -> dict[str, float]:
     return {name: float(value) for name, value in row.items()}
 
 
-def compute_figures(year: Year, series: dict[str, list[float]], unchanged: dict | None) -> dict[str, float]:
+def compute_figures(event: Event, series: dict[str, list[float]], unchanged: dict | None) -> dict[str, float]:
     """`unchanged` holds the series of the same world without an event, if they were measured."""
-    regret, change_index = np.array(series["regret"]), year.change_period - 1
+    regret, change_index = np.array(series["regret"]), CHANGE_PERIOD - 1
     figures = {"mean_regret": regret.mean(), "peak_over_first": regret.max() / regret[0]}
     figures["max_cost_error"] = max(series["cost_error"])
     figures["false_alarm_rounds"] = np.count_nonzero(series["false_alarms"])
@@ -52,6 +54,10 @@ def compute_figures(year: Year, series: dict[str, list[float]], unchanged: dict 
         later = slice(change_index + 1, None)
         if unchanged:
             figures["over_unchanged"] = regret[later].mean() / np.mean(unchanged["regret"][later])
+            if event.new_model_skill_change == 0:
+                # The first table with the new model does not use it, so its excess regret is the whole gain.
+                excesses = np.subtract(series["greedy"], unchanged["greedy"])[change_index:]
+                figures["share_of_gain"] = 1 - excesses[_FOLLOWING_ROUND_COUNT] / excesses[0]
         if "share" in series:
             move, oracle_move = (
                 series[name][change_index + _FOLLOWING_ROUND_COUNT] - series[name][change_index - 1]

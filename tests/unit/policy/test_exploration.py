@@ -42,13 +42,9 @@ def test_well_known_models_are_monitored_only_where_an_improvement_would_make_th
 
 def test_model_that_got_worse_is_monitored_for_a_recovery():
     change = ModelChange(model="poor", metric="quality", since_version=1, detected_version=1, size=-0.5, query_share=1)
-    assert (
-        compute_shares(
-            change_table(TABLE, model_changes=(change,), recent_sample_counts=[5000, 0, 0, 0]),
-            allowed_models=["best", "poor"],
-        )["poor"]
-        > 0.1
-    )
+    data, options = change_table(TABLE, recent_sample_counts=[5000, 0, 0, 0]), {"allowed_models": ["best", "poor"]}
+    assert "poor" not in compute_shares(data, **options)
+    assert compute_shares(change_table(data, model_changes=(change,)), **options)["poor"] > 0.05
 
 
 def test_model_with_recent_traffic_needs_no_monitoring():

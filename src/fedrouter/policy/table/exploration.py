@@ -19,12 +19,13 @@ _NEW_MODEL_WEIGHT = 1e9
 _FULL_WEIGHT_DEVIATION = 0.1
 # A wider margin expresses distrust of the evidence, and no larger error.
 _MAX_MARGIN_DEVIATION = 0.15
-# A model is monitored on the queries that it would win after a silent improvement of this size, in log-odds.
-_MONITORED_IMPROVEMENT = 0.9
+# A model is monitored on the queries that it would win after a silent improvement of this size, in log-odds. The
+# size grows with the priority, because a model without traffic is close to winning on few queries.
+_MONITORED_IMPROVEMENT, _IMPROVEMENT_PER_PRIORITY = 0.75, 0.15
 # This many evaluations in a period show such an improvement, so they halve a model's priority.
 _SUFFICIENT_SAMPLE_COUNT = 200
 _FULL_PRIORITY = 4.0
-# A loss of this much quality doubles a model's priority and the monitored improvement, because it may be undone.
+# A loss of this much quality doubles a model's priority, because it may be undone.
 _DOUBLING_LOSS = 0.15
 # With more evaluations per period, a cooperative needs a smaller share of them for monitoring.
 _SMALL_COOPERATIVE_SAMPLE_COUNT = 20_000
@@ -59,9 +60,9 @@ def compute_weight(utility_gap: Any, quality: Any, margin: Any, deviation: Any, 
     gap = np.maximum(utility_gap, 0.0)
     error = np.maximum(deviation, np.minimum(margin, _MAX_MARGIN_DEVIATION)) + 1e-9
     error_overlap = np.maximum(1 - gap / (2 * error), 0.0)
-    # Priority beyond the full value widens the monitored range, at a lower rate.
-    widening = np.maximum(priority / _FULL_PRIORITY, 1.0)
-    improvement, rate = _MONITORED_IMPROVEMENT * widening, priority / (widening * widening)
+    # Priority beyond the full value widens the monitored range at a lower rate.
+    excess = np.maximum(priority / _FULL_PRIORITY, 1.0)
+    improvement, rate = _MONITORED_IMPROVEMENT + _IMPROVEMENT_PER_PRIORITY * priority, priority / (excess * excess)
     change_overlap = np.maximum(1 - gap / (improvement * quality * (1 - quality) + 1e-9), 0.0)
     scale = error / _FULL_WEIGHT_DEVIATION
     weight = scale * scale * scale * error_overlap * error_overlap + rate * change_overlap * change_overlap
