@@ -22,6 +22,7 @@ from fedrouter.policy.builder.shrinkage import Floats, TreePosterior
 _MAX_THIN_SHARE = 0.08
 # Thin evidence is left out whole below this share of the threshold strength, and in part above it.
 _MIN_STRENGTH_SHARE = 0.6
+_MIN_DEFICIT = 0.35
 _MIN_TRIED_SHARE = 0.02
 _FULL_FEEDBACK_SHARE = 0.2
 # A source with this prior variance has no say in its model's level.
@@ -57,7 +58,7 @@ def compute_uncertainty(
         quality, contributions, weights
     )
     free_prior = prior._replace(source_variances=np.where(is_favorable, _FREE_VARIANCE, prior.source_variances))
-    trusted_shares = _compute_trusted_shares(design, quality.is_excluded).ravel()[design.contribution_region_models]
+    trusted_shares = _compute_trusted_shares(design, quality.is_excluded)
 
     def refit(source_prior: SourcePrior, shares: ArrayLike) -> TreePosterior:
         remaining = Contributions(*(np.multiply(values, shares) for values in contributions))
@@ -68,10 +69,14 @@ def compute_uncertainty(
         executor.submit(refit, prior, 1.0),
         executor.submit(refit, free_prior, ~(is_favorable & is_disputed).ravel()[sources]),
         executor.submit(refit, prior, ~is_dominant.ravel()[sources]),
-        executor.submit(refit, prior, trusted_shares),
+        executor.submit(refit, prior, trusted_shares.ravel()[design.contribution_region_models]),
     )
     full, *others, trusted = (future.result() for future in futures)
     level_gains, dominant_gains, thin_gains = (np.maximum(full.means - fit.means, 0) for fit in (*others, trusted))
+    # Thin evidence is doubted most if it favors a model that is generally worse than one with sufficient evidence.
+    levels = quality.initial_scores + weights @ trusted.means
+    deficits = np.where(trusted_shares == 1, levels, -np.inf).max(axis=1, keepdims=True) - levels
+    thin_gains *= np.clip(deficits, _MIN_DEFICIT, 1) * ((trusted_shares < 1) & (design.sample_counts[:-1] > 0))
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
     region_margins = settings.variance_penalty * (variances + np.maximum(trusted.variances - full.variances, 0))

@@ -48,7 +48,7 @@ class PolicySettings:
     max_curvature_count: int = 4
 
     # Regression. It ends when an iteration changes the regions' scores by less than `tolerance`.
-    tolerance: float = 0.01
+    tolerance: float = 0.005
     max_iteration_count: int = 30
     # In logits. A firm's weight in one region and model is at most the inverse of its square.
     min_firm_deviation: float = 0.03
