@@ -151,3 +151,10 @@ the client, not the node, was behind. Under CPU contention every timer is late.
 
 The output of the original failure was not kept, so this is the only cause that we could reproduce, not a proof. One
 postponement is enough for its purpose, which is to read the replies that arrived during the stall.
+
+## One connection class
+
+`AsyncRouterClient` and the gateway's `HttpClient` each had a protocol class around llhttp. Both now use
+`http.client.connection.ClientConnection`, which holds a queue of pending replies. A streaming reply and a failover attempt
+are its two kinds of reply. Their pools stay separate: one pipelines and limits its growth, and the other gives each request
+a connection.

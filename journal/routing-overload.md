@@ -58,7 +58,11 @@ cost, so a refusal would shorten no one's wait by much, and the connections boun
 
 For batches the conflict remains, since receiving the body is over a third of the cost. They keep a limit of a quarter
 of the serving time, which favors goodput. Refusing at the head and closing the connection would be cheaper, but would
-fail the other requests on that connection without a reply.
+fail the other requests on that connection without a reply. Batches were later [routed in slices](routing-text.md), and are
+now refused by the size of those that wait.
+
+With 5,000 connections, 799 requests that were not pipelined still got 503. A connection's first request took the path for
+pipelined ones, because its head's size was not yet known. Now only a run of at least two requests is shed.
 
 ## The client made overload worse
 

@@ -57,7 +57,8 @@ class TextSuite(NodeLoad):
     def create_feedback(self, node, count):
         decision_ids = []
         while len(decision_ids) < count:
-            decision_ids += node.client.route_batch(self.traffic.embeddings).decision_ids
+            start = len(decision_ids) % len(self.texts)
+            decision_ids += node.client.route_batch(self.traffic.embeddings[start : start + 512]).decision_ids
         return FeedbackTraffic([decision_ids[index] for index in np.random.default_rng(0).permutation(int(count))])
 
     def measure_single(self):

@@ -16,7 +16,7 @@ from fedrouter.formats.files import BLEND_FILE_NAME
 
 
 class RateWithFeedback(float):
-    """An exploration rate that applies only while the node receives feedback. See journal/routing-exploration.md."""
+    """An exploration rate that applies only while the node receives feedback. See journal/feedback-commit.md."""
 
 
 DEFAULT_MAX_EXPLORATION_RATE = 0.02

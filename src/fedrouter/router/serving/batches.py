@@ -1,4 +1,4 @@
-"""Routes batches in time slices, so that a single query waits for at most one slice. See journal/routing-latency.md."""
+"""Routes batches in time slices, so that a single query waits for at most one slice. See journal/routing-text.md."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-"""Gets a node's kernels ready. Numba compiles them once per machine, in about 20 s, and then caches them on disk.
+"""Gets a node's kernels ready. Numba compiles them once per machine, in about 30 s, and then caches them on disk.
 
 Until they are compiled, a node decides with their Python sources and the NumPy reference, which give the same results.
 """
