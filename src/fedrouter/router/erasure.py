@@ -22,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.files import BLEND_FILE_NAME, sync_directory, write_file_atomically
-from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.blend import load_blend
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
@@ -227,13 +227,15 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
 def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     """Write the blend again without the matching rows, or delete it if nothing remains. Return their count.
 
-    A blend is only a sample of the log, so rows of format version 1, which has no identifiers, go by their embedding.
+    A blend is only a sample of the log, so rows whose labels it lacks go by their embedding: those of format
+    version 1, and those with several clients or matters.
     """
     # Replacing a symbolic link would leave the rows in its target.
     path, blend = path.resolve(), load_blend(path)
     is_kept = ~blend.find_rows(request.hashes)
-    if len(is_kept) and (blend.details is None or request.erase_unattributed):
-        is_kept &= ~request.match_embeddings(blend.queries.astype(np.float32))
+    is_uncertain = blend.find_rows([MULTIPLE_LABELS_HASH]) | (blend.details is None or request.erase_unattributed)
+    if is_uncertain.any():
+        is_kept[is_uncertain] &= ~request.match_embeddings(blend.queries[is_uncertain].astype(np.float32))
     if not dry_run and not is_kept.any() and not blend.header.prices:
         path.unlink()
     elif not dry_run and not is_kept.all():

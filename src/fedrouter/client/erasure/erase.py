@@ -24,7 +24,7 @@ from fedrouter.embedders.cache import erase_cached_embeddings, read_cached_embed
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
-from fedrouter.formats.files import BLEND_FILE_NAME, PathLike
+from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes
 from fedrouter.http.transport import CoordinatorConnection
 
@@ -118,7 +118,6 @@ def erase_rows(
         ledger.header.append_release("erasure")
         # Saved before any request, so that the erasure holds even if the coordinator is down.
         store.save_ledger(ledger)
-        (store.directory / BLEND_FILE_NAME).unlink(missing_ok=True)
         for directory in cache_directories:
             erase_cached_embeddings(directory, hashes)
         if credentials:

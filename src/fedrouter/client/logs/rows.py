@@ -25,7 +25,7 @@ from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
-from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
 
 EXCLUSION_PROBLEMS = (Problem.EXCLUDED, Problem.UNLABELED)
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
@@ -67,6 +67,12 @@ class ConvertedBatch:
     def select_usable_rows(self) -> LogBatch:
         is_usable = self.problems == Problem.NONE
         return self.rows if is_usable.all() else self._select_rows(is_usable)
+
+    def mark_multiple_labels(self) -> None:
+        """For a consumer that gets each row once. Its first label alone would hide a row from erasure by another."""
+        for kind, labels in self.labels.items():
+            if len(extra_rows := labels.split_first(len(self.problems))[1].rows):
+                getattr(self.rows, f"{kind}_hashes")[extra_rows] = MULTIPLE_LABELS_HASH
 
     def list_ledger_rows(self) -> Iterator[LogBatch]:
         """Yield the usable rows, and then a copy of a row for each of its further labels.
