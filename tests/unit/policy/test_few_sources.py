@@ -89,6 +89,19 @@ def test_model_with_enough_sources_for_the_federation_size_gets_its_traffic(coop
     assert flags == {}
 
 
+@pytest.mark.parametrize(("source_count", "expected_model"), [(4, "model-7"), (12, "model-0")])
+def test_cheapest_model_with_the_best_scores_wins_only_if_many_firms_report_them(source_count, expected_model):
+    cooperative, models = create_cooperative(), tuple(f"model-{index}" for index in range(8))
+    qualities, prices, summaries = np.append(0.9, np.linspace(0.45, 0.8, 7)), np.geomspace(1e-4, 2e-3, 8), []
+    for index in range(40):
+        counts = np.tile([100 * (index < source_count), *[100] * 7], (12, 1))
+        sums = {"quality_sums": 1.0 * cooperative.rng.binomial(counts, qualities), "cost_sums": counts * prices}
+        summaries.append(replace(cooperative.create_summary(index), models=models, counts=counts, **sums))
+    table, _ = build_with_flags(summaries, models)
+    assert table.route_batch(cooperative.centers).models == [expected_model] * 12
+    assert table.data.header.provisional_models == (() if expected_model == "model-0" else ("model-0",))
+
+
 def test_only_source_of_a_specialized_model_is_not_taken_for_noisy(cooperative):
     cooperative.quality[:, 0] = np.tile([0.97, 0.03], 6)
     table, _ = build_with_flags(create_summaries(cooperative, 1, firm_count=4, model=0))

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
-from fedrouter.policy.builder.bound import compute_uncertainty, find_extrapolated_estimates
+from fedrouter.policy.builder.bound import compute_price_margins, compute_uncertainty, find_extrapolated_estimates
 from fedrouter.policy.builder.curvature import fit_curvatures
 from fedrouter.policy.builder.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.prices import InputCosts, complete_costs
@@ -57,27 +57,34 @@ def assemble_arrays(
     firm_covariance = executor.submit(_fit_firm_covariance, quality)
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = tree_averages
+    fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
+    costs, is_price_missing = complete_costs(fitted_costs, design, pool, input_costs.token_costs)
+    grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     smoother = executor.submit(Smoother, centroids, regions, weights, quality)
     uncertainty = compute_uncertainty(quality, variances, weights, executor)
+    mean_costs = weights @ (costs + np.outer(input_costs.typical_tokens, input_costs.token_costs))
+    is_extrapolated = find_extrapolated_estimates(design, weights)
+    price_margins = compute_price_margins(design, weights @ scores, mean_costs) * ~is_extrapolated.any(axis=0)
     qualities, lower_qualities, upper_qualities = (
         smoother.result().compute_qualities(scores + shifts)
         for shifts in (0, -uncertainty.deviations, uncertainty.deviations)
     )
     # Near a quality of 1, even a large margin in logits would remove little.
     capped_scores = np.minimum(scores, _MAX_MARGIN_SCORE)
-    upper, lower = (smoother.result().compute_qualities(capped_scores - shifts) for shifts in (0, uncertainty.margins))
+    upper, lower = (
+        smoother.result().compute_qualities(capped_scores - shifts)
+        for shifts in (0, uncertainty.margins + price_margins)
+    )
     bounds = qualities * lower / np.maximum(upper, 1e-30)
-    is_extrapolated = find_extrapolated_estimates(design, weights)
     bounds[is_extrapolated], lower_qualities[is_extrapolated], upper_qualities[is_extrapolated] = 0, 0, 1
     margins = _append_mean_row(np.maximum(qualities - bounds, 0), weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
-    fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
-    costs, is_price_missing = complete_costs(fitted_costs, design, pool, input_costs.token_costs)
-    grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     # With this many sources, the suspect ones are a minority. A small federation needs half of its firms at most.
     min_source_count = min(2 * max(design.suspect_count, 1) + 1, design.firm_count / 2)
     is_price_provisional = is_price_missing | ((payer_counts < min_source_count) & (payer_counts > 0))
-    is_provisional = is_price_provisional | uncertainty.is_disputed | (grader_counts < min_source_count)
+    is_provisional = (
+        is_price_provisional | uncertainty.is_disputed | (price_margins > 0) | (grader_counts < min_source_count)
+    )
     is_provisional &= firm_counts[-1] > 0
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)

@@ -22,6 +22,9 @@ from fedrouter.policy.builder.shrinkage import Floats, TreePosterior
 _MAX_THIN_SHARE = 0.08
 # Thin evidence is left out whole below this share of the threshold strength, and in part above it.
 _MIN_STRENGTH_SHARE = 0.6
+_MAX_RARE_FIRM_SHARE, _MAX_RARE_FIRM_COUNT, _MIN_REFERENCE_MODEL_COUNT = 0.125, 10, 6
+# Between these standard scores, the margin grows from 0 to all of a level's excess.
+_IMPLAUSIBLE_SCORES, _MIN_LEVEL_DEVIATION = (2.5, 3.5), 0.25
 _MIN_DEFICIT = 0.35
 _MIN_TRIED_SHARE = 0.02
 _FULL_FEEDBACK_SHARE = 0.2
@@ -103,6 +106,23 @@ def find_extrapolated_estimates(design: Design, weights: Floats) -> NDArray[np.b
     """
     is_tried = design.sample_counts[:-1] > 0
     return np.asarray(~is_tried & (weights @ is_tried < _MIN_TRIED_SHARE))
+
+
+def compute_price_margins(design: Design, levels: Floats, costs: Floats) -> Floats:
+    """Return margins [M] in logits for models that a few firms chose to try, and all rate far above their cost.
+
+    Leaving firms out cannot reveal that. `levels` [M] are mean logits, which are regressed on the log of `costs` [M].
+    """
+    is_rare = design.firm_counts[-1] <= min(_MAX_RARE_FIRM_SHARE * design.firm_count, _MAX_RARE_FIRM_COUNT)
+    is_reference = ~is_rare & (costs > 0)
+    if is_reference.sum() < _MIN_REFERENCE_MODEL_COUNT:
+        return np.zeros_like(levels)
+    inputs = np.column_stack([np.ones_like(costs), np.log(np.maximum(costs, costs[is_reference].min()))])
+    excesses = levels - inputs @ np.linalg.lstsq(inputs[is_reference], levels[is_reference])[0]
+    standard_scores = excesses / max(float(excesses[is_reference].std(ddof=2)), _MIN_LEVEL_DEVIATION)
+    is_self_selected = np.bincount(design.models[~design.is_routed], minlength=design.model_count) > 0
+    is_doubted = is_rare & is_self_selected & (costs > 0) & (design.suspect_count > 0)
+    return np.asarray(excesses * np.interp(standard_scores, _IMPLAUSIBLE_SCORES, (0, 1)) * is_doubted)
 
 
 def _select_suspects(quality: QualityRegression, contributions: Contributions, weights: Floats) -> _Suspects:

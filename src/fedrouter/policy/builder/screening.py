@@ -22,7 +22,7 @@ _PRIOR_SAMPLE_COUNT = 20
 _STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 2.3, 0.05
 _MAX_SURCHARGE, _MAX_NEAR_DEVIATION = 2.0, 0.5
 # A larger share of all firms that agree on a model's quality is a group of firms that differ, and no fault.
-_MAX_FAULTY_SHARE = 0.1
+_MAX_FAULTY_SHARE = 0.125
 
 
 class SourceMeans(NamedTuple):
