@@ -1,6 +1,7 @@
 """Stored data directories: `data` from the first release, and `data-v2` with audit format 2 and whole decision IDs."""
 
 import functools
+import json
 import shutil
 from pathlib import Path
 
@@ -16,7 +17,9 @@ from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.block_list import change_blocked_models
+from fedrouter.router.state.block_list import BlockList, change_blocked_models
+from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.version_floor import VersionFloor
 from tests.support.routing import read_feedback_rows
@@ -36,6 +39,38 @@ def test_block_list_opens(tmp_path):
     assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "b", "c"]
     shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v2.json", tmp_path / "blocked-models.json")
     assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "c"]
+
+
+def test_block_list_stays_readable_for_processes_of_release_0_2(tmp_path):
+    (directory := tmp_path / "data").mkdir()
+
+    def read_files():
+        return [
+            json.loads(path.read_text())
+            for path in (directory / "blocked-models.json", *tmp_path.glob("floor/*.blocked"))
+        ]
+
+    shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v1.json", directory / "blocked-models.json")
+    (directory / "blocked-models.path").touch()
+    with open_private_file(directory / FOLLOWER_LOCK_NAME) as follower_lock:
+        assert try_lock_file(follower_lock)
+        change_blocked_models(directory, added_models=["c"], removed_models=["a"])
+    (file,) = read_files()
+    assert (file["format_version"], file["models"]) == (1, ["b", "c"])
+
+    (floor_directory := tmp_path / "floor").mkdir()
+    block_list = BlockList(
+        NodeSettings(credentials=CREDENTIALS, data_directory=directory, floor_directory=floor_directory)
+    )
+    assert not block_list.update_copies()
+    block_list.update_copies(block_list.read_blocks())
+    assert block_list.update_copies()
+    assert read_files() == [file, file]
+    assert not (directory / "blocked-models.path").exists()
+
+    change_blocked_models(directory, removed_models=["b"])
+    assert not block_list.update_copies()
+    assert (block_list.get_models(), [file["format_version"] for file in read_files()]) == ({"c"}, [2, 2])
 
 
 @pytest.mark.parametrize("name", ["data", "data-v2"])

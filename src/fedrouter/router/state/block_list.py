@@ -2,12 +2,16 @@
 
 The follower keeps one copy beside the second floor and one at the coordinator. For each model, the latest change in any
 copy counts, so a restore lifts no block, and a change may start from an outdated copy.
+
+A process of release 0.2 may share the data directory, and refuses every request once a file has format version 2. So a
+file of version 1 is converted only by a change, and not while such a process is the follower.
 """
 
 import time
 from collections.abc import Collection
 from io import FileIO
 from pathlib import Path
+from typing import ClassVar
 
 import msgspec
 
@@ -21,6 +25,8 @@ from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
 from fedrouter.router.state.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
+# A follower of release 0.2 writes this file, and a later one deletes it.
+_VERSION_1_FOLLOWER_FILE_NAME = "blocked-models.path"
 _CHECK_INTERVAL_SECONDS = 0.1
 _BACKUP_TIMEOUT_SECONDS = 2.0
 
@@ -35,6 +41,11 @@ class _BlockFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_fi
 class _BlockFileVersion1(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format_version", tag=1):
     models: frozenset[str]
     change_time_ms: int = 0
+    is_backed_up: ClassVar[bool] = False
+
+    @property
+    def blocks(self) -> Blocks:
+        return dict.fromkeys(self.models, Block(self.change_time_ms, is_blocked=True))
 
 
 _DECODER: msgspec.json.Decoder[_BlockFile | _BlockFileVersion1] = msgspec.json.Decoder(_BlockFile | _BlockFileVersion1)
@@ -47,6 +58,7 @@ class BlockList:
         self._paths = settings.data_directory / _FILE_NAME, open_floors(settings)[1].path.with_suffix(".blocked")
         self._models: frozenset[str] = frozenset()
         self._check_time = -_CHECK_INTERVAL_SECONDS
+        self._backed_up_file: _BlockFile | _BlockFileVersion1 | None = None
 
     def get_models(self) -> frozenset[str]:
         """Return the same object until the set changes."""
@@ -61,19 +73,24 @@ class BlockList:
 
     def update_copies(self, backed_up_blocks: Blocks | None = None) -> bool:
         """Merge both files and the coordinator's copy, `backed_up_blocks`. Return whether that copy is current."""
+        self._paths[0].with_name(_VERSION_1_FOLLOWER_FILE_NAME).unlink(missing_ok=True)
         if backed_up_blocks is None and (file := _read_file(self._paths[0])) == _read_file(self._paths[1]):
-            return file.is_backed_up
+            return file.is_backed_up or file == self._backed_up_file
         with lock_directory(self._paths[0].parent):
             files = list(map(_read_file, self._paths))
             local_blocks = merge_blocks(*(file.blocks for file in files))
             blocks = merge_blocks(local_blocks, backed_up_blocks or {})
-            new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
+            new_file = files[0]
+            if isinstance(new_file, _BlockFile) or new_file.blocks != blocks:
+                new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
+            elif blocks == backed_up_blocks:
+                self._backed_up_file = new_file
             for path, file in zip(self._paths, files, strict=True):
                 if file != new_file:
                     _write_file(path, new_file)
         if blocks != local_blocks:
             time.sleep(_CHECK_INTERVAL_SECONDS)
-        return new_file.is_backed_up
+        return new_file.is_backed_up or new_file == self._backed_up_file
 
 
 @convert_os_errors()
@@ -93,12 +110,15 @@ def change_blocked_models(
         blocks |= {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
         if len(blocks) > MAX_BLOCK_COUNT:
             raise InvalidInputError(f"the node would have blocked {len(blocks)} models, expected <= {MAX_BLOCK_COUNT}")
-        _write_file(path, _BlockFile(blocks))
-    deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if _has_follower(data_directory) else 0.0)
+        has_follower = _has_follower(data_directory)
+        needs_version_1 = has_follower and (data_directory / _VERSION_1_FOLLOWER_FILE_NAME).exists()
+        models = _get_blocked_models(blocks)
+        _write_file(path, _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks))
+    deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if has_follower else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
     while time.monotonic() < deadline and not _read_file(path).is_backed_up:
         time.sleep(_CHECK_INTERVAL_SECONDS / 4)
-    return sorted(_get_blocked_models(blocks))
+    return sorted(models)
 
 
 def _has_follower(data_directory: Path) -> bool:
@@ -113,19 +133,16 @@ def _get_blocked_models(blocks: Blocks) -> frozenset[str]:
     return frozenset(model for model, block in blocks.items() if block.is_blocked)
 
 
-def _write_file(path: Path, file: _BlockFile) -> None:
+def _write_file(path: Path, file: _BlockFile | _BlockFileVersion1) -> None:
     # The node may run as another user than the command. Both directories are private.
     write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
 
 
-def _read_file(path: Path) -> _BlockFile:
+def _read_file(path: Path) -> _BlockFile | _BlockFileVersion1:
     try:
-        file = _DECODER.decode(path.read_bytes())
+        return _DECODER.decode(path.read_bytes())
     except FileNotFoundError:
         return _BlockFile({}, is_backed_up=True)
     except (OSError, ValueError) as error:
         # Ignoring the file would lift the block.
         raise RetryLaterError(f"{path} cannot be read; repair or delete it: {error}", "invalid_block_list") from error
-    if isinstance(file, _BlockFileVersion1):
-        return _BlockFile(dict.fromkeys(file.models, Block(file.change_time_ms, is_blocked=True)))
-    return file
