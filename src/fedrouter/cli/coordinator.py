@@ -118,7 +118,13 @@ def rotate_admin_token(directory: DirectoryOption, as_json: JsonOption = False) 
 
 
 @app.command("rotate-key")
-def rotate_signing_key(directory: DirectoryOption, as_json: JsonOption = False) -> None:
+def rotate_signing_key(
+    directory: DirectoryOption,
+    ignore_old_nodes: Annotated[
+        bool, typer.Option("--ignore-old-nodes", help="After a leak: nodes of release 0.2 get no more tables.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
     """Replace the signing key while the coordinators run. Then copy signing.key to those with another directory."""
-    version = settings.rotate_signing_key(directory)
+    version = settings.rotate_signing_key(directory, ignore_old_nodes=ignore_old_nodes)
     print_result({"signing_key": directory.absolute() / settings.KEY_FILE_NAME, "table_version": version}, as_json)

@@ -58,7 +58,6 @@ def _copy_coordinator(source_directory: Path, target_directory: Path, database_u
     settings: Settings = msgspec.structs.replace(load_settings(source_directory), database_url=database_url)
     source = open_store(source_directory)
     try:
-        retry_while_unavailable(partial(source.run, open_federation))
         if target_directory.exists() and any(target_directory.iterdir()):
             raise ConflictError(f"directory={target_directory} is not empty; a copy never overwrites anything")
         path = directories.prepare_directory(target_directory, settings)
@@ -82,8 +81,8 @@ def _copy_store(source: Store, target: Store) -> _Catalog:
         target.run(_insert_rows, table, retry_while_unavailable(partial(source.run, _select_rows, table, condition)))
 
     try:
-        retry_while_unavailable(partial(target.run, _prepare_target))
         catalog = retry_while_unavailable(partial(source.run, _read_catalog))
+        retry_while_unavailable(partial(target.run, _prepare_target))
         for row in catalog.rounds[:-1]:
             copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
         for version in catalog.versions:
@@ -116,6 +115,15 @@ def _insert_rows(transaction: Transaction, table: Table, rows: Rows) -> None:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def _read_catalog(transaction: Transaction) -> _Catalog:
+    """Any migration is rolled back, so the release that wrote the source can still open it."""
+    with transaction.connection.begin_nested() as savepoint:
+        open_federation(transaction)
+        catalog = _select_catalog(transaction)
+        savepoint.rollback()
+    return catalog
+
+
+def _select_catalog(transaction: Transaction) -> _Catalog:
     alarm = transaction.state.restore_alarm or f"it is a backup taken at time_ms={transaction.now_ms}"
     state = encode_json(msgspec.structs.replace(transaction.state, restore_alarm=alarm))
     rounds = _select_rows(transaction, schema.rounds, true())

@@ -169,11 +169,11 @@ def rotate_admin_token(directory: Path) -> Credentials:
         store.close()
 
 
-def rotate_signing_key(directory: Path) -> int | None:
+def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> int | None:
     """Replace the signing key by a successor, and return the version of the first table that it signs."""
     store, admin_path = open_store(directory), directory / ADMIN_FILE_NAME
     try:
-        store.run(check_key_rotation)
+        store.run(check_key_rotation, ignore_old_nodes)
         # Saved first: a key that the store names but no file holds would stop every coordinator.
         key_path = directory / KEY_FILE_NAME
         write_file_atomically(key_path, generate_successor_key(store.private_key).encode() + b"\n", template=key_path)

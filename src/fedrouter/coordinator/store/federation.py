@@ -8,7 +8,7 @@ from sqlalchemy import insert, select
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.members import Caller, list_callers, set_admin_token
-from fedrouter.coordinator.store.nodes import read_blocks
+from fedrouter.coordinator.store.nodes import list_nodes, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
 from fedrouter.coordinator.store.schema import federation
@@ -81,11 +81,22 @@ def finish_upgrade(transaction: Transaction, request: Request) -> FederationRepo
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def check_key_rotation(transaction: Transaction) -> None:
+def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None:
     """Only the latest key may name a successor, because nodes follow one key chain."""
     open_federation(transaction)
     transaction.state.check_upgrade_finished()
     transaction.check_signing_key()
+    old_nodes = [
+        node
+        for node in list_nodes(transaction, Request())
+        if not node.node_id and node.state not in ("silent", "refused")
+    ]
+    if old_nodes and not ignore_old_nodes:
+        raise ConflictError(
+            f"node_count={len(old_nodes)} nodes run release 0.2, such as node={old_nodes[0].node_name!r} of "
+            f"member={old_nodes[0].member_name!r}, and would refuse every later table; upgrade the nodes without a "
+            "node_id in `admin node list`, or pass --ignore-old-nodes"
+        )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -85,6 +85,9 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
             raise InvalidInputError(f"{subject} has sample_weight={weight}; a firm needs one and a node has none")
         if entry.firm is not None and (entry.role == "firm" or ("firm", entry.firm) not in stored):
             raise InvalidInputError(f"{subject} has firm={entry.firm!r}; only a node has one, and it must be enrolled")
+        if entry.firm is not None:
+            # A coordinator of release 0.2 would leave the node's token valid when it removes the firm.
+            transaction.state.check_upgrade_finished()
         row = stored.get((entry.role, entry.name))
         if row is not None and row.state == "active":
             if row.token_digest != entry.token_digest:
@@ -121,6 +124,9 @@ def set_weight(transaction: Transaction, request: WeightChange) -> Member:
 @procedure("exclusive")
 def replace_token(transaction: Transaction, request: NewToken) -> Member:
     """Give a member a new token. The old one can still read tables for a grace period, so its nodes stay current."""
+    if request.grace_seconds:
+        # A coordinator of release 0.2 would refuse the old token, and leave it valid when it revokes the member.
+        transaction.state.check_upgrade_finished()
     digest = transaction.execute(
         select(members.c.token_digest).where(match_member(request.role, request.name), members.c.state == "active")
     ).scalar()

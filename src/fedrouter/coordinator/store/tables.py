@@ -119,7 +119,7 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     model = msgspec.structs.replace(model, context_tokens=request.context_tokens or model.context_tokens)
     if (request.input_price, request.output_price) != (None, None):
         price = NewPrice(model.name, input_price=request.input_price, output_price=request.output_price)
-        model = change_price(model, price, transaction.now_ms)
+        model = _change_price(transaction, model, price)
     transaction.update_state(models=parse_model_pool((*state.models, model)), retired_models=tuple(retired.values()))
     return _publish_pool_change(transaction, f"add {request.name}")
 
@@ -138,7 +138,7 @@ def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     """Change a model's price and publish."""
-    model = change_price(_require_model(transaction, request.name), request, transaction.now_ms)
+    model = _change_price(transaction, _require_model(transaction, request.name), request)
     _replace_model(transaction, model)
     return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
@@ -149,6 +149,13 @@ def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolC
     model = _require_model(transaction, request.name)
     _replace_model(transaction, msgspec.structs.replace(model, context_tokens=request.context_tokens))
     return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
+
+
+def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice) -> ModelSpec:
+    if (request.input_price, request.output_price) != (None, None):
+        # A coordinator of release 0.2 drops all list prices when it writes the federation's state.
+        transaction.state.check_upgrade_finished()
+    return change_price(model, request, transaction.now_ms)
 
 
 def _replace_model(transaction: Transaction, new_model: ModelSpec) -> None:
