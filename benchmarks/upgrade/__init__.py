@@ -1,0 +1,1 @@
+"""Upgrades from a previous release, with real processes of both releases."""
