@@ -47,4 +47,4 @@ We did not profile the rest, which is HTTP and the deferred reply. nginx needs 1
 Exploration was off by default, because it sends real queries to a model that is probably worse. But then a good new model
 never got traffic: in a simulation of 16 rounds, the last round's regret was 0.031 without exploration and 0.005 with 2%.
 It gains nothing without grades, so the default rate applies only while the node has had feedback within 31 days. The
-modification time of `feedback/` tells all processes that, also after a restart. An explicit rate always applies, as before.
+modification time of `feedback-index/` tells all processes that, also after a restart. An explicit rate always applies, as before.

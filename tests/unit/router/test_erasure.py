@@ -186,7 +186,6 @@ def test_feedback_files_expire_only_with_a_retention(open_router, publisher, tmp
     publisher.publish_table(5)
     router, directory = open_router(feedback_retention_days=retention_days), tmp_path / "data/feedback"
     names = {age: f"{(datetime.now(UTC) - timedelta(days=age)).date()}.jsonl" for age in (40, 20, 0)}
-    directory.mkdir()
     for age in (40, 20):
         (directory / names[age]).touch()
     router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)

@@ -163,14 +163,14 @@ def test_group_shares_one_flush_that_precedes_its_receipts(open_router, director
 def test_default_exploration_runs_only_while_the_node_receives_feedback(open_router, directory):
     router, embeddings = open_router(), create_embeddings(10_000)
     batch = router.route_batch(embeddings)
-    assert not batch.exploration_indices
+    assert not batch.exploration_indices and (directory / "feedback").is_dir()
     router.record_feedback(batch.get_decision_id(0), 1, 0)
     assert 0 < len(router.route_batch(embeddings).exploration_indices) <= 200
     assert 0 < len(open_router(max_exploration_rate=0.005).route_batch(embeddings).exploration_indices) <= 50
     assert not router.route_batch(embeddings, explore=False).exploration_indices
     assert not any(router.route(embedding, explore=False).is_exploration for embedding in embeddings)
     assert not open_router(exploration_rate=0).route_batch(embeddings).exploration_indices
-    os.utime(directory / "feedback", (0, 0))
+    os.utime(directory / "feedback-index", (0, 0))
     assert not open_router().route_batch(embeddings).exploration_indices
 
 

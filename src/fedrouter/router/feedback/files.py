@@ -53,9 +53,9 @@ def hash_row_identifiers(query_id: str, client: str | None, matter: str | None) 
 
 
 def has_recent_feedback(data_directory: Path) -> bool:
-    """The directory changes with the first feedback on each day's decisions."""
+    """The directory of indexes changes with the first feedback on each day's decisions."""
     try:
-        return os.path.getmtime(f"{data_directory}/feedback") > time.time() - FEEDBACK_WINDOW_SECONDS
+        return os.path.getmtime(f"{data_directory}/feedback-index") > time.time() - FEEDBACK_WINDOW_SECONDS
     except OSError:
         return False
 
@@ -67,6 +67,9 @@ class FeedbackFiles:
         self._directory, self._index_directory = data_directory / "feedback", data_directory / "feedback-index"
         self._retention_days = retention_days
         self._erased_identifiers = ErasedIdentifiers(data_directory)
+        # Uploads can name the directory before the first row. A full disk must not stop the node.
+        with contextlib.suppress(OSError):
+            create_private_directory(self._directory)
 
     def append_rows(self, day: str, rows: list[FeedbackRow]) -> dict[int, FedRouterError]:
         """Return the errors of refused rows by index, once the other rows are durable. A repeat changes nothing."""
