@@ -163,6 +163,11 @@ class Router:
         return self._settings.data_directory
 
     @property
+    def blend_path(self) -> Path:
+        """The blend file that the node watches. It need not exist."""
+        return self._settings.get_blend_path()
+
+    @property
     def allowed_models(self) -> Collection[str] | None:
         """The node's own restriction, or None if it has none."""
         return self._settings.allowed_models

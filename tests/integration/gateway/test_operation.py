@@ -14,7 +14,9 @@ import pytest
 import trustme
 from aiohttp import web
 
+import fedrouter
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
+from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_command, wait_until
 from tests.support.connect_proxy import run_connect_proxy
 from tests.support.gateway import clear_shared_memory, create_completion, format_toml
@@ -256,3 +258,16 @@ def test_invalid_config_fails_at_start(services, tmp_path, changes, upstream_cha
         "--credentials", services.federation.credentials_path, expected_status=1,
     )  # fmt: skip
     assert expected_message in result.stderr and "Traceback" not in result.stderr
+
+
+def test_blend_from_another_machine_applies_without_a_restart(services, upstream, start_gateway, tmp_path):
+    table = fedrouter.RoutingTable.from_bytes(services.federation.admin.download_table(services.table_version))
+    blend = fedrouter.create_blend(create_world(firm_count=40, dimension=12).get_log(0, 200), table).to_bytes()
+    with start_gateway({model: {"base_url": upstream.url} for model in services.models}) as gateway:
+        assert httpx.put(f"{gateway.url}/v1/blend", content=blend[:10], trust_env=False).status_code == 401
+        assert gateway.http.put("/v1/blend", content=blend[:-1]).is_client_error
+        assert "fedrouter_router_blended 0" in gateway.http.get("/metrics").text
+        with fedrouter.RouterClient([gateway.url], token=gateway.token) as client:
+            client.send_blend(blend)
+        assert (gateway.data_directory / "firm.blend").read_bytes() == blend
+        wait_until(lambda: "fedrouter_router_blended 1" in gateway.http.get("/metrics").text)

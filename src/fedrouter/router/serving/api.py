@@ -24,6 +24,23 @@ MAX_FEEDBACK_BODY_SIZE = 16 << 10
 MAX_BLEND_SIZE = 256 << 20
 
 
+def create_blend_endpoint(blend_path: Path) -> Endpoint:
+    """Return `PUT /v1/blend`, which a gateway serves too."""
+
+    def replace_blend(connection: HttpConnection, head: RequestHead, body: bytes) -> None:
+        def write_blend() -> bytes:
+            receipt = BlendReceipt(Blend.from_bytes(body).digest)
+            try:
+                write_file_atomically(blend_path.resolve(), body)
+            except OSError as error:
+                raise RetryLaterError(f"the blend cannot be written: {error}", "blend_failed") from error
+            return encode_json_reply(receipt)
+
+        connection.reply_from_thread(write_blend)
+
+    return Endpoint(replace_blend, MAX_BLEND_SIZE)
+
+
 class RouterApi:
     """Implements `http.server.application.Application`."""
 
@@ -31,7 +48,7 @@ class RouterApi:
         self, engine: DecisionEngine, feedback_log: FeedbackLog, blend_path: Path, token: bytes,
         counters: RequestCounters, probes: ProbeEndpoints,
     ) -> None:  # fmt: skip
-        self._engine, self._blend_path, self._token, self._counters = engine, blend_path, token, counters
+        self._engine, self._token, self._counters = engine, token, counters
         self._feedback_queue, queue = FeedbackQueue(feedback_log), QueryQueue(engine, counters)
         self.flush_replies, self.count_error = queue.flush_replies, counters.count_error
         self.shed_requests = queue.shed_requests
@@ -40,7 +57,7 @@ class RouterApi:
             b"/v1/route": (b"POST", Endpoint(queue.add_request, MAX_ROUTE_BODY_SIZE)),
             b"/v1/route/batch": (b"POST", Endpoint(route_batch, MAX_BATCH_BODY_SIZE, route_batch)),
             b"/v1/feedback": (b"POST", Endpoint(self._record_feedback, MAX_FEEDBACK_BODY_SIZE, is_ordered=True)),
-            b"/v1/blend": (b"PUT", Endpoint(self._replace_blend, MAX_BLEND_SIZE)),
+            b"/v1/blend": (b"PUT", create_blend_endpoint(blend_path)),
             b"/v1/table": (b"GET", Endpoint(self._describe_table)),
             **probes.endpoints,
         }
@@ -65,17 +82,6 @@ class RouterApi:
         else:
             self._counters.count_feedback()
             connection.finish_reply(encode_json_reply(outcome))
-
-    def _replace_blend(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        def write_blend() -> bytes:
-            receipt = BlendReceipt(Blend.from_bytes(body).digest)
-            try:
-                write_file_atomically(self._blend_path.resolve(), body)
-            except OSError as error:
-                raise RetryLaterError(f"the blend cannot be written: {error}", "blend_failed") from error
-            return encode_json_reply(receipt)
-
-        connection.reply_from_thread(write_blend)
 
     def _describe_table(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         connection.send_reply(encode_json_reply(self._engine.describe_table()))
