@@ -9,7 +9,7 @@ beyond embedding, and twice LiteLLM's requests per core.
   model, and feedback would credit that model. Routing again costs one more audit record.
 - **Values stay bytes.** The body is decoded to `dict[str, msgspec.Raw]`, so `1.10`, `1e400` and 30-digit integers
   survive, as a test checks.
-- **A stream starts after its first data event**, so an error event or plain JSON with status 200 can still fall back.
+- **A stream starts after its first content**, so an error event or plain JSON with status 200 can still fall back.
   Only whole events are forwarded, so an error event can follow a cut-off one. The `openai` client takes a stream that
   ends without `[DONE]` for a complete answer.
 - **Context size is estimated at 3 bytes per token**, which overstates English by about a third. The first draft
@@ -130,3 +130,23 @@ The early check stays, so that a request without an eligible model does not wait
 In three short runs the new gateway seemed 0.2 ms slower than 7daed95's, in 9 of 12 measurements. Seven turns with a
 copy of the new source as a control did not confirm that: for small prompts it added 0.61 and 0.63 ms against 0.68, at
 equal throughput. For streams it added 0.55 and 0.36 ms against 0.23, with overlapping ranges.
+
+## With the default embedder and the shared rules
+
+The static embedder runs inside the worker, so the gateway no longer starts the embedding before it has checked the request.
+Those early starts were never read when the request was refused, and left up to 9,195 sockets open.
+
+The rules for conversations, circuits and usage cost time. With an instant embeddings endpoint, in alternating runs on a busy host,
+release 0.2.1 answered 3,456 requests a second and the new code 2,678, before the second change below. For streams the figures were 1,710 and 936.
+With a real embedder, 0.2.1 had managed 11 to 120.
+
+| Change | Before | After |
+|---|---|---|
+| Decode a plain text chunk with one typed decoder instead of the general event reader | 780 streams/s | 1,510 |
+| Yield to the event loop before sending, and write replies in a later step | 2,709 requests/s | 3,192 |
+| Also yield between embedding and deciding | 3,192 | 3,316 |
+
+The last two rows are medians of 20 alternating runs. Yielding adds work, but concurrent requests then pass each step together,
+which presumably keeps that step in the CPU's caches. The remaining profile is flat: the decision with its audit record and ID takes 20%,
+embedding 14%, sending 11%, and the usage record about 10%. The rate depends strongly on the host's other load: the same code gave
+1,800 to 4,500 requests a second within one minute.
