@@ -47,8 +47,8 @@ def serve_gateway(
         settings, credentials, data_directory,
         host=host, port=port, worker_count=workers, token_path=token_file, tls_context=tls_context,
     )  # fmt: skip
-    embedding_space = server.embedder and server.embedder.embedding_space.name
-    print_result({"url": server.url, "token_file": server.token_path, "embedding_space": embedding_space}, as_json)
+    space = {} if server.embedder is None else {"embedding_space": server.embedder.embedding_space.name}
+    print_result({"url": server.url, "token_file": server.token_path, **space}, as_json)
     server.run()
 
 

@@ -132,4 +132,4 @@ def _format_csv_cell(value: object) -> object:
     """An apostrophe keeps a spreadsheet from running a label as a formula."""
     if isinstance(value, str) and value.lstrip().startswith(_FORMULA_PREFIXES):
         return f"'{value}"
-    return f"{value:.6f}" if isinstance(value, float) else value
+    return f"{value:z.6f}" if isinstance(value, float) else value
