@@ -1,3 +1,4 @@
+import dataclasses
 import os
 import shutil
 import stat
@@ -7,6 +8,7 @@ import pytest
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.blend import apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -20,6 +22,7 @@ from fedrouter.router.options import DecisionReason, RouteOptions, annotate_opti
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
 from tests.support.routing import create_blend, create_embeddings, fail_writing
+from tests.support.samples import add_input_costs
 
 RECORD_SIZE = get_record_dtype(256).itemsize
 
@@ -131,6 +134,22 @@ def test_explanation_gives_evidence_and_the_reason_for_each_exclusion(publisher,
         "below_min_quality",
     )
     assert {"chosen", "fallback", "above_max_cost"} <= {entry.outcome for entry in entries.values()}
+
+
+def test_blended_model_without_evidence_is_explained_without_an_interval(publisher, open_router, directory):
+    source = add_input_costs(publisher.tables[5].data)
+    data = derive_table_data(source, list("abcdefghi"), version=6, parent_digest="0" * 64)
+    publisher.publish_bytes(6, data.to_bytes(publisher.private_key))
+    router = open_router()
+    decision_id = router.route(create_embeddings(1)[0]).decision_id
+    # A blend adds its own variance, also to the placeholder of such a model.
+    arrays = dataclasses.replace(data.arrays, quality_deviations=np.full_like(data.arrays.quality_deviations, 0.25))
+    table = RoutingTable(dataclasses.replace(data, arrays=arrays))
+    explanation = explain_decision(decision_id, find_record(directory, decision_id), table)
+    assert {entry.model: entry.quality_error for entry in explanation.models} == {
+        **dict.fromkeys("abcdefgh", 0.5),
+        "i": None,
+    }
 
 
 def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_router, replay, directory):

@@ -73,6 +73,7 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
     for index, name in enumerate(table.models):
         quality, cost, margin = msgspec.structs.astuple(estimates[name])
         has_evidence = margin < NO_EVIDENCE_MARGIN
+        quality_error = 2 * float(arrays.quality_deviations[row, index]) if has_evidence else None
         if name in ranked_models:
             outcome: Outcome = "chosen" if name == ranked_models[0] else "fallback"
         else:
@@ -80,7 +81,7 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
             outcome = _find_exclusion(parameters, index, quality, cost, has_evidence, context_tokens)
         models.append(
             ModelExplanation(
-                name, outcome, quality, 2 * float(arrays.quality_deviations[row, index]) or None,
+                name, outcome, quality, quality_error or None,
                 margin if has_evidence else None, cost, quality - cost_weight * cost - margin if has_evidence else None,
                 int(arrays.sample_counts[row, index]), int(arrays.firm_counts[row, index]),
             )
