@@ -14,6 +14,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.files import BLEND_FILE_NAME
+from fedrouter.formats.identifiers import IdentifierKind, split_label
 from fedrouter.integrations.usage.store import erase_usage
 from fedrouter.router import erasure
 
@@ -59,6 +60,7 @@ def erase_copies(
     `unattributed` is "erase", "keep", or None to ask. Also return the number of `identifiers` that no record has.
     """
     ledger, new_hashes = Ledger(), hash_identifiers(identifiers)
+    new_hashes |= _find_label_lists(data_directories, new_hashes)
     if state_directory:
         with (store := LedgerStore(state_directory)).hold_lock():
             ledger = store.load_ledger()
@@ -89,6 +91,25 @@ def erase_copies(
     return msgspec.convert(node_fields | counts, CopyReport), len(
         find_unmatched_identifiers(ledger, identifiers, matched_hashes)
     )
+
+
+def _find_label_lists(data_directories: Sequence[Path], hashes: set[int]) -> set[int]:
+    """Return the hashes of labels such as `Acme; Beta` that list one of `hashes`. A node hashes them whole."""
+    pairs: set[tuple[str | None, str | None]] = set()
+
+    def record_labels(client: str | None, matter: str | None) -> bool:
+        pairs.add((client, matter))
+        return False
+
+    for directory in data_directories:
+        pairs.update(erasure.read_feedback_labels(directory))
+        erase_usage(directory, record_labels, is_dry_run=True)
+    labels_by_kind: dict[IdentifierKind, list[str]] = {"client": [], "matter": []}
+    for pair in pairs:
+        for (kind, labels), label in zip(labels_by_kind.items(), pair, strict=True):
+            if label and hashes & hash_identifiers({kind: split_label(label)}):
+                labels.append(label)
+    return hash_identifiers(labels_by_kind)
 
 
 def _ask_user(preview: erasure.NodeErasureReport) -> bool:

@@ -56,6 +56,11 @@ def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
     return list(dict.fromkeys([first_hash, first_hash if kind == "query_id" else _hash_text(kind, _fold_label(value))]))
 
 
+def split_label(text: str) -> list[str]:
+    """Return `text`, and each label that it lists as in `Acme; Beta`."""
+    return list(dict.fromkeys([text, *map(str.strip, re.split(r"[;|\n]", text))]))
+
+
 def format_hash(value: int) -> str:
     """Return an identifier whose hash is `value`. It stands for a query ID or label of which only the hash is known."""
     return f"{HASH_PREFIX}{value:016x}"

@@ -1,13 +1,22 @@
 """`client erase` removes what was asked, all of it and nothing else."""
 
 import json
+import os
+import subprocess
+
+import pytest
 
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.space_change import follow_embedding_space
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.embedders.cache import read_cached_embeddings
+from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.integrations.usage.store import DIRECTORY_NAME, UsageRecord, get_month, open_usage_store
-from tests.support.client_logs import create_rows
+from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
 from tests.support.routing import read_feedback_rows
@@ -42,6 +51,47 @@ def test_unattributed_records_need_a_decision(open_router, publisher, tmp_path):
     expected_ids = [get_short_decision_id(decision_id)]
     assert erase_matter(directory, "--unattributed", "keep")["unattributed_decision_ids"] == expected_ids
     assert [row["query_id"] for row in read_feedback_rows(directory)] == expected_ids
+
+
+@pytest.mark.parametrize(("answer", "expected_count"), [(b"y\n", 0), (b"n\n", 1)])
+def test_terminal_prompt_decides_on_unattributed_records(open_router, publisher, tmp_path, answer, expected_count):
+    publisher.publish_table(5)
+    router, directory = open_router(), tmp_path / "data"
+    for matter in ("M-3", None):
+        router.record_feedback(router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
+    command = [*FEDROUTER_COMMAND, "client", "erase", "--data-directory", directory, "--matter", "M-3"]
+    primary_descriptor, secondary_descriptor = os.openpty()
+    with open(primary_descriptor, "wb", 0) as writer, open(secondary_descriptor, "rb") as terminal:
+        writer.write(answer)
+        subprocess.run(command, stdin=terminal, check=True, timeout=300)
+    assert len(read_feedback_rows(directory)) == expected_count
+
+
+def test_request_that_lists_several_matters_is_erased_by_each(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router = open_router()
+    for matter in ("M-2; M-3", "M-2; M-33"):
+        router.record_feedback(router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
+    assert erase_matter(tmp_path / "data")["audit_record_count"] == 1
+    assert [row["matter"] for row in read_feedback_rows(tmp_path / "data")] == ["M-2; M-33"]
+
+
+def test_unlabeled_records_are_found_after_changes_of_the_embedder(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, rows, store = open_router(), create_rows(200), LedgerStore(tmp_path / "state")
+    decision_ids = [router.route(embedding).decision_id for embedding in rows.embedding[:2]]
+    for decision_id in decision_ids:
+        router.record_feedback(decision_id, 1, 0.01)
+    fedrouter.summarize_log(rows, firm_id="firm", models=MODELS, state_directory=store.directory)
+    for seed in (1, 2):
+        new_rows, space = rows.replace_columns(embedding=create_rows(200, seed).embedding), EmbeddingSpace(str(seed))
+        with store.update_ledger() as ledger:
+            follow_embedding_space(ledger, new_rows, parse_model_pool(MODELS), space, ReleaseSettings())
+    options = "--state-directory", store.directory, "--query-id", rows.query_id[0], "--unattributed", "erase"
+    assert erase_matter(tmp_path / "data", *options)["audit_record_count"] == 1
+    assert [row["query_id"] for row in read_feedback_rows(tmp_path / "data")] == [
+        get_short_decision_id(decision_ids[1])
+    ]
 
 
 def test_usage_records_lose_their_labels(tmp_path):

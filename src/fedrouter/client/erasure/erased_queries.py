@@ -20,28 +20,28 @@ class ErasedQueries:
     """The queries that `ledger` knows under one of the identifier `hashes`."""
 
     def __init__(self, ledger: Ledger, hashes: Iterable[int]) -> None:
-        self._origin = ledger.origin.values
-        # By dimension, because a node's files outlive a change of the embedder.
-        self._signatures = {len(self._origin): ledger.signatures.values[find_tagged_queries(ledger, sorted(hashes))]}
+        # Pairs of an origin and signatures. A node's files outlive a change of the embedder.
+        self._spaces: list[tuple[Array, Array]] = []
+        queries, signatures = find_tagged_queries(ledger, sorted(hashes)), ledger.earlier_signatures.values
+        for space in ledger.header.earlier_spaces:
+            self._spaces.append((np.array(space.origin, np.int16), signatures[queries[queries < space.query_count]]))
+            signatures = signatures[space.query_count :]
+        self._spaces.append((ledger.origin.values, ledger.signatures.values[queries]))
 
     def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
         """Add queries that the ledger has not read."""
-        signatures, dimension = self._compute_signatures(embeddings), embeddings.shape[1]
-        self._signatures[dimension] = np.concatenate([self._signatures.get(dimension, signatures[:0]), signatures])
+        indices = [index for index, (origin, _) in enumerate(self._spaces) if len(origin) == embeddings.shape[1]]
+        empty_space = np.zeros(embeddings.shape[1], np.int16), self._spaces[0][1][:0]
+        origin, signatures = self._spaces.pop(indices[-1]) if indices else empty_space
+        self._spaces.append((origin, np.concatenate([signatures, compute_signatures(embeddings, origin)])))
 
     def match_embeddings(self, embeddings: NDArray[np.float32]) -> NDArray[np.bool_]:
         """Return whether each row is an erased query. A zero vector is none."""
-        is_match = np.asarray(embeddings.any(axis=1) & (embeddings.shape[1] in self._signatures))
-        if is_match.any():
-            signatures = self._compute_signatures(embeddings[is_match])
-            is_match[is_match.copy()] = _find_matches(self._signatures[embeddings.shape[1]], signatures)
+        is_match, rows = np.zeros(len(embeddings), np.bool_), np.flatnonzero(embeddings.any(axis=1))
+        for origin, signatures in self._spaces:
+            if len(rows) and len(origin) == embeddings.shape[1]:
+                is_match[rows] |= _find_matches(signatures, compute_signatures(embeddings[rows], origin))
         return is_match
-
-    def _compute_signatures(self, embeddings: NDArray[np.float32]) -> Array:
-        dimension = embeddings.shape[1]
-        return compute_signatures(
-            embeddings, self._origin if dimension == len(self._origin) else np.zeros(dimension, np.int16)
-        )
 
 
 @njit(cache=True, nogil=True)

@@ -83,12 +83,20 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     row_count: int
 
 
+class EarlierSpace(msgspec.Struct, frozen=True):
+    """A space from before a change of the embedder. `Ledger.earlier_signatures` has `query_count` entries for it."""
+
+    origin: list[int]
+    query_count: int
+
+
 class LedgerHeader(msgspec.Struct, kw_only=True):
     """`models` lists every model that has been in the pool; evaluations and cells hold indices into it."""
 
     firm_id: str | None = None
     embedding_space: EmbeddingSpace | None = None
     embedder: EmbedderSpec | None = None
+    earlier_spaces: list[EarlierSpace] = []
     models: list[str] = []
     segments: list[Segment] = []
     releases: list[Release] = []
@@ -161,6 +169,8 @@ class Ledger:
         self.header = header or LedgerHeader()
         self.queries = GrowableArray(QUERY_DTYPE)
         self.signatures = GrowableArray("<u8", (SIGNATURE_WORD_COUNT,))
+        # An erasure finds a node's records from before a change of the embedder by these.
+        self.earlier_signatures = GrowableArray("<u8", (SIGNATURE_WORD_COUNT,))
         self.evaluations = GrowableArray(EVALUATION_DTYPE)
         self.rows = GrowableArray(ROW_DTYPE)
         self.groups = GrowableArray(GROUP_DTYPE)

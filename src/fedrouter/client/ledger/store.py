@@ -86,6 +86,8 @@ class LedgerStore:
         ledger = create_version_1_ledger(manifest.header) if manifest.format_version == 1 else Ledger(manifest.header)
         blocks: list[tuple[str, Array]] = []
         for name, array in ledger.get_arrays().items():
+            if array is ledger.earlier_signatures and not manifest.header.earlier_spaces:
+                continue
             digests, block_size = manifest.block_digests[name], manifest.block_size
             tail_offset = len(digests) * block_size
             entry_size = array.buffer.itemsize * int(np.prod(array.buffer.shape[1:]))

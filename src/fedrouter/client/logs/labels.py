@@ -13,7 +13,7 @@ from fedrouter.client.logs.columns import RawBatch, decode_json_cell, normalize_
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.scalars import NULL_SPELLINGS, encode_labels
-from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, normalize_label
+from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, normalize_label, split_label
 
 LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 _NAME_SUFFIXES = ("", "_id", "_name", "_number")
@@ -131,8 +131,7 @@ def _hash_cell(role: str, text: str) -> tuple[int, ...]:
 def _split_labels(text: str) -> list[str]:
     """Return the entries of a list as JSON, PostgreSQL (`{a,b}`) or Python (`['a', 'b']`) writes it, or else `text`."""
     if text[:1] not in ("[", "{", "("):
-        # A spreadsheet cell lists labels as `Acme; Beta`.
-        return list(dict.fromkeys([text, *map(str.strip, re.split(r"[;|\n]", text))]))
+        return split_label(text)
     if isinstance(value := decode_json_cell(text), list):
         return [str(entry) for entry in value if entry is not None]
     labels = ["".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text)]

@@ -15,7 +15,7 @@ from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.relocated_rows import find_relocated_queries, hash_values, record_waiting_values
 from fedrouter.client.ledger.groups import compute_group_mean
 from fedrouter.client.ledger.retirement import withhold_queries
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, Ledger
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, EarlierSpace, Ledger
 from fedrouter.client.log_source import DescribedLogSource, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -132,6 +132,8 @@ def _replace_embeddings(
                     min_size = min(settings.min_centroid_size, len(members))
                     means[group] = compute_group_mean(member_rows, signatures[list(members)], origin, min_size)
     groups["is_erased"] = ~means.any(axis=1)
+    ledger.header.earlier_spaces.append(EarlierSpace(ledger.origin.values.tolist(), len(signatures)))
+    ledger.earlier_signatures.extend(len(signatures))[:] = ledger.signatures.values
     ledger.signatures.replace(signatures)
     ledger.origin.replace(np.empty(0) if origin is None else origin)
     ledger.group_means.replace(means)
