@@ -3,6 +3,7 @@
 import functools
 import json
 import shutil
+from io import FileIO
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.feedback.index import Evaluation, FeedbackIndex
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
@@ -98,3 +100,12 @@ def test_feedback_of_both_versions_is_recognized_and_a_stored_key_decrypts_its_i
 def test_feedback_directory_is_an_evaluation_log():
     (batch,) = open_log(DATA_DIRECTORY / "feedback").read_batches(["a", "b", "c"], EmbeddingSpace(dimension=6))
     assert (batch.quality.tolist(), batch.embeddings.shape) == ([0.75], (1, 6))
+
+
+def test_feedback_index_opens(tmp_path):
+    index = FeedbackIndex(shutil.copy(FIXTURE_DIRECTORY / "feedback-index-v1.sqlite", str(tmp_path)))
+    (path,), (row,) = (DATA_DIRECTORY / "feedback").iterdir(), read_feedback_rows(DATA_DIRECTORY)
+    expected = Evaluation(row["query_id"], row["model"], 0.75, row["cost"])
+    with FileIO(path) as file:
+        assert index.find_rows(file, [expected.get_key()]) == {expected.get_key(): expected}
+    index.close()

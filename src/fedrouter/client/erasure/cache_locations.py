@@ -3,6 +3,7 @@
 import contextlib
 import pwd
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -15,7 +16,7 @@ _FILE_NAME = "cache-directories.json"
 
 class _CacheLocations(msgspec.Struct):
     directories: list[str] = []
-    format_version: int = 1
+    format_version: Literal[1] = 1
 
 
 def record_cache_directory(state_directory: Path, cache_directory: Path | None) -> None:

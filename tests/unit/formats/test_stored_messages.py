@@ -1,0 +1,36 @@
+"""A rotated key, a table that it signed, and a poll with its reply. The federation's first key is 32 zero bytes."""
+
+import base64
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.formats.messages import Block, NodeState, PollReply, TablePoll
+from fedrouter.formats.signatures import count_rotations, derive_public_key
+from fedrouter.formats.table import decode_table
+from fedrouter.policy.table_delta import apply_table_delta
+
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+TABLE_CONTENT = (FIXTURE_DIRECTORY / "table-v3-rotated-key.table").read_bytes()
+PUBLIC_KEY = derive_public_key(base64.b64encode(bytes(32)).decode())
+
+
+def test_rotated_key_signs_the_stored_table_and_the_first_key_verifies_it():
+    data, _ = decode_table(TABLE_CONTENT, PUBLIC_KEY)
+    assert count_rotations(data.header.key_chain) == 1
+    assert data.to_bytes((FIXTURE_DIRECTORY / "coordinator/rotated-signing.key").read_text().strip()) == TABLE_CONTENT
+
+
+def test_poll_opens():
+    poll = msgspec.json.decode((FIXTURE_DIRECTORY / "coordinator/poll-v1.json").read_bytes(), type=TablePoll)
+    node = NodeState(node_id="0123456789ab", blocks={"a": Block(5, True)}, is_starting=True, has_table=True)
+    assert poll == TablePoll("node", decode_table(TABLE_CONTENT, PUBLIC_KEY)[1], 50.0, node)
+
+
+def test_poll_reply_opens_and_its_delta_gives_the_signed_table():
+    reply = msgspec.json.decode((FIXTURE_DIRECTORY / "coordinator/poll-reply-v1.json").read_bytes(), type=PollReply)
+    assert (reply.blocks, reply.needs_changes) == ({"a": Block(6, False)}, True)
+    reply.changes[0].verify(PUBLIC_KEY)
+    parent, _ = decode_table(TABLE_CONTENT, PUBLIC_KEY)
+    data, _ = decode_table(apply_table_delta(parent, reply.delta), PUBLIC_KEY)
+    assert (data.header.version, data.header.models) == (parent.header.version + 1, parent.header.models[1:])
