@@ -81,7 +81,7 @@ class RecordingProxy(ThreadedServer):
             trust_env=False,
             timeout=_UPSTREAM_TIMEOUT,
         )
-        threading.Thread(target=self.serve_forever, args=(0.2,), daemon=True).start()
+        threading.Thread(target=self.serve_forever, args=(None,), daemon=True).start()
 
     def wait_while_partitioned(self):
         while LinkFault.PARTITIONED in self.faults:
