@@ -39,11 +39,11 @@ def check_incomplete_streams_are_reported(history):
 
 
 def check_tool_exchanges_keep_their_model(history):
-    """This holds across workers, tables and restarts. Only a failure of the model or a reboot ends it."""
-    reboots = [fault for fault in history.get_events(Fault) if fault.kind in ("reboot", "power_loss")]
+    """This holds across workers, tables and restarts. A failure of the model, a reboot or a lost disk ends it."""
+    faults = [fault for fault in history.get_events(Fault) if fault.kind in ("reboot", "power_loss", "empty_disk")]
     for exchange in history.get_events(ToolExchange):
         is_valid = exchange.first_model in (exchange.model, *exchange.unavailable_models)
-        if not (is_valid or _overlaps_any(exchange, reboots)):
+        if not (is_valid or _overlaps_any(exchange, faults)):
             yield f"{exchange} changed its model"
 
 

@@ -185,7 +185,7 @@ class ServiceFaults(FaultInjector):
                     self.workload.wait_for_progress()
                     self._lose_recent_writes(coordinator_names, seconds)
                     self.control.restore_disk(names[0])
-                    floor.path.unlink()
+                    floor.path.unlink(missing_ok=True)
                     if self.rng.random() < 0.5:
                         partition.enter_context(self.partition_party(last_name))
                     for name in restored_names:

@@ -13,6 +13,7 @@ from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import DIMENSION, Federation
+from tests.faults.processes import is_ready
 from tests.support.cluster import run_command, wait_until
 
 
@@ -80,12 +81,18 @@ def test_changes_survive_a_restore_of_the_store(federation, tmp_path, holder):
     assert admin.get_status().restore_alarm is None
 
 
-def test_version_does_not_fall_when_store_and_node_reboot_on_old_disks(federation, tmp_path):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_version_does_not_fall_when_store_and_node_reboot_on_old_disks(federation, tmp_path, is_restarted):
+    """The restart stands for any later process on that store, such as a second coordinator or worker."""
     for name in ("coordinator-0", "router-0"):
         federation.control.copy_disk(name)
     lost_version = federation.publish_round(seed=1)
     stop_node_and_restore_its_disk(federation, tmp_path)
     reboot_coordinator_on_old_disk(federation)
+    if is_restarted:
+        wait_until(lambda: is_ready(federation.cluster.coordinator_urls[0]))
+        federation.control.kill("coordinator-0")
+        federation.control.start("coordinator-0")
     federation.control.start("router-0")
     assert wait_until(federation.get_served_version) > lost_version
 

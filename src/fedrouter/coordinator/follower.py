@@ -177,11 +177,15 @@ class StoreFollower:
             # Coordinators on other machines may have published above this machine's floor.
             if previous is None and not (is_local and proof == self._latest_proof):
                 self.unconfirmed_version = table.version
-            self._raise_floor(proof)
+            self._latest_proof = proof
+            if is_local and table.version == self.unconfirmed_version:
+                # The next process to start on this store would take a floor at this table as a confirmation.
+                self._floor.path.unlink(missing_ok=True)
+            else:
+                self._raise_floor(proof)
         return snapshot
 
     def _raise_floor(self, proof: TableProof) -> None:
-        self._latest_proof = proof
         try:
             with lock_directory(create_volatile_directory()):
                 self._floor.raise_to(proof)
