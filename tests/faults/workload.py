@@ -88,7 +88,8 @@ class Workload:
         self._progress_admin = AdminClient(admin_credentials, RECOVERY_TIMEOUT_SECONDS)
         self._rng = random.Random(seed)
         self._stop_event = threading.Event()
-        self._executor = ThreadPoolExecutor(8 * RAW_FIRM_COUNT)
+        # With many firms, more senders would queue in this process, and then hedge each upload to every coordinator.
+        self._executor = ThreadPoolExecutor(8 * RAW_FIRM_COUNT if raw_firm_count <= _UNSCALED_FIRM_COUNT else 24)
         self._threads = []
         self._open_round_id, self._client_round_ids, self._round_count = None, {}, 0
         space = self.admin.get_status().embedding_space
