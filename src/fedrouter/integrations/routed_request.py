@@ -83,6 +83,8 @@ class RoutedRequest:
             profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
         if options.input_tokens is not None:
             profile = replace(profile, input_tokens=options.input_tokens)
+        if options.max_cost is not None and profile.answer_count > 1:
+            options = replace(options, max_cost=options.max_cost / profile.answer_count)
         self.profile, self._options, self._refusal_scope = profile, options, get_refusal_scope(profile)
         self._cost_weight = owner.settings.cost_weight if options.cost_weight is None else options.cost_weight
         check_parameters(self._cost_weight, 0, 0)
@@ -156,6 +158,9 @@ class RoutedRequest:
         record = UsageRecord(
             get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage
         )
+        if self.profile.answer_count > 1:
+            # Under another ID, feedback cannot take the cost of all answers for that of one.
+            record = replace(record, decision_id=f"{record.decision_id}-all")
         self._owner.usage.append_record(record)
         return record
 

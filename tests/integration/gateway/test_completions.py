@@ -130,6 +130,14 @@ def test_max_cost_counts_the_whole_prompt(gateway, upstream, services):
     assert len(upstream.requests) == 2
 
 
+def test_max_cost_counts_every_answer_and_feedback_only_one(gateway, upstream):
+    routing = {"max_cost": 3 * create_completion(gateway).fedrouter["expected_cost"]}
+    decision_id = create_completion(gateway, routing=routing, n=2).fedrouter["decision_id"]
+    with pytest.raises(openai.UnprocessableEntityError, match="max_cost"):
+        create_completion(gateway, routing=routing, n=20)
+    assert "cost is needed" in gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1}).text
+
+
 def test_models_and_token(gateway, upstream, services):
     assert [model.id for model in gateway.client.models.list()] == ["auto", *services.models]
     assert gateway.client.models.retrieve("auto").id == "auto"

@@ -76,12 +76,13 @@ class Judge:
         self._metrics.count_grade(outcome)
 
     def _can_grade(self, exchange: FinishedExchange) -> bool:
-        """The judge must see all that the model saw, and a final answer."""
+        """The judge must see all that the model saw, and one final answer."""
         profile, answer = exchange.profile, exchange.answer
         return (
             bool(answer.text_parts)
             and not (answer.has_tool_call or profile.has_stored_turns)
             and profile.features.isdisjoint(ATTACHMENT_FEATURES)
+            and profile.answer_count == 1
             and exchange.decision.is_embedded
             and self._router.usage.budget_cost_weight < MAX_COST_WEIGHT
         )

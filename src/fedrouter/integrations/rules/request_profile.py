@@ -26,7 +26,7 @@ _TOOL_FIELDS = ("tools", "functions")
 # These refer to turns that only the provider holds.
 _PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
 # The value of any other field may be passed undecoded.
-INSPECTED_FIELDS = frozenset((*SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS))
+INSPECTED_FIELDS = frozenset(("n", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS))
 
 # A client moves `cache_control` to the latest message in each turn, and may turn a string into a list of parts for it.
 _STRUCTURE_KEYS = frozenset(("role", "type", "cache_control"))
@@ -49,6 +49,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     earlier_keys: tuple[int, ...]
     is_tool_result: bool
     has_stored_turns: bool
+    answer_count: int
 
 
 class _ContentReader:
@@ -85,7 +86,7 @@ class _ContentReader:
 
 
 def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
-    reader, max_output_tokens, stored_ids = _ContentReader(api), 0, {}
+    reader, max_output_tokens, answer_count, stored_ids = _ContentReader(api), 0, 1, {}
     for name, value in fields.items():
         if value is None or value is False:
             continue
@@ -94,6 +95,8 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
             reader.read_value(value)
         elif name in _OUTPUT_LIMIT_FIELDS and isinstance(value, int | float) and value > 0:
             max_output_tokens = int(min(value, 2**31))
+        elif name == "n" and isinstance(value, int | float) and value > 1:
+            answer_count = int(min(value, 2**31))
         elif name in _PROVIDER_STATE_FIELDS:
             stored_ids[name] = str(value.get("id") if isinstance(value, dict) else value)
         elif name in _TOOL_FIELDS or name in _FORMAT_FIELDS:
@@ -117,6 +120,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     return RequestProfile(
         max(1, (len(content) + reader.extra_size) // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features),
         compute_key(stored_ids.get("conversation", content)), tuple(earlier_keys), bool(result_ids), bool(stored_ids),
+        answer_count,
     )  # fmt: skip
 
 
