@@ -11,6 +11,6 @@ COPY --from=build /opt/fedrouter /opt/fedrouter
 # A new named volume takes the owner of the directory that it is mounted on.
 RUN useradd --system --uid 10001 --create-home fedrouter \
     && install --directory --owner fedrouter --mode 0700 /data /credentials /floor /cache
-ENV PATH=/opt/fedrouter/bin:$PATH NUMBA_CACHE_DIR=/cache
+ENV PATH=/opt/fedrouter/bin:$PATH NUMBA_CACHE_DIR=/cache XDG_CACHE_HOME=/cache
 USER fedrouter
 ENTRYPOINT ["fedrouter"]

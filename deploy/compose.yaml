@@ -1,5 +1,5 @@
 # One coordinator, one routing node and Prometheus on one Linux machine:
-#   MODELS=small,medium,large docker compose --file deploy/compose.yaml up --build
+#   EMBEDDER=default MODELS=small,medium,large docker compose --file deploy/compose.yaml up --build
 # All three use the host's network and listen on loopback only. Any other address needs TLS.
 name: fedrouter
 
@@ -15,15 +15,20 @@ services:
     <<: *fedrouter
     entrypoint: [sh, -c]
     command:
-      - test -f /data/admin.json || fedrouter coordinator init --directory /data --models "$$MODELS"
+      - >-
+        test -f /data/admin.json ||
+        fedrouter coordinator init --directory /data --models "$$MODELS" $${EMBEDDER:+--embedder "$$EMBEDDER"}
     environment:
+      EMBEDDER: ${EMBEDDER:-}  # Without one, members bring their own vectors.
       MODELS: ${MODELS:-}
     volumes: ["coordinator:/data"]
 
   coordinator:
     <<: *fedrouter
     command: [coordinator, serve, --directory, /data]
-    volumes: ["coordinator:/data", "cache:/cache"]
+    # Admin commands in this container keep their copy of the change log where a restore of /data spares it.
+    environment: {XDG_STATE_HOME: /floor}
+    volumes: ["coordinator:/data", "floor:/floor", "cache:/cache"]
     depends_on:
       initialize: {condition: service_completed_successfully}
     restart: unless-stopped
@@ -40,7 +45,9 @@ services:
 
   router:
     <<: *fedrouter
-    command: [router, serve, --credentials, /credentials/node.json, --data-directory, /data, --floor-directory, /floor]
+    # The coordinator keeps a copy of the node's blocked models under --name, so that must outlast the container.
+    command: [router, serve, --name, router-0, --credentials, /credentials/node.json, --data-directory, /data,
+              --floor-directory, /floor]
     # Lets the node prepare tables and flush its audit log in idle time only.
     ulimits: {nice: 10}
     # Never restore the volume `floor` from a backup: it detects a restored data directory.

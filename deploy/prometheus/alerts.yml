@@ -48,6 +48,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} routing nodes serve an older table. `fedrouter admin node list` names them."
+      - alert: RoutingNodesRefused
+        expr: max(fedrouter_coordinator_nodes{state="refused"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} routing nodes have an invalid token and get no table. `fedrouter admin node list` names them."
+      - alert: ModelChanged
+        expr: time() - max by (model, metric) (fedrouter_coordinator_model_change_version) / 1000 < 86400
+        labels: {severity: info}
+        annotations:
+          summary: "The {{ $labels.metric }} of {{ $labels.model }} changed. The table follows it; ask the provider why."
       - alert: CoordinatorErrors
         expr: sum by (instance) (rate(fedrouter_coordinator_requests_total{code="internal_error"}[5m])) > 0
         labels: {severity: warning}
@@ -73,6 +84,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not reached a coordinator for 5 minutes, and serves its last table."
+      - alert: RouterTokenRefused
+        expr: fedrouter_router_sync_state{state="refused"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordinator refuses the token of {{ $labels.instance }}. Replace its credentials file."
+      - alert: RouterBlendLost
+        expr: fedrouter_router_blended < max_over_time(fedrouter_router_blended[7d])
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves without the firm's corrections and prices. Check the log of `client run`."
       - alert: RouterBehindPeers
         expr: fedrouter_router_table_version < scalar(max(fedrouter_router_table_version))
         for: 2m

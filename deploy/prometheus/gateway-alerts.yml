@@ -13,7 +13,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Requests to {{ $labels.instance }} fail at the embedder. The gateway's log has the cause."
+          summary: "{{ $labels.instance }} routes without embeddings, by the cooperative-wide estimates. The gateway's log has the cause."
       - alert: GatewayUpstreamFailing
         expr: >-
           sum by (model) (rate(fedrouter_gateway_upstream_calls_total{outcome=~"failure|interrupted"}[5m]))
@@ -22,3 +22,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 10% of the calls to {{ $labels.model }} fail. `fedrouter router block` stops its use."
+      - alert: GatewayUpstreamSkipped
+        expr: max by (model) (fedrouter_gateway_upstream_failing) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests skip {{ $labels.model }}, because its provider keeps failing. Check its API key and quota."
+      - alert: GatewayBudgetSpent
+        expr: fedrouter_gateway_budget_cost_weight >= 1e12
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has spent its monthly_budget, and uses the cheapest model or refuses requests."

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import os
 import re
 import shlex
 from pathlib import Path
@@ -15,7 +16,8 @@ from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.simulation.world import create_world
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
+from tests.support.embedder import get_test_model_directory
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
@@ -28,7 +30,8 @@ def list_commands():
         commands[path.name] = shlex.split(line)[1:]
     for name, service in yaml.safe_load((DEPLOY_DIRECTORY / "compose.yaml").read_text())["services"].items():
         if "entrypoint" in service:
-            commands[name] = shlex.split(service["command"][0].partition("|| fedrouter")[2])
+            line = re.sub(r"\$\$\{\w+:\+(.*)\}", r"\1", service["command"][0])
+            commands[name] = shlex.split(line.partition("|| fedrouter")[2])
         elif "build" in service:
             commands[name] = service["command"]
     return commands
@@ -43,6 +46,16 @@ def test_command_line_parses(name):
         command, arguments = command.commands[command_name], arguments[arguments.index(command_name) + 1 :]
     # Raises UsageError for an unknown or missing option.
     assert command.make_context(name, arguments).params
+
+
+def test_client_unit_reads_a_text_log_without_a_home_directory(tmp_path, monkeypatch):
+    unit = (DEPLOY_DIRECTORY / "systemd" / "fedrouter-client.service").read_text()
+    arguments = DEPLOY_DIRECTORY.parent / "docs/examples/evaluations.csv", "--embedder", get_test_model_directory()
+    monkeypatch.setenv("HOME", os.devnull)
+    monkeypatch.delenv("XDG_CACHE_HOME", raising=False)
+    for name, value in re.findall(r"^Environment=(XDG_\w+)=(.*)", unit, re.MULTILINE):
+        monkeypatch.setenv(name, value.replace("%C", str(tmp_path)))
+    assert "usable_row_count: 300" in run_command("client", "check", *arguments).stdout
 
 
 def test_alerts_use_only_exported_series(create_cluster, tmp_path):
@@ -61,6 +74,8 @@ def test_alerts_use_only_exported_series(create_cluster, tmp_path):
     def fetch_missing_series():
         urls = (cluster.coordinator_urls[0], cluster.routers[0].url)
         text = "\n".join(httpx.get(f"{url}/metrics", timeout=60).text for url in urls)
+        # This gauge has no sample until a model changes.
+        text = text.replace("# TYPE fedrouter_coordinator_model_change", "fedrouter_coordinator_model_change")
         return {series for series in expected_series if not re.search(rf"^{re.escape(series)}[ {{}}]", text, re.M)}
 
     with contextlib.suppress(TimeoutError):
