@@ -25,7 +25,9 @@ old tables, and fetching one would put the coordinator on the path of feedback. 
 space add about 60 characters and remove that dependency. Only a fallback's estimates still need the table.
 
 The key comes from the bearer token, the one secret that all nodes behind a client already share. A random key would need
-distributing, and nodes of one firm can have different credentials.
+distributing, and nodes of one firm can have different credentials. An in-process `Router` has no bearer token. It first used
+its credential's token, but the operator issues that, and could decrypt an ID quoted in a support request. It now has a
+random key, so Routers on several machines must be given one `feedback_secret` to accept each other's IDs.
 
 ## The cost of encrypting
 

@@ -84,7 +84,7 @@ class Router:
     It is thread-safe and survives `fork`. All processes that use one `data_directory` form one node, with one
     version floor. The constructor waits up to `timeout_seconds` for a table, then raises RetryLaterError; with 0
     it does not wait. The other keywords match the options of `fedrouter router serve`, except two. Nodes with the
-    same `feedback_secret` accept feedback on each other's decisions; the default is the credentials' token. A server
+    same `feedback_secret` accept feedback on each other's decisions; by default each has a random key. A server
     that reports metrics passes one row of `create_counters` as `counters`.
     """
 

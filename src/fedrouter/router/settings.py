@@ -51,7 +51,7 @@ class NodeSettings:
     # Off by default. It bounds the disk use and the age of stored queries, but deletes acknowledged evaluations,
     # which cannot be recomputed. Turn it on where old ones need not be uploaded. See journal/erasure-reach.md.
     feedback_retention_days: int | None = None
-    # Nodes with the same secret accept feedback on each other's decisions. By default, the credentials' token.
+    # Nodes with the same secret accept feedback on each other's decisions.
     feedback_secret: bytes | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
@@ -84,6 +84,3 @@ class NodeSettings:
 
     def get_blend_path(self) -> Path:
         return self.blend_path or self.data_directory / BLEND_FILE_NAME
-
-    def get_feedback_secret(self) -> bytes:
-        return self.feedback_secret or self.credentials.token.encode()

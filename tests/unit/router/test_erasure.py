@@ -98,8 +98,9 @@ def erase_matter(directories, matter, **keywords):
 @pytest.mark.parametrize("is_request_labelled", [True, False])
 def test_same_query_of_another_matter_is_kept(open_router, publisher, tmp_path, is_request_labelled):
     publisher.publish_table(5)
-    router, directories = open_router(), [tmp_path / "data", tmp_path / "other"]
-    with fedrouter.Router(publisher.credentials, directories[1], floor_directory=tmp_path / "floor") as other_router:
+    router, directories = open_router(feedback_secret=b"shared"), [tmp_path / "data", tmp_path / "other"]
+    keywords = {"floor_directory": tmp_path / "floor", "feedback_secret": b"shared"}
+    with fedrouter.Router(publisher.credentials, directories[1], **keywords) as other_router:
         for matter in map(str, range(10)):
             decision = router.route(NEW_EMBEDDINGS[0], matter=matter if is_request_labelled else None)
             other_router.record_feedback(decision.decision_id, 1, 0, matter=matter)

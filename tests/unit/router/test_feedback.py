@@ -89,6 +89,14 @@ def test_another_node_accepts_feedback_if_it_has_or_had_the_secret(publisher, op
     assert estimates == [(decision.model, decision.expected_quality), (decision.fallback_models[0], None)]
 
 
+def test_credentials_alone_do_not_decrypt_a_decision_id(publisher, open_router, directory, tmp_path):
+    decision_id = open_router().route(EMBEDDINGS[0]).decision_id
+    for secret in (None, publisher.credentials.token.encode()):
+        keywords = {"floor_directory": tmp_path / "floor", "feedback_secret": secret}
+        with Router(publisher.credentials, tmp_path / "operator", **keywords) as router, pytest.raises(NotFoundError):
+            router.record_feedback(decision_id, 1, 0)
+
+
 def test_short_or_truncated_id_gives_the_same_row_and_cannot_drop_a_label(open_router, directory):
     router, rows = open_router(), []
     decision_id = router.route(EMBEDDINGS[0], matter="7", input_tokens=5).decision_id

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import hashlib
+import secrets
 from pathlib import Path
 
 from fedrouter.formats.files import create_private_directory, write_file_atomically
@@ -21,7 +22,14 @@ def derive_stream_key(key: bytes, stream_id: str) -> bytes:
     return hashlib.blake2b(stream_id.encode(), key=key, digest_size=_KEY_SIZE).digest()
 
 
-def store_key(data_directory: Path, key: bytes) -> None:
+def prepare_key(data_directory: Path, secret: bytes | None) -> bytes:
+    """Store and return the key for new decision IDs. Without `secret`, only `data_directory` has that key."""
+    key = derive_key(secret) if secret else min(load_keys(data_directory), default=secrets.token_bytes(_KEY_SIZE))
+    _store_key(data_directory, key)
+    return key
+
+
+def _store_key(data_directory: Path, key: bytes) -> None:
     """Keep `key`, so that its IDs stay valid after the secret is replaced. A full disk must not stop routing."""
     path = data_directory / "decision-keys" / f"{hashlib.sha256(key).hexdigest()[:16]}.key"
     with contextlib.suppress(OSError):

@@ -42,7 +42,7 @@ class FeedbackLog:
         self._data_directory, self._loader = settings.data_directory, loader
         self._files = FeedbackFiles(settings.data_directory, settings.feedback_retention_days)
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
-        self._keys = [derive_key(settings.get_feedback_secret())]
+        self._keys = [derive_key(settings.feedback_secret)] if settings.feedback_secret else []
         self._get_header = functools.lru_cache(64)(self._load_header)
 
     def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
@@ -108,7 +108,9 @@ class FeedbackLog:
         except (InvalidAuditLogError, NotFoundError) as error:
             if error.code == "erased":
                 raise
-            raise NotFoundError(f"{error}. Pass the whole ID, to a node with the deciding node's token") from error
+            raise NotFoundError(
+                f"{error}. Pass the whole ID, to a node with the deciding node's token or feedback_secret"
+            ) from error
         # The record holds only hashes, and a row without its labels would escape the firm's exclusions.
         labels: dict[IdentifierKind, str | None] = {"client": feedback.client, "matter": feedback.matter}
         for kind, label in labels.items():
