@@ -59,6 +59,17 @@ def test_report_sums_one_month(directory):
             create_report(directory, month, model)
 
 
+def test_saving_uses_what_the_provider_charged_for_the_baseline(tmp_path):
+    # At its list prices, "large" costs 3 for these tokens.
+    costs = [("large", "Acme", 1.0), ("large", "Beta", 2.0), ("small", "Gamma", 0.25)]
+    write_records(
+        tmp_path,
+        [UsageRecord(client, FEBRUARY, model, client, "", 2000, 0, 200, cost, False) for model, client, cost in costs],
+    )
+    savings = {row.client: row.saving for row in create_report(tmp_path, "2027-02", "large").clients}
+    assert savings == {"Acme": 0, "Beta": 0, "Gamma": 1.25}
+
+
 def test_erasure_leaves_no_label_and_keeps_the_total(directory):
     def is_erased(client, matter):
         return client == "Acme"

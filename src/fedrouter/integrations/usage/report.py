@@ -16,8 +16,8 @@ from fedrouter.integrations.usage.store import Prices, UsageTotal, open_usage_st
 
 _LABEL_NAMES = ("model", "client", "matter")
 _SUM_NAMES = UsageTotal.__struct_fields__[len(_LABEL_NAMES) :]
-# For a model without prices, whose rate comes from its own requests: an output token costs this many input tokens.
-_OUTPUT_PRICE_RATIO = 4.0
+# For a model without prices, whose rate comes from its own requests.
+_RELATIVE_PRICES = Prices(input_price=1.0, cached_input_price=1.0, output_price=4.0)
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
@@ -82,39 +82,51 @@ def create_report(data_directory: PathLike, month: str, baseline_model: str | No
         raise InvalidInputError(f"month={month!r}, expected YYYY-MM") from None
     with open_usage_store(data_directory) as store:
         totals, prices_by_model = store.list_totals(month), store.get_prices()
-    prices = None
-    if baseline_model is not None:
-        prices = prices_by_model.get(baseline_model) or _infer_prices(totals, baseline_model)
-        if prices is None:
-            names = sorted({*prices_by_model, *(total.model for total in totals)})
-            raise InvalidInputError(f"baseline_model={baseline_model!r} has no prices, expected one of {names}")
+    prices = None if baseline_model is None else _estimate_paid_prices(totals, baseline_model, prices_by_model)
+    rows = [
+        ReportRow(**msgspec.structs.asdict(total), saving=_compute_saving(total, baseline_model, prices))
+        for total in totals
+    ]
     groupings = (("model",), ("client",), ("client", "matter"), _LABEL_NAMES)
-    models, clients, matters, rows = (_group_totals(totals, label_names, prices) for label_names in groupings)
-    return SpendReport(month, baseline_model, _sum_totals(("", "", ""), totals, prices), models, clients, matters, rows)
+    groups = (_group_rows(rows, label_names) for label_names in groupings)
+    return SpendReport(month, baseline_model, _sum_rows(("", "", ""), rows), *groups)
 
 
-def _infer_prices(totals: Sequence[UsageTotal], model: str) -> Prices | None:
+def _estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_model: dict[str, Prices]) -> Prices:
+    """Scale the prices of `model` to what its own requests cost, which the provider may have reported."""
+    prices = prices_by_model.get(model, _RELATIVE_PRICES)
     own_totals = [total for total in totals if total.model == model]
-    token_count = sum(total.input_tokens + _OUTPUT_PRICE_RATIO * total.output_tokens for total in own_totals)
-    if not token_count:
+    if listed_cost := sum(_compute_cost(total, prices) for total in own_totals):
+        factor = sum(total.cost for total in own_totals) / listed_cost
+        return Prices(*(factor * price for price in msgspec.structs.astuple(prices)))
+    if model not in prices_by_model:
+        names = sorted({*prices_by_model, *(total.model for total in totals)})
+        raise InvalidInputError(f"baseline_model={model!r} has no prices, expected one of {names}")
+    return prices
+
+
+def _compute_cost(total: UsageTotal, prices: Prices) -> float:
+    return prices.compute_cost(total.input_tokens, total.cached_tokens, total.output_tokens)
+
+
+def _compute_saving(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> float | None:
+    if prices is None:
         return None
-    price = 1e6 * sum(total.cost for total in own_totals) / token_count
-    return Prices(price, price, _OUTPUT_PRICE_RATIO * price)
+    return 0.0 if total.model == baseline_model else _compute_cost(total, prices) - total.cost
 
 
-def _group_totals(totals: Sequence[UsageTotal], label_names: Sequence[str], prices: Prices | None) -> list[ReportRow]:
+def _group_rows(rows: Sequence[ReportRow], label_names: Sequence[str]) -> list[ReportRow]:
     groups = defaultdict(list)
-    for total in totals:
-        groups[tuple(getattr(total, name) if name in label_names else "" for name in _LABEL_NAMES)].append(total)
-    return sorted((_sum_totals(*group, prices) for group in groups.items()), key=lambda row: -row.cost)
+    for row in rows:
+        groups[tuple(getattr(row, name) if name in label_names else "" for name in _LABEL_NAMES)].append(row)
+    return sorted((_sum_rows(*group) for group in groups.items()), key=lambda row: -row.cost)
 
 
-def _sum_totals(labels: tuple[str, ...], totals: Sequence[UsageTotal], prices: Prices | None) -> ReportRow:
-    sums = {name: sum(getattr(total, name) for total in totals) for name in _SUM_NAMES}
-    saving = None
-    if prices is not None:
-        saving = prices.compute_cost(sums["input_tokens"], sums["cached_tokens"], sums["output_tokens"]) - sums["cost"]
-    return msgspec.convert({**dict(zip(_LABEL_NAMES, labels, strict=True)), **sums, "saving": saving}, ReportRow)
+def _sum_rows(labels: tuple[str, ...], rows: Sequence[ReportRow]) -> ReportRow:
+    sums = {name: sum(getattr(row, name) for row in rows) for name in _SUM_NAMES}
+    savings = [row.saving for row in rows if row.saving is not None]
+    sums["saving"] = sum(savings) if savings else None
+    return msgspec.convert(dict(zip(_LABEL_NAMES, labels, strict=True)) | sums, ReportRow)
 
 
 def _format_cells(row: ReportRow, label_names: Sequence[str]) -> dict[str, str]:
