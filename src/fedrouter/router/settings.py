@@ -2,6 +2,7 @@
 
 import socket
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import dataclass, field
 from numbers import Real
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from fedrouter.errors import InvalidInputError, check_type
-from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import BLEND_FILE_NAME
 
@@ -81,6 +82,14 @@ class NodeSettings:
             raise InvalidInputError(f"feedback_retention_days={self.feedback_retention_days}, expected 1 to 36500")
         if self.on_audit_failure not in ("drop", "block"):
             raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")
+
+    def reload_credentials(self, current: Credentials) -> Credentials:
+        """Take up a replaced token. Return `current` if the file is missing, incomplete or of another federation."""
+        if self.credentials_path is not None:
+            with suppress(InvalidInputError):
+                if (credentials := load_credentials(self.credentials_path)).public_key == current.public_key:
+                    return credentials
+        return current
 
     def get_blend_path(self) -> Path:
         return self.blend_path or self.data_directory / BLEND_FILE_NAME

@@ -3,6 +3,7 @@
 import json
 import re
 import threading
+from types import SimpleNamespace
 
 import pytest
 
@@ -89,3 +90,17 @@ def test_reply_without_a_score_stores_no_grade(judged_gateway, upstream):
     create_completion(judged_gateway, routing={"client": "Beta"})
     wait_until(lambda: count_outcomes(judged_gateway, "failed") == 1)
     assert "Beta" not in [row["client"] for row in read_feedback_rows(judged_gateway.data_directory)]
+
+
+def test_judge_fetches_the_rubric_with_a_replaced_token(services, upstream, tmp_path):
+    admin, member = services.federation.admin, SimpleNamespace(credentials_path=tmp_path / "firm.json")
+    admin.add_node("replaced").save(member.credentials_path)
+    upstreams = {model: {"base_url": upstream.url} for model in (*services.models, "judge")}
+    judge = {"model": "judge", "sample_rate": 1, "has_exclusions": False}
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    config_text = format_toml({"embedder": services.embedder, "upstreams": upstreams, "judge": judge})
+    with run_gateway(tmp_path, member, config_text) as gateway:
+        admin.revoke_member("replaced", "node")
+        admin.add_node("replaced").save(member.credentials_path)
+        create_completion(gateway)
+        assert [row["quality"] for row in wait_until(lambda: read_feedback_rows(gateway.data_directory))] == [0.75]

@@ -54,7 +54,10 @@ class GatewayServer:
         self._node_keywords["allowed_models"] = tuple(config.upstreams)
         # A Router has threads, so each worker creates its own after the fork. This checks its settings beforehand.
         self._settings = NodeSettings(
-            credentials=load_credentials(credentials_path), data_directory=self._data_directory, **self._node_keywords
+            credentials=load_credentials(credentials_path),
+            credentials_path=credentials_path,
+            data_directory=self._data_directory,
+            **self._node_keywords,
         )
         TableLoader(self._settings)
         if config.judge is not None:

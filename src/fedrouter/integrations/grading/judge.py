@@ -51,6 +51,7 @@ class Judge:
         self._settings, self._router, self._metrics = settings, router, metrics
         self._caller = ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
         self._credentials, self._block_list = node_settings.credentials, BlockList(node_settings)
+        self._reload_credentials = node_settings.reload_credentials
         self._erased_identifiers = ErasedIdentifiers(node_settings.data_directory)
         self._tasks: set[asyncio.Task[None]] = set()
         self._rubric, self._rubric_time = "", -math.inf
@@ -134,5 +135,6 @@ class Judge:
         return self._rubric
 
     def _fetch_rubric(self) -> str:
+        self._credentials = self._reload_credentials(self._credentials)
         with CoordinatorConnection(self._credentials, _RUBRIC_RETRY_SECONDS) as connection:
             return connection.fetch_json("GET", "/v1/federation", FederationStatus).rubric

@@ -7,9 +7,8 @@ from contextlib import AbstractContextManager, suppress
 
 import httpx
 
-from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, RetryLaterError
+from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog, load_change_log
-from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
@@ -77,7 +76,7 @@ class Synchronizer:
 
     def poll_coordinator(self, wait_seconds: float) -> None:
         """Send one poll and act on its reply."""
-        self._reload_credentials()
+        self.connection.credentials = self._settings.reload_credentials(self.connection.credentials)
         if self._table is not None and self._trusted.is_confirmed:
             with self._lock_changes():
                 # Restores files that were deleted or damaged, which a restarted worker would need.
@@ -105,13 +104,6 @@ class Synchronizer:
             return self.block_list.read_blocks()
         except RetryLaterError:  # The node answers no request until the file is repaired, but its table stays current.
             return {}
-
-    def _reload_credentials(self) -> None:
-        """Take up a replaced token. A missing or partly written file changes nothing."""
-        if (path := self._settings.credentials_path) is not None:
-            with suppress(InvalidInputError):
-                if (credentials := load_credentials(path)).public_key == self._settings.credentials.public_key:
-                    self.connection.credentials = credentials
 
     def _send_poll(self, proof: TableProof | None, blocks: Blocks, wait_seconds: float) -> httpx.Response:
         node = NodeState(
