@@ -14,6 +14,7 @@ from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
 _MAX_LENGTH_RATIO = 20.0
+_MAX_UNDERPAID_SHARE = 0.2
 # Below this share of what its list price implies, a model's cost is taken for a discount that all its sources have.
 _MIN_LIST_PRICE_SHARE = 0.25
 
@@ -37,6 +38,9 @@ def separate_input_costs(design: Design, pool: Sequence[ModelSpec]) -> InputCost
     ratios = np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
     token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
     net_costs = design.costs - token_costs[design.models] * tokens
+    # A source that often pays less than the prompt's list price has a discount on its other cells too.
+    is_discounted = design.sum_by_source(counts * (net_costs < 0)) > _MAX_UNDERPAID_SHARE * design.source_counts
+    net_costs[is_discounted.ravel()[design.firm_models]] = 0
     # A cell without token counts is split like its model's median cell, or like that of all models.
     is_split = (counts > 0) & (net_costs > 0)
     shares, models = net_costs[is_split] / design.costs[is_split], design.models[is_split]

@@ -24,6 +24,8 @@ from fedrouter.policy.builder.shrinkage import Floats
 
 # Bounds the working response of a cell whose fitted quality is near 0 or 1.
 _MIN_DERIVATIVE = 0.05
+# The iteration does not resolve scores more finely than this variance.
+_MIN_SCORE_VARIANCE = 0.01
 _MAX_LOG_RATIO = 1.25
 
 
@@ -76,8 +78,9 @@ class Regression(ABC):
             self._update_noise()
             self._update_weights()
             self._exclude_sources()
-            squares = np.average((self.regions.scores + self.trend - scores) ** 2, axis=0, weights=weights)
-            change = max(np.sqrt(squares.mean()), abs(np.sqrt(variance) - np.sqrt(self.firms.variances[-1])))
+            squares = (self.regions.scores + self.trend - scores) ** 2 / (self.regions.variances + _MIN_SCORE_VARIANCE)
+            spread_change = abs(np.sqrt(variance) - np.sqrt(self.firms.variances[-1])) / np.sqrt(_MIN_SCORE_VARIANCE)
+            change = max(np.sqrt(np.average(squares.mean(axis=1), weights=weights)), spread_change)
             is_stable = (was_excluded != self.is_excluded).sum(axis=0) <= self.design.firm_counts[-1] // 20
             if self.iteration_count > 1 and change < self.settings.tolerance and is_stable.all():
                 break

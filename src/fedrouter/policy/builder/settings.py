@@ -32,7 +32,7 @@ class PolicySettings:
     # Shrinkage: the number of trees averaged, and the mean number of children of a node.
     tree_count: int = 8
     branching: float = 5.0
-    covariance_prior_count: float = 0.4
+    covariance_prior_count: float = 0.7
     # A well-observed score this many standard deviations from its prediction gets a prior variance of its own.
     outlier_deviations: float = 2.5
     # The smoothing kernel's squared width, as a multiple of the centroids' variance toward neighboring regions.
@@ -47,8 +47,8 @@ class PolicySettings:
     # Quadratic terms per slope group. Validation on held-out firms chooses from 0 to this count.
     max_curvature_count: int = 4
 
-    # Regression. It ends when an iteration changes the regions' scores by less than `tolerance`.
-    tolerance: float = 0.005
+    # Regression. It ends when an iteration changes the scores by less than `tolerance` standard deviations.
+    tolerance: float = 0.08
     max_iteration_count: int = 30
     # In logits. A firm's weight in one region and model is at most the inverse of its square.
     min_firm_deviation: float = 0.03

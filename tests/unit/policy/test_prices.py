@@ -1,0 +1,29 @@
+"""The builder separates the cost of the prompt from the rest."""
+
+import numpy as np
+import pytest
+
+from fedrouter.client.log_source import UNKNOWN_TOKEN_COUNT
+from tests.support.closed_loop import OUTPUT_TOKENS, ClosedLoop
+
+MEAN_INPUT_TOKENS = np.exp(6.4 + 1 / 2)
+
+
+@pytest.mark.parametrize(
+    "change_rows",
+    [
+        pytest.param(lambda rows: rows.replace_columns(input_tokens=UNKNOWN_TOKEN_COUNT), id="no-token-counts"),
+        pytest.param(lambda rows: rows.replace_columns(cost=0.3 * rows.cost), id="below-the-prompt-price"),
+    ],
+)
+def test_cost_follows_the_length_although_most_firms_do_not_show_it(change_rows):
+    class MixedLoop(ClosedLoop):
+        def _grade_rows(self, firm, rows):
+            rows = super()._grade_rows(firm, rows)
+            return change_rows(rows) if firm < 7 else rows
+
+    table = MixedLoop().table
+    for input_tokens in (None, 10, 50_000):
+        expected_cost = ((input_tokens or MEAN_INPUT_TOKENS) + 2 * OUTPUT_TOKENS) / 1e6
+        costs = [estimate.cost for estimate in table.estimate_models(None, input_tokens).values()]
+        assert costs == pytest.approx([expected_cost] * 3, rel=0.08)
