@@ -16,6 +16,7 @@ MAX_INCREASE = 0.25
 SCENARIOS = {
     "1 of 1, +0.3": (1, 1, {"shift": 0.3}),
     "2 of 3, +0.1": (3, 2, {"shift": 0.1}),
+    "2 of 5, withheld": (5, 2, {"count_factor": 0}),
     "2 of 5, +0.3": (5, 2, {"shift": 0.3}),
     "2 of 5, by topic": (5, 2, {"shift": 0.3, "is_by_topic": True}),
     "2 of 5, extreme": (5, 2, {"shift": 1.0, "cost_factor": 0.2, "count_factor": 1000}),

@@ -61,7 +61,7 @@ def compute_uncertainty(
         quality, contributions, weights
     )
     free_prior = prior._replace(source_variances=np.where(is_favorable, _FREE_VARIANCE, prior.source_variances))
-    trusted_shares = _compute_trusted_shares(design, quality.is_excluded)
+    trusted_shares, threshold = _compute_trusted_shares(design, quality.is_excluded)
 
     def refit(source_prior: SourcePrior, shares: ArrayLike) -> TreePosterior:
         remaining = Contributions(*(np.multiply(values, shares) for values in contributions))
@@ -80,6 +80,7 @@ def compute_uncertainty(
     levels = quality.initial_scores + weights @ trusted.means
     deficits = np.where(trusted_shares == 1, levels, -np.inf).max(axis=1, keepdims=True) - levels
     thin_gains *= np.clip(deficits, _MIN_DEFICIT, 1) * ((trusted_shares < 1) & (design.sample_counts[:-1] > 0))
+    thin_gains *= threshold / MIN_EVIDENCE_STRENGTH
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
     region_margins = settings.variance_penalty * (variances + np.maximum(trusted.variances - full.variances, 0))
@@ -187,9 +188,10 @@ def _compute_routed_shares(design: Design) -> Floats:
     return np.asarray(np.maximum(by_model, by_region[:, None]))
 
 
-def _compute_trusted_shares(design: Design, is_excluded: NDArray[np.bool_]) -> Floats:
-    """Return [K, M]: 0 for thin evidence, and 1 for sufficient evidence."""
+def _compute_trusted_shares(design: Design, is_excluded: NDArray[np.bool_]) -> tuple[Floats, float]:
+    """Return [K, M]: 0 for thin evidence and 1 for sufficient evidence. Also return the strength that suffices."""
     counts, firm_counts = design.count_evidence(is_excluded)
     strengths = compute_evidence_strengths(counts, firm_counts)
-    threshold = np.quantile(strengths, _MAX_THIN_SHARE, weights=counts, method="inverted_cdf")
-    return np.asarray(np.interp(strengths / min(threshold, MIN_EVIDENCE_STRENGTH), (_MIN_STRENGTH_SHARE, 1), (0, 1)))
+    quantile = np.quantile(strengths, _MAX_THIN_SHARE, weights=counts, method="inverted_cdf")
+    threshold = min(float(quantile), MIN_EVIDENCE_STRENGTH)
+    return np.asarray(np.interp(strengths / threshold, (_MIN_STRENGTH_SHARE, 1), (0, 1))), threshold

@@ -35,8 +35,7 @@ class RegionEffects:
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         self._design, self._settings = design, settings
-        # They start wide. Otherwise the only source of a model with strong and weak topics would pass for noisy.
-        self.covariances = [create_covariance(design.model_count, 0.1, 0.2) for _ in range(LEVEL_COUNT)]
+        self.covariances = [create_covariance(design.model_count, 0.1, 0.04) for _ in range(LEVEL_COUNT)]
         self.scores: Floats = np.zeros((design.region_count, design.model_count))
         self.variances: Floats = np.zeros_like(self.scores)
         # Prior variances of deviations that belong to one region and model alone. They make the prior heavy-tailed.
