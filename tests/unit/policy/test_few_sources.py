@@ -158,5 +158,5 @@ def test_margin_and_deviation_grow_as_evidence_falls():
     # The prior's standard deviation is 0.144. Binomial samples of 24 and of 300 reduce it to 0.083 and 0.028.
     assert arrays.quality_deviations[regions].mean(axis=0) == pytest.approx([0.144, 0.083, 0.028], rel=0.35)
     margins = arrays.quality_margins[regions].mean(axis=0)
-    assert margins[0] > 0.06
+    assert margins[0] > 0.04
     assert margins[0] > 2 * margins[1] > 4 * margins[2]

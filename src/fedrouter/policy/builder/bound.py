@@ -80,10 +80,14 @@ def compute_uncertainty(
     levels = quality.initial_scores + weights @ trusted.means
     deficits = np.where(trusted_shares == 1, levels, -np.inf).max(axis=1, keepdims=True) - levels
     thin_gains *= np.clip(deficits, _MIN_DEFICIT, 1) * ((trusted_shares < 1) & (design.sample_counts[:-1] > 0))
-    thin_gains *= threshold / MIN_EVIDENCE_STRENGTH
+    # Where most evidence is thin, the thinnest is little worse than the rest.
+    thin_weight = (threshold / MIN_EVIDENCE_STRENGTH) ** 2
+    thin_gains *= thin_weight
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
-    region_margins = settings.variance_penalty * (variances + np.maximum(trusted.variances - full.variances, 0))
+    region_margins = settings.variance_penalty * (
+        variances + thin_weight * np.maximum(trusted.variances - full.variances, 0)
+    )
     # Luck decides most in a region where little else predicts the model.
     region_margins += settings.thin_penalty * thin_gains * np.minimum(trusted.variances, 1)
     margins = level_gains + settings.variance_penalty * level_variances + (1 - feedback) * region_margins

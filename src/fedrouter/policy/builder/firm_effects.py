@@ -11,7 +11,7 @@ from fedrouter.policy.builder.screening import SourceMeans
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import Floats
 
-_SELECTION_VARIANCE = 0.1
+_SELECTION_VARIANCE, _SOURCE_PRIOR_VARIANCE = 0.1, 0.02
 # A stretch near -1 would cancel the scores that a firm helps to fit, and backfitting would diverge.
 _MAX_COEFFICIENT = 0.7
 
@@ -106,5 +106,7 @@ class FirmEffects:
         scatter, counts = (squares / self._scales).sum(axis=0), (1 - uncertainty_ratios).sum(axis=0)
         self.parameter_count = float(counts.sum())
         scatter[models], counts[models] = scatter[models].sum(), counts[models].sum()
+        # One pseudo-observation keeps a variance that the data do not determine, but not at its wide start.
+        self.variances[models] = np.minimum(self.variances[models], _SOURCE_PRIOR_VARIANCE)
         self.variances = np.maximum((scatter + self.variances) / (counts + 1), 1e-5)
         self.variances[models] = np.maximum(self.variances[models], self._settings.min_firm_deviation**2)

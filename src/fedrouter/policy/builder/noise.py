@@ -40,6 +40,12 @@ class NoiseModel:
     def get_dispersions(self) -> Cells:
         return np.asarray(self.dispersions.astype(np.float32).ravel()[self._design.firm_models])
 
+    def update_scale(self, residuals: Cells, sampling_variances: Cells, freedoms: Cells) -> None:
+        """Fit the sampling component alone, for too few cells to tell the components or the sources apart."""
+        scale = np.sum(residuals**2 / sampling_variances * (freedoms > 0)) / max(float(freedoms.sum()), 1e-6)
+        self.variances = np.clip([scale, 0, 0], _MIN_VARIANCES, self._max_variances)
+        self.dispersions = np.maximum(self.dispersions / _MAX_STEP, 1)
+
     def update(self, residuals: Cells, sampling_variances: Cells, freedoms: Cells) -> None:
         """`freedoms` are the shares of each cell's noise that the fit leaves in its residual; 0 for an unused cell."""
         design, precisions = self._design, (freedoms > 1e-6) / self.compute_variances(sampling_variances)
@@ -51,8 +57,6 @@ class NoiseModel:
         totals -= sums**2 / np.maximum(precision_sums, 1e-30)
         firm_totals, firm_counts = (values.sum(axis=1, keepdims=True) for values in (totals, counts))
         if not (has_cells := firm_counts > 0.5).any():
-            # No two cells share a region and model, so only the sampling variance can be told from the regions' scores.
-            self.variances[1:] = _MIN_VARIANCES[1:]
             return
         typical_ratio = max(float(np.median(firm_totals[has_cells] / firm_counts[has_cells])), 1e-6)
         # One wrong source says little about the firm's other sources.

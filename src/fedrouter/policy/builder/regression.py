@@ -26,6 +26,7 @@ from fedrouter.policy.builder.shrinkage import Floats
 _MIN_DERIVATIVE = 0.05
 # The iteration does not resolve scores more finely than this variance.
 _MIN_SCORE_VARIANCE = 0.01
+_MIN_NOISE_FREEDOM = 5
 _MAX_LOG_RATIO = 1.25
 
 
@@ -173,14 +174,21 @@ class Regression(ABC):
         regions.values -= cell_steps
 
     def _update_noise(self) -> None:
-        """Only differences within a region and model count as noise. Their common residual is due to shrinkage."""
+        """Differences within a region and model are noise. The cells' common residual is due to shrinkage.
+
+        A cell that is alone has no such difference, and its residual lacks the share that the fit has absorbed.
+        """
         indices, weights = self.design.region_models, self.capped_weights
         shares = weights / (np.bincount(indices, weights) + 1e-30).astype(np.float32)[indices]
-        residuals = self.residuals - np.bincount(indices, shares * self.residuals).astype(np.float32)[indices]
+        means, is_alone = np.bincount(indices, shares * self.residuals).astype(np.float32)[indices], shares == 1
+        leverages = np.where(is_alone, weights * self.regions.variances.astype(np.float32).ravel()[indices], shares)
         absorbed_share = min((self.slopes.parameter_count + self.firms.parameter_count) / len(shares), 0.5)
-        self.noise.update(
-            residuals, self._sampling_variances, np.maximum(1 - shares, 0) * self._is_fitted * (1 - absorbed_share)
-        )
+        freedoms = np.maximum(1 - leverages, 0) * self._is_fitted * (1 - absorbed_share)
+        # Such cells show only an upper limit of the noise, so they are used only if there are too few others.
+        if freedoms @ ~is_alone >= _MIN_NOISE_FREEDOM:
+            self.noise.update(self.residuals - means, self._sampling_variances, freedoms * ~is_alone)
+        else:
+            self.noise.update_scale(self.residuals - means * ~is_alone, self._sampling_variances, freedoms)
 
 
 class QualityRegression(Regression):
