@@ -9,7 +9,7 @@ import typer
 from fedrouter.cli.admin_context import create_admin_client, print_reply
 from fedrouter.cli.output import JsonOption
 from fedrouter.coordinator.enrolment import enrol_members, get_credentials_file_name, issue_credentials
-from fedrouter.coordinator.firm_file import read_firm_file
+from fedrouter.coordinator.firm_file import check_name_spellings, read_firm_file
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import DEFAULT_GRACE_SECONDS, MAX_SAMPLE_WEIGHT, MemberRole
 
@@ -61,7 +61,9 @@ def import_firms(
     if dry_run:
         print_reply({"firms": firms}, as_json)
         return
-    counts = msgspec.structs.asdict(enrol_members(create_admin_client(context), "firm", members))
+    client = create_admin_client(context)
+    check_name_spellings(weights, {firm.name for firm in client.list_firms() if firm.state != "removed"})
+    counts = msgspec.structs.asdict(enrol_members(client, "firm", members))
     print_reply({**counts, "output_directory": output_directory, **({"firms": firms} if as_json else {})}, as_json)
 
 

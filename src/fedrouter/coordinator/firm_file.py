@@ -4,7 +4,7 @@ import csv
 import io
 import re
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Set
 from decimal import Decimal
 from pathlib import Path
 
@@ -13,6 +13,7 @@ import msgspec
 from fedrouter.errors import InputTooLargeError, InvalidInputError
 from fedrouter.formats.admin_messages import MAX_SAMPLE_WEIGHT
 from fedrouter.formats.federation import Name
+from fedrouter.formats.identifiers import normalize_label
 
 MAX_FILE_SIZE = 32 << 20
 # In order of preference, in lower case and without separators.
@@ -39,6 +40,17 @@ def read_firm_file(path: Path) -> dict[str, int]:
         raise InvalidInputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
     except (InvalidInputError, csv.Error) as error:
         raise InvalidInputError(f"{path}: {error}") from error
+
+
+def check_name_spellings(names: Iterable[str], enrolled_names: Set[str]) -> None:
+    """Refuse a second spelling of a firm. It would never upload, and its weight would lower every round's coverage."""
+    spellings = {normalize_label(name): name for name in enrolled_names}
+    for name in names:
+        if name not in enrolled_names and (other_name := spellings.setdefault(normalize_label(name), name)) != name:
+            raise InvalidInputError(
+                f"name={name!r} differs from {other_name!r} only in letter case, spacing or punctuation; "
+                "use one spelling, or enrol it with `firm add` if it is another firm"
+            )
 
 
 def _parse_firms(text: str) -> dict[str, int]:

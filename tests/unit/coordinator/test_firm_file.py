@@ -1,7 +1,7 @@
 import pytest
 
 from fedrouter.coordinator.enrolment import get_credentials_file_name
-from fedrouter.coordinator.firm_file import read_firm_file
+from fedrouter.coordinator.firm_file import check_name_spellings, read_firm_file
 from fedrouter.errors import InvalidInputError
 
 EXPECTED = {"Müller, Roe & Co": 20000, "firm-2": 1234567}
@@ -58,3 +58,11 @@ def test_credentials_file_names_are_distinct_and_stay_in_their_directory():
     assert file_names[0] == "firm-7.json"
     assert len(set(file_names)) == 6
     assert not any("/" in file_name or file_name.startswith(".") for file_name in file_names)
+
+
+@pytest.mark.parametrize("name", ["O'Neil\u00a0LLP", "O\u2019Neil LLP", "O'NEIL  LLP", "O'Neil LLP."])
+def test_second_spelling_of_a_firm_is_refused_unless_it_is_enrolled(name):
+    for names, enrolled_names in ([name], {"O'Neil LLP"}), (["O'Neil LLP", name], set()):
+        with pytest.raises(InvalidInputError, match='differs from "O\'Neil LLP" only'):
+            check_name_spellings(names, enrolled_names)
+    check_name_spellings([name, "O'Neil LLP", "O'Neill LLP"], {name, "O'Neil LLP"})
