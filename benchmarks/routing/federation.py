@@ -27,6 +27,7 @@ from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.table import decode_table
 from fedrouter.policy.table.blend import apply_blend, load_blend
+from fedrouter.router.serving.warm_up import SERVER_KERNELS
 from fedrouter.simulation.world import create_world
 
 # Each firm's log has this share of its full size. That is enough to give the table its full shape.
@@ -102,6 +103,8 @@ def open_federation(texts_path=None):
 
     With `texts_path`, the federation has the default embedder, and there is a blend of its largest firm.
     """
+    for load_kernel in SERVER_KERNELS:  # Otherwise the first nodes would be measured while they compile.
+        load_kernel()
     world = create_world(seed=101, scale=LOG_SCALE)
     directory = BUILD_DIRECTORY / ("text-cluster" if texts_path else "cluster")
     keywords = {"embedder": "default"} if texts_path else {"embedding_space": world.embedding_space.name}
