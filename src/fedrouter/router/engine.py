@@ -151,11 +151,12 @@ class DecisionEngine:
     def route_batch(
         self, table: RoutingTable, embeddings: NDArray[np.float32], options: SharedOptions,
         input_tokens: ArrayLike | None, step_row_count: int,
-    ) -> Iterator[BatchDecision | None]:  # fmt: skip
+    ) -> Iterator[tuple[BatchDecision, msgspec.Raw] | None]:  # fmt: skip
         """Route the rows of one request in steps, between which the caller may use the engine.
 
-        Yield None after each step, and finally the result. Nothing is recorded if one row is invalid, which fails the
-        batch, or if `get_table` returns another table meanwhile, which ends the steps without a result.
+        Yield None after each step, and finally the result and, separately as JSON, its `decision_ids`. Nothing is
+        recorded if one row is invalid, which fails the batch, or if `get_table` returns another table meanwhile, which
+        ends the steps without a result.
         """
         (content, context), row_count = self.pack_options(table, options), len(embeddings)
         parameters = set_row_parameters(np.frombuffer(content, PARAMETER_DTYPE), row_count, input_tokens, np.False_)
@@ -171,14 +172,14 @@ class DecisionEngine:
                 return
         batch = table.create_batch_decision(decisions)
         if not row_count:
-            yield batch
+            yield batch, msgspec.Raw(b"[]")
             return
-        rows, decision_ids = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
-        for step_ids in self.token_encoder.encode_ids(rows):
-            decision_ids += step_ids
+        rows, id_parts = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
+        for part in self.token_encoder.encode_ids(rows):
+            id_parts.append(part)
             yield None
         first_decision_id = f"{self.audit_writer.stream_id}-{rows.first_sequence}"
-        yield msgspec.structs.replace(batch, first_decision_id=first_decision_id, decision_ids=decision_ids)
+        yield msgspec.structs.replace(batch, first_decision_id=first_decision_id), msgspec.Raw(b"".join(id_parts))
 
     def _check_files(self) -> None:
         rate = self._settings.exploration_rate

@@ -19,11 +19,15 @@ TEXTS = [f"Is clause {index} of lease {index**2} valid?" for index in range(600)
 
 
 def create_sender(router):
-    """Return a function that sends a request on a new connection."""
+    """Return a function that sends a request `depth` times on a new connection."""
     counters, probes = RequestCounters(create_counters(1)[0]), SimpleNamespace(endpoints={})
     api = RouterApi(router._get_engine(), router._feedback_log, None, b"token", counters, probes)
     state, headers = ServerState(api, HttpLimits()), b"Authorization: Bearer token\r\n"
-    return lambda path, **fields: Client(state).send(encode_request(json.dumps(fields).encode(), path, headers))
+
+    def send_request(path, depth=1, **fields):
+        return Client(state).send(encode_request(json.dumps(fields).encode(), path, headers) * depth)
+
+    return send_request
 
 
 async def read_reply(client):
@@ -95,3 +99,30 @@ def test_batches_beyond_the_waiting_limit_are_refused_until_the_others_end(route
         return [status for client in (*clients, last_client) for status in client.get_statuses()]
 
     assert asyncio.run(send_requests()) == [200, 200, 503, 200]
+
+
+@pytest.mark.parametrize(
+    ("max_burst_size", "depth", "expected_statuses"),
+    [(0, 3, [503, 503, 200]), (0, 1, [200]), (1 << 20, 3, [200, 200, 200])],
+)
+def test_lasting_overload_sheds_only_batches_with_a_request_behind_them(
+    router, monkeypatch, max_burst_size, depth, expected_statuses
+):
+    monkeypatch.setattr(batches, "_MAX_PIPELINED_WAITING_SIZE", 100)
+    monkeypatch.setattr(batches, "_MAX_BURST_SIZE", max_burst_size)
+
+    async def send_requests(send_request, other_batch_count):
+        other_clients = [send_request(b"/v1/route/batch", queries=TEXTS) for _ in range(other_batch_count)]
+        client = send_request(b"/v1/route/batch", depth, queries=TEXTS[:5])
+        while len(client.get_replies()) < depth:
+            await asyncio.sleep(0)
+        for batch in await asyncio.gather(*map(read_reply, other_clients)):
+            assert batch["models"] == get_expected_models(router, TEXTS)
+        assert json.loads(client.get_replies()[-1][1])["models"] == get_expected_models(router, TEXTS[:5])
+        return client.get_statuses()
+
+    async def send_during_and_after_overload():
+        send_request = create_sender(router)
+        return await send_requests(send_request, 2), await send_requests(send_request, 0)
+
+    assert asyncio.run(send_during_and_after_overload()) == (expected_statuses, [200] * depth)

@@ -29,7 +29,7 @@ def encode_replies(table, decisions, first_sequence):
     token_encoder, parameters = TokenEncoder(bytes(32), "stream", table), np.zeros(1, kernels.PARAMETER_DTYPE)
     queries = np.ones((len(decisions), table.embedding_space.dimension), np.uint8)
     rows = DecisionRows(first_sequence, 0, parameters, np.zeros((1, 32), np.uint8), decisions, queries)
-    (decision_ids,) = token_encoder.encode_ids(rows)
+    decision_ids = json.loads(b"".join(token_encoder.encode_ids(rows)))
     return *DecisionEncoder(table, token_encoder).encode_replies(rows, len(decisions)), decision_ids
 
 

@@ -1,6 +1,7 @@
 """The library's AES-OCB3 decrypts every token that the kernel prepares, to exactly the decision's values."""
 
 import functools
+import json
 
 import numpy as np
 from hypothesis import given, settings
@@ -46,7 +47,7 @@ def create_rows(first_sequence, labels, dimension):
 def test_token_decrypts_to_its_decision(first_sequence, labels, repeat_count, dimension):
     labels *= repeat_count
     rows = create_rows(first_sequence, labels, dimension)
-    decision_ids = [decision_id for part in get_encoder(dimension).encode_ids(rows) for decision_id in part]
+    decision_ids = json.loads(b"".join(get_encoder(dimension).encode_ids(rows)))
     for row, (decision_id, (client, matter)) in enumerate(zip(decision_ids, labels, strict=True)):
         _, flags, _, model_index, quality, cost = rows.decisions.item(row)
         assert get_short_decision_id(decision_id) == f"{STREAM_ID}-{first_sequence + row}"

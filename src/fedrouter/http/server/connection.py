@@ -20,6 +20,9 @@ class HttpConnection(Protocol):
     def finish_reply(self, reply: bytes) -> None:
         """Write the oldest deferred reply. A handler must not call this before it has returned."""
 
+    def has_pipelined_input(self) -> bool:
+        """Return whether the start of a later request is waiting for the deferred reply."""
+
     def reply_from_future(self, future: "asyncio.Future[bytes]") -> None:
         """Defer the reply until `future` has it or has failed. A disconnect does not cancel `future`."""
 

@@ -123,6 +123,9 @@ class HttpProtocol(asyncio.Protocol):
         else:
             self._resume_input()
 
+    def has_pipelined_input(self) -> bool:
+        return bool(self._buffer.lstrip(b"\r\n"))
+
     def reply_from_future(self, future: "asyncio.Future[bytes]") -> None:
         self.defer_reply()
         future.add_done_callback(self._finish_future)

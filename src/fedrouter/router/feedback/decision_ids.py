@@ -24,7 +24,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, round_up
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.records import DECISION_ROWS_TYPES, DecisionRows
-from fedrouter.router.byte_kernels import copy_bytes, read_uint16
+from fedrouter.router.byte_kernels import MAX_DIGIT_COUNT, copy_bytes, count_digits, read_uint16, write_digits
 from fedrouter.router.context import LABELS_OFFSET, LABELS_SIZE_OFFSET, MAX_CONTEXT_SIZE
 from fedrouter.router.feedback.keys import derive_stream_key
 
@@ -37,6 +37,7 @@ _BLOCK_SIZE = 16
 # Whole AES blocks and whole groups of base64, so that one call of each encodes many tokens.
 _TOKEN_ALIGNMENT = 48
 _NONCE_COUNT = 4096
+_POINT, _QUOTE = b'."'
 
 
 class DecisionRecord(NamedTuple):
@@ -132,6 +133,29 @@ def load_token_packing(
     return position
 
 
+@define_kernel((np.uint8, 1), bytes)
+def load_mask_application(masks: Array, blocks: bytes) -> None:
+    """XOR `blocks` into the start of `masks`. For one token, NumPy's calls would cost several times as much."""
+    for index in range(len(blocks)):
+        masks[index] ^= blocks[index]
+
+
+@define_kernel((np.uint8, 1), bytes, (np.int64, 1), bytes, int, int)
+def load_id_writing(
+    output: Array, prefix: bytes, token_ends: Array, tokens: bytes, first_sequence: int, row_count: int
+) -> int:
+    """For each row, write `prefix`, the rest of its ID and a quote. Return the size."""
+    position = token_start = 0
+    for row in range(row_count):
+        position = copy_bytes(output, position, prefix, 0, len(prefix))
+        position = write_digits(output, position, first_sequence + row, count_digits(first_sequence + row))
+        output[position] = _POINT
+        position = copy_bytes(output, position + 1, tokens, token_start, token_ends[row])
+        output[position] = _QUOTE
+        position, token_start = position + 1, token_ends[row]
+    return position
+
+
 class TokenEncoder:
     """Encrypts the tokens of one audit stream's decisions from one table."""
 
@@ -143,7 +167,8 @@ class TokenEncoder:
         max_size = round_up(record_size + _BLOCK_SIZE, _TOKEN_ALIGNMENT)
         self.max_token_size = max_size // 3 * 4
         buffers = np.empty((2, MAX_TOKEN_ROW_COUNT * max_size // 8), np.uint64)
-        self._blocks, self._masks = buffers[0].data.cast("B"), buffers[1].view(np.uint8)
+        self._blocks, self._masks = buffers[0].data.cast("B"), buffers[1].data.cast("B")
+        self._apply_masks = functools.partial(load_mask_application(), buffers[1].view(np.uint8))
         self.token_ends = np.empty(MAX_TOKEN_ROW_COUNT, np.int64)
         self._first_offsets, self._offsets_sequence = np.empty((_NONCE_COUNT, 2), np.uint64), -_NONCE_COUNT
         table_words = np.array([table.version, int.from_bytes(get_blend_prefix(table.blend_digest), "little")], "<u8")
@@ -157,23 +182,24 @@ class TokenEncoder:
         if not 0 <= rows.first_sequence + start - self._offsets_sequence <= _NONCE_COUNT - MAX_TOKEN_ROW_COUNT:
             self._compute_first_offsets(rows.first_sequence + start)
         size = self._pack_tokens(self._offsets_sequence, *rows, start, end)
-        ciphertexts = np.frombuffer(self._encrypt_blocks(self._blocks[:size]), np.uint8) ^ self._masks[:size]
-        return pybase64.b64encode(ciphertexts.data, b"-_")
+        self._apply_masks(self._encrypt_blocks(self._blocks[:size]))
+        return pybase64.b64encode(self._masks[:size], b"-_")
 
     def encode_id(self, rows: DecisionRows) -> str:
         """Return the ID of the first row."""
         return f"{self.stream_id}-{rows.first_sequence}.{self.encode_tokens(rows, 0, 1).decode()}"
 
-    def encode_ids(self, rows: DecisionRows) -> Iterator[list[str]]:
-        """Yield the IDs of all rows, in parts."""
+    def encode_ids(self, rows: DecisionRows) -> Iterator[bytes | memoryview]:
+        """Yield the parts of a JSON array with the IDs of all rows."""
+        prefix = f',"{self.stream_id}-'.encode()
+        yield b"["
         for start in range(0, len(rows.decisions), MAX_TOKEN_ROW_COUNT):
-            end = min(start + MAX_TOKEN_ROW_COUNT, len(rows.decisions))
-            tokens = self.encode_tokens(rows, start, end).decode()
-            spans = itertools.pairwise([0, *self.token_ends[: end - start].tolist()])
-            yield [
-                f"{self.stream_id}-{sequence}.{tokens[token_start:token_end]}"
-                for sequence, (token_start, token_end) in enumerate(spans, rows.first_sequence + start)
-            ]
+            row_count = min(MAX_TOKEN_ROW_COUNT, len(rows.decisions) - start)
+            tokens = self.encode_tokens(rows, start, start + row_count)
+            output = np.empty(len(tokens) + row_count * (len(prefix) + MAX_DIGIT_COUNT + 2), np.uint8)
+            size = load_id_writing()(output, prefix, self.token_ends, tokens, rows.first_sequence + start, row_count)
+            yield output.data[0 if start else 1 : size]
+        yield b"]"
 
     def _compute_first_offsets(self, sequence: int) -> None:
         """The last 6 bits of each nonce are zero, so Offset_0 is the encrypted nonce block."""

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Generator
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,6 +26,10 @@ _SMALL_STEP_ROW_COUNT, _LARGE_STEP_ROW_COUNT = 32, 256
 _EMBEDDING_STEP_SIZE = 8 << 10
 # A batch is refused if the unfinished ones, without the largest, exceed this size.
 _MAX_WAITING_SIZE = 32 << 20
+# A pipelined backlog waits in the senders' buffers, where that limit cannot count it. So this one applies to a batch
+# with another request behind it, once more than _MAX_BURST_SIZE has arrived since no batch was unfinished.
+_MAX_PIPELINED_WAITING_SIZE = 2 << 20
+_MAX_BURST_SIZE = 32 << 20
 
 # Yields between steps. A yielded awaitable must be complete before the next step.
 Steps = Generator[Awaitable[None] | None, None, bytes]
@@ -35,13 +40,23 @@ class BatchRouter:
         self._engine, self._queue, self._counters = engine, queue, counters
         self._slice_lock = asyncio.Lock()
         self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
+        self._burst_size = 0
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         sizes = self._sizes_by_task.values()
-        if sum(sizes) - max(sizes, default=0) > _MAX_WAITING_SIZE:
+        if (waiting_size := sum(sizes) - max(sizes, default=0)) > _MAX_WAITING_SIZE:
             connection.send_reply(self._queue.refuse_requests(1))
             return
-        task = asyncio.create_task(self._run_steps(self._route_batch(head, memoryview(body))))
+        self._burst_size = len(body) + (self._burst_size if sizes else 0)
+        is_overloaded = waiting_size > _MAX_PIPELINED_WAITING_SIZE and self._burst_size > _MAX_BURST_SIZE
+
+        async def create_reply() -> bytes:
+            # The connection reads the start of its next request only after this handler has returned.
+            if is_overloaded and connection.has_pipelined_input():
+                return self._queue.refuse_requests(1)
+            return await self._run_steps(self._route_batch(head, memoryview(body)))
+
+        task = asyncio.create_task(create_reply())
         self._sizes_by_task[task] = len(body)
         task.add_done_callback(self._sizes_by_task.pop)
         connection.reply_from_future(task)
@@ -83,10 +98,11 @@ class BatchRouter:
                 continue
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
             step_row_count = _SMALL_STEP_ROW_COUNT if self._queue.has_recent_queries() else _LARGE_STEP_ROW_COUNT
-            for batch in engine.route_batch(table, embeddings, options, input_tokens, step_row_count):
+            for result in engine.route_batch(table, embeddings, options, input_tokens, step_row_count):
                 yield None
-                if batch is not None:
-                    return encode_json_reply(batch)
+                if result is not None:
+                    batch, ids_json = result
+                    return encode_json_reply(msgspec.structs.replace(batch, decision_ids=ids_json))
 
 
 def _embed_texts(

@@ -24,7 +24,7 @@ from fedrouter.policy.table.kernels import (
 )
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.records import DecisionRows
-from fedrouter.router.byte_kernels import copy_bytes
+from fedrouter.router.byte_kernels import copy_bytes, count_digits, write_digits
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 
 # Indices of fragments. Four endings follow _FIRST_ENDING, one per combination of the flags. Each model has
@@ -33,8 +33,7 @@ _HEAD_END, _REGION_KEY, _QUALITY_KEY, _COST_KEY, _ID_KEY, _FIRST_ENDING = range(
 _FLAG_MASK = FLAG_UNFAMILIAR | FLAG_EXPLORED
 _FIRST_MODEL = _FIRST_ENDING + _FLAG_MASK + 1
 _MAX_NUMBERS_SIZE = 128
-_ZERO, _POINT, _MINUS, _EXPONENT = b"0.-e"
-_POWERS_OF_TEN = 10 ** np.arange(19, dtype=np.int64)
+_POINT, _MINUS, _EXPONENT = b".-e"
 _SIGNIFICANT_DIGIT_COUNT = 17
 _MIN_BINARY_EXPONENT = -148
 
@@ -47,24 +46,6 @@ def _compute_scale(binary_exponent: int) -> tuple[int, int, int]:
 
 
 _SCALES = np.array([_compute_scale(exponent) for exponent in range(_MIN_BINARY_EXPONENT, 129)], np.int64)
-
-
-@compile_inline
-def _count_digits(value: int) -> int:
-    digit_count = 1
-    while digit_count < len(_POWERS_OF_TEN) and value >= _POWERS_OF_TEN[digit_count]:
-        digit_count += 1
-    return digit_count
-
-
-@compile_inline
-def _write_digits(output: Array, position: int, value: int, digit_count: int) -> int:
-    """Write `value` with leading zeros. Like the other `_write` functions, return the position after the text."""
-    rest = np.uint64(value)
-    for index in range(digit_count):
-        output[np.uint64(position + digit_count - 1 - index)] = np.uint64(_ZERO) + rest % np.uint64(10)
-        rest //= np.uint64(10)
-    return position + digit_count
 
 
 @compile_inline
@@ -83,16 +64,16 @@ def _write_float(output: Array, position: int, value: Any) -> int:
         digits, exponent = (digits + 5) // 10, exponent + 1
     while digits % 10 == 0 and exponent < -1:
         digits, exponent = digits // 10, exponent + 1
-    digit_count = _count_digits(digits)
+    digit_count = count_digits(digits)
     if -24 <= exponent < 0:
-        end = _write_digits(output, position + 1, digits, max(digit_count, 1 - exponent))
+        end = write_digits(output, position + 1, digits, max(digit_count, 1 - exponent))
         for index in range(position, end + exponent - 1):
             output[index] = output[index + 1]
         output[end + exponent - 1] = _POINT
         return end
-    position = _write_digits(output, position, digits, digit_count)
+    position = write_digits(output, position, digits, digit_count)
     output[position], output[position + 1] = _EXPONENT, _MINUS
-    return _write_digits(output, position + 1 + (exponent < 0), abs(exponent), 2)
+    return write_digits(output, position + 1 + (exponent < 0), abs(exponent), 2)
 
 
 @compile_inline
@@ -109,12 +90,12 @@ def _write_body_start(body: Array, decision: Any, sequence: int, fragments: byte
         if model != NO_MODEL:
             position = _write_fragment(body, position, fragments, offsets, _FIRST_MODEL + 3 * model + min(rank, 2))
     position = _write_fragment(body, position, fragments, offsets, _REGION_KEY)
-    position = _write_digits(body, position, decision["region"], _count_digits(decision["region"]))
+    position = write_digits(body, position, decision["region"], count_digits(decision["region"]))
     for key in range(_QUALITY_KEY, _COST_KEY + 1):
         position = _write_fragment(body, position, fragments, offsets, key)
         position = _write_float(body, position, decision["quality"] if key == _QUALITY_KEY else decision["cost"])
     position = _write_fragment(body, position, fragments, offsets, _ID_KEY)
-    position = _write_digits(body, position, sequence, _count_digits(sequence))
+    position = write_digits(body, position, sequence, count_digits(sequence))
     body[position] = _POINT
     return position + 1
 
@@ -138,7 +119,7 @@ def load_reply_writing(
             )
             size = start_size + token_ends[row] - token_start + offsets[ending + 1] - offsets[ending]
             position = copy_bytes(output, position, head, 0, len(head))
-            position = _write_digits(output, position, size, _count_digits(size))
+            position = write_digits(output, position, size, count_digits(size))
             position = _write_fragment(output, position, fragments, offsets, _HEAD_END)
             position = copy_bytes(output, position, body, 0, start_size)
             position = copy_bytes(output, position, tokens, token_start, token_ends[row])
