@@ -29,7 +29,7 @@ RECORD_SIZE = get_record_dtype(256).itemsize
 
 @pytest.fixture
 def directory(publisher, tmp_path):
-    publisher.publish_table(5, models=tuple("abcdefgh"))
+    publisher.publish_table(5, is_uncertain=True, models=tuple("abcdefgh"))
     return tmp_path / "data"
 
 

@@ -27,7 +27,7 @@ EMBEDDINGS = create_embeddings(400)
 @pytest.fixture
 def directory(publisher, tmp_path, monkeypatch):
     monkeypatch.setattr("fedrouter.router.feedback.index._MAX_RECENT_COUNT", 3)
-    publisher.publish_table(5, models=tuple("abcdefgh"))
+    publisher.publish_table(5, is_uncertain=True, models=tuple("abcdefgh"))
     return tmp_path / "data"
 
 
