@@ -28,7 +28,7 @@ deleted last, so that an interrupted run can be repeated. Tests: `tests/unit/rou
 |---|---|---|
 | Audit record | The query becomes the zero vector in place, with a new checksum. No served decision has that query, so the format is unchanged. | Deleting the segment: it loses thousands of other records, and which provider received the query. |
 | Feedback row | Overwritten with spaces, under the writers' lock | A new file and a rename: a node that already waits for the lock would append to the unlinked file and acknowledge the row. |
-| A node's copy of a blend | Emptied, and its decisions become a gap | Deleting it: a replay could not tell an erasure from damage, and a restart with the old file would store it again. |
+| A node's copy of a blend | Emptied, after storing the blended tables that the audit log refers to | Only emptying it: with a blend by default, erasing one matter of 50 decisions left none of a gateway's 2,401 explainable. Deleting it: a replay could not tell an erasure from damage, and a restart with the old file would store it again. |
 
 Feedback files get `--feedback-retention-days`, which is off by default. A row takes about 1.5 KB, so 10 a second fill
 1.3 GB a day. But they are acknowledged and cannot be recomputed, and a default would delete a firm's only evaluation log.

@@ -31,6 +31,7 @@ from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segmen
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.files import hash_row_identifiers, list_feedback_files
+from fedrouter.router.state.table_loader import save_blended_tables
 
 # Embeddings [n, dimension] -> whether each is an erased query.
 QueryFilter = Callable[[NDArray[np.float32]], NDArray[np.bool_]]
@@ -251,7 +252,7 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
 
 
 def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: bool) -> int:
-    """Empty each stored blend that holds a matching row, and return their count. A replay then reports a gap.
+    """Empty each stored blend that holds a matching row, and return their count. Its decisions still replay.
 
     The rows also leave the data directory's own blend, which the running node then takes up.
     """
@@ -259,8 +260,9 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
         erase_blend_rows(data_directory / BLEND_FILE_NAME, request, dry_run)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
     paths = [path for path in paths if erase_blend_rows(path, request, dry_run=True)]
-    for path in () if dry_run else paths:
-        write_file_atomically(path, b"", template=path)
     if not dry_run and (data_directory / "blends").is_dir():
+        save_blended_tables(data_directory, {path.stem for path in paths})
+        for path in paths:
+            write_file_atomically(path, b"", template=path)
         sync_directory(data_directory / "blends")
     return len(paths)

@@ -138,6 +138,10 @@ def test_erasure_rewrites_a_blend_and_empties_its_stored_copy(erase_client, open
     with open_router(blend_path=path) as router:
         router.route(NEW_EMBEDDINGS[0])
     assert not any(queries[0].tobytes() in entry.read_bytes() for entry in (tmp_path / "data/blends").iterdir())
+    assert replay_directory(publisher, tmp_path / "data") == (True, 3, [])
+    # An erasure by release 0.2, or on a full disk, leaves no blended table.
+    (table_path,) = tmp_path.glob("data/blends/*.table")
+    table_path.unlink()
     assert replay_directory(publisher, tmp_path / "data") == (True, 1, [(0, 2, "erased")])
 
 

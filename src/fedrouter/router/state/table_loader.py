@@ -5,6 +5,7 @@ import functools
 import logging
 import os
 import time
+from collections.abc import Container
 from io import FileIO
 from pathlib import Path
 
@@ -13,17 +14,17 @@ import numpy as np
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
-from fedrouter.formats.table import convert_to_version_2, decode_table
+from fedrouter.formats.table import TableData, convert_to_version_2, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
 from fedrouter.policy.table.blend import Blend, load_blend
-from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable, load_table
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, list_segments, read_header
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
 from fedrouter.router.state.locks import get_file_signature
-from fedrouter.router.state.table_store import TableStore
+from fedrouter.router.state.table_store import TableStore, get_table_path
 
 _logger = logging.getLogger(__name__)
 
@@ -124,11 +125,10 @@ class TableLoader:
         directory, min_time = self._settings.data_directory, time.time() - FEEDBACK_WINDOW_SECONDS
         paths = [path for path in (directory / "blends").glob("*.blend") if path.stat().st_mtime < min_time]
         if digests := {path.stem for path in sorted(paths, key=os.path.getmtime)[:-1]}:
-            for segment in list_segments(directory):
-                with contextlib.suppress(FedRouterError), FileIO(segment.get_path(directory)) as file:
-                    digests.discard(read_header(file).blend_digest)
+            digests -= {digest for _, digest, _ in _list_audited_tables(directory)}
         for digest in digests:
-            _get_blend_path(directory, digest).unlink()
+            for path in sorted((directory / "blends").glob(f"{digest}*")):
+                path.unlink()
 
 
 def _blend_table(table: RoutingTable, blend: Blend | None) -> RoutingTable:
@@ -169,13 +169,44 @@ def load_served_table(
         data = decode_table(content, credentials.public_key)[0]
         if data.header.version != version:
             raise InvalidTableError(f"coordinator sent version={data.header.version}, expected {version}")
+    return _restore_table(data_directory, data, blend_digest, audit_format_version)
+
+
+def save_blended_tables(data_directory: Path, blend_digests: Container[str]) -> None:
+    """Store the tables that these blends gave to the audit log, so that it replays after the blends are erased.
+
+    A blended table holds estimates per region, and no row. A damaged file or a full disk must not stop an erasure.
+    """
+    for version, digest, format_version in _list_audited_tables(data_directory):
+        if digest in blend_digests:
+            with contextlib.suppress(FedRouterError, OSError):
+                data = decode_table(get_table_path(data_directory, version).read_bytes())[0]
+                write_file_atomically(
+                    _get_blended_table_path(data_directory, digest, version, format_version),
+                    _restore_table(data_directory, data, digest, format_version).to_bytes(),
+                    template=_get_blend_path(data_directory, digest),
+                )
+
+
+def _list_audited_tables(data_directory: Path) -> set[tuple[int, str, int]]:
+    keys = set()
+    for segment in list_segments(data_directory):
+        with contextlib.suppress(FedRouterError, FileNotFoundError), FileIO(segment.get_path(data_directory)) as file:
+            keys.add(read_header(file).get_table_key())
+    return keys
+
+
+def _restore_table(data_directory: Path, data: TableData, blend_digest: str, audit_format_version: int) -> RoutingTable:
     if audit_format_version == 1:
         # The release that wrote this format ignores the later parts of a table.
         data = convert_to_version_2(data)
     if not blend_digest:
         return RoutingTable(data)
     if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:
-        raise ErasedBlendError(f"blend_digest={blend_digest} held an erased query, and was deleted")
+        table_path = _get_blended_table_path(data_directory, blend_digest, data.header.version, audit_format_version)
+        if not table_path.exists():
+            raise ErasedBlendError(f"blend_digest={blend_digest} held an erased query, and was deleted")
+        return load_table(table_path)
     blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")
@@ -184,3 +215,7 @@ def load_served_table(
 
 def _get_blend_path(data_directory: Path, digest: str) -> Path:
     return data_directory / "blends" / f"{digest}.blend"
+
+
+def _get_blended_table_path(data_directory: Path, digest: str, version: int, audit_format_version: int) -> Path:
+    return data_directory / "blends" / f"{digest}-{version}-{audit_format_version}.table"

@@ -18,6 +18,10 @@ class SignedTable(NamedTuple):
     proof: TableProof
 
 
+def get_table_path(data_directory: Path, version: int) -> Path:
+    return data_directory / "tables" / f"{version}.table"
+
+
 class TableStore:
     """One file per version. Every read verifies the signature, because a disk can damage a file at any time."""
 
@@ -26,7 +30,7 @@ class TableStore:
         self._public_key = public_key
 
     def get_path(self, version: int) -> Path:
-        return self._directory / f"{version}.table"
+        return get_table_path(self._directory.parent, version)
 
     def list_versions(self) -> list[int]:
         """Return the stored versions, the highest first."""
