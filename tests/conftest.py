@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 
 import hypothesis
 import pytest
@@ -59,3 +60,13 @@ def postgres_server(tmp_path_factory):
 def postgres_database_url(postgres_server):
     """The URL of a new, empty database."""
     return postgres_server.create_database()
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Move each fault campaign, which takes minutes, to the start of another worker's share of the tests."""
+    share_size = len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    campaigns = [item for item in items if item.path.name == "test_campaign.py"]
+    items[:] = [item for item in items if item not in campaigns]
+    for index, campaign in enumerate(campaigns):
+        items.insert(index * share_size, campaign)

@@ -173,8 +173,10 @@ def test_default_exploration_runs_only_while_the_node_receives_feedback(open_rou
     batch = router.route_batch(embeddings)
     assert not batch.exploration_indices and (directory / "feedback").is_dir()
     router.record_feedback(batch.get_decision_id(0), 1, 0)
-    assert 0 < len(router.route_batch(embeddings).exploration_indices) <= 200
-    assert 0 < len(open_router(max_exploration_rate=0.005).route_batch(embeddings).exploration_indices) <= 50
+    # The table declines most of the randomly placed offers.
+    traffic = np.tile(embeddings, (20, 1))
+    assert 0 < len(router.route_batch(traffic[:50_000]).exploration_indices) <= 1000
+    assert 0 < len(open_router(max_exploration_rate=0.005).route_batch(traffic).exploration_indices) <= 1000
     assert not router.route_batch(embeddings, explore=False).exploration_indices
     assert not any(router.route(embedding, explore=False).is_exploration for embedding in embeddings)
     assert not open_router(exploration_rate=0).route_batch(embeddings).exploration_indices

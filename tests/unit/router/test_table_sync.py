@@ -154,7 +154,8 @@ def test_deleted_files_are_repaired_under_a_running_node(publisher, open_router,
     publisher.publish_table(5)
     open_router()
     publisher.set_available(False)
-    shutil.rmtree(tmp_path / "floor")
+    # In one step, because the node would repair the directory during a recursive deletion.
+    (tmp_path / "floor").rename(tmp_path / "deleted")
     (tmp_path / "data/tables/5.table").write_bytes(b"damaged")
     wait_until(lambda: list((tmp_path / "floor").glob("floor-*.json")))
     assert get_version(open_router()) == 5
