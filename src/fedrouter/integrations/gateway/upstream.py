@@ -132,11 +132,13 @@ class UpstreamCall:
         events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
         if not chunk and not events:
             raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
-        for event in events:
+        if text_count := self.answer.read_text_chunks(map(get_event_data, events)):
+            self.events += events[:text_count]
+            self._record_content()
+        for event in events[text_count:]:
             kind = self.answer.read_event(get_event_data(event))
             if kind is EventKind.CONTENT:
-                # The time that the caller takes to read this event does not count.
-                self._has_content, self._deadline = True, math.inf
+                self._record_content()
             elif kind is EventKind.LAST or kind is EventKind.ERROR:
                 self.events.append(event)
                 self.ending = kind
@@ -157,6 +159,10 @@ class UpstreamCall:
         if self.ending is EventKind.LAST:
             self._reply.discard_rest(_DISCARD_TIMEOUT_SECONDS)
         self._reply.close()
+
+    def _record_content(self) -> None:
+        """The time that the caller takes to read the content does not count toward the deadline."""
+        self._has_content, self._deadline = True, math.inf
 
     async def _negotiate_stream_options(self) -> None:
         """After a refusal, repeat the request as the caller wrote it."""

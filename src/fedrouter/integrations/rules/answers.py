@@ -1,6 +1,7 @@
 """Reads a model's answer, whole or event by event, in any of the three APIs."""
 
 import enum
+from collections.abc import Iterable
 from typing import Annotated, Any
 
 import msgspec
@@ -84,13 +85,20 @@ class Answer:
         self._read_usage(document.get("usage"))
         return True
 
-    def read_event(self, data: bytes) -> EventKind:
+    def read_text_chunks(self, event_data: Iterable[bytes]) -> int:
+        """Read the leading events that hold only chat text, and return their count."""
+        start_count = len(self.text_parts)
         if self.api is CHAT_API:
             try:
-                self.text_parts.append(_decode_text_chunk(data).choices[0].delta.content)
-                return EventKind.CONTENT
+                for data in event_data:
+                    self.text_parts.append(_decode_text_chunk(data).choices[0].delta.content)
             except (ValueError, RecursionError):
                 pass
+        return len(self.text_parts) - start_count
+
+    def read_event(self, data: bytes) -> EventKind:
+        if self.read_text_chunks((data,)):
+            return EventKind.CONTENT
         try:
             document = msgspec.json.decode(data)
         except (ValueError, RecursionError):
