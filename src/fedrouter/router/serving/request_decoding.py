@@ -3,8 +3,8 @@
 import functools
 import re
 from array import array
-from collections.abc import Callable
-from typing import Any, TypeVar
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -47,9 +47,16 @@ class RouteRequest(RouteOptions, frozen=True, kw_only=True, gc=False):
 _number_parser: Any = simdjson.Parser()
 
 
+@functools.cache
+def _get_decoder(request_type: Any) -> msgspec.json.Decoder[Any]:
+    """`msgspec.json.decode` analyzes a type that is not a Struct on every call, which takes about 2 us."""
+    return msgspec.json.Decoder(request_type)
+
+
 def decode_json(content: bytes | memoryview | msgspec.Raw, request_type: type[RequestT]) -> RequestT:
+    decoder: msgspec.json.Decoder[RequestT] = _get_decoder(cast(Hashable, request_type))
     try:
-        return msgspec.json.decode(content, type=request_type)
+        return decoder.decode(content)
     except (ValueError, RecursionError) as error:
         reason = str(error) if isinstance(error, msgspec.DecodeError) else type(error).__name__
         if "unknown field" in reason:
