@@ -18,7 +18,7 @@ from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, regi
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT, ReleaseSettings
 from fedrouter.errors import InvalidInputError, NotFoundError
-from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.logging_setup import configure_logging
 
@@ -93,6 +93,7 @@ def upload_summary(
     data_directories: client_blend.NodeDirectoriesOption = None,
     node_urls: client_blend.NodeUrlsOption = None,
     node_token_file: client_blend.NodeTokenOption = None,
+    node_ca_certificate: client_blend.NodeCertificateOption = None,
     prices: client_blend.PricesOption = "",
     as_json: JsonOption = False,
 ) -> None:
@@ -102,7 +103,7 @@ def upload_summary(
 
     member = load_credentials(credentials)
     refresher = client_blend.create_blend_refresher(
-        log, log_config, state_directory, data_directories, node_urls, node_token_file, prices
+        log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices
     )
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     result = upload_log(
@@ -187,6 +188,7 @@ def run_client(
     data_directories: client_blend.NodeDirectoriesOption = None,
     node_urls: client_blend.NodeUrlsOption = None,
     node_token_file: client_blend.NodeTokenOption = None,
+    node_ca_certificate: client_blend.NodeCertificateOption = None,
     prices: client_blend.PricesOption = "",
     as_json: JsonOption = False,
 ) -> None:
@@ -198,13 +200,13 @@ def run_client(
     from fedrouter.client.uploader import UploadResult, upload_log
 
     configure_logging()
-    member, stop_event = load_credentials(credentials), threading.Event()
+    stop_event = threading.Event()
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     for path in filter(None, (log, log_config)):
         if not path.exists():
             raise InvalidInputError(f"path={str(path)!r} does not exist")
     refresher = client_blend.create_blend_refresher(
-        log, log_config, state_directory, data_directories, node_urls, node_token_file, prices
+        log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices
     )
 
     def request_stop(signal_number: int, frame: object) -> None:
@@ -212,12 +214,12 @@ def run_client(
         signal.signal(signal_number, signal.SIG_DFL)
         stop_event.set()
 
-    def upload() -> UploadResult:
+    def upload(member: Credentials) -> UploadResult:
         return upload_log(log, member, state_directory, log_config=log_config, settings=settings, retry_seconds=10)
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
-    round_ids = join_rounds(member, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
+    round_ids = join_rounds(credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
     print_result({"round_ids": round_ids}, as_json)
 
 

@@ -27,6 +27,10 @@ NodeUrlsOption = Annotated[
 NodeTokenOption = Annotated[
     Path | None, typer.Option("--node-token-file", exists=True, dir_okay=False, help="The bearer token of those nodes.")
 ]
+NodeCertificateOption = Annotated[
+    Path | None,
+    typer.Option("--node-ca-certificate", exists=True, dir_okay=False, help="PEM file of those nodes' private CA."),
+]
 PricesOption = Annotated[
     str, typer.Option("--prices", help="The firm's own prices, as NAME=INPUT_PRICE/OUTPUT_PRICE,... for its blend.")
 ]
@@ -39,6 +43,7 @@ def create_blend_refresher(
     data_directories: Sequence[Path] | None,
     node_urls: Sequence[str] | None,
     node_token_file: Path | None,
+    node_ca_certificate: Path | None,
     prices: str,
 ) -> "BlendRefresher":
     from fedrouter.client.upload.blend_refresh import BlendRefresher
@@ -50,13 +55,15 @@ def create_blend_refresher(
         log_config,
         state_directory,
         data_directories or (),
-        partial(_send_blend, node_urls, node_token_file) if node_urls and node_token_file else None,
+        partial(_send_blend, node_urls, node_token_file, node_ca_certificate)
+        if node_urls and node_token_file
+        else None,
         parse_model_list(prices) if prices else (),
     )
 
 
-def _send_blend(urls: Sequence[str], token_file: Path, content: bytes) -> None:
+def _send_blend(urls: Sequence[str], token_file: Path, ca_certificate: Path | None, content: bytes) -> None:
     from fedrouter.router.client import RouterClient
 
-    with RouterClient(urls, token=token_file.read_text().strip()) as client:
+    with RouterClient(urls, token=token_file.read_text().strip(), ca_certificate_path=ca_certificate) as client:
         client.send_blend(content)

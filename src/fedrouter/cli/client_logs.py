@@ -14,6 +14,7 @@ import typer
 from fedrouter.cli.client_blend import PricesOption
 from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import ModelSpec, parse_model_list
@@ -133,7 +134,7 @@ def run_evaluation(
         raise typer.BadParameter("--cost-weight excludes --budget and --min-quality")
     if plot and plot.suffix.lower() not in (".png", ".svg", ".pdf"):
         raise typer.BadParameter("--plot must end in .png, .svg or .pdf")
-    table = _load_table(table_path, credentials)
+    table = _load_table(table_path, credentials, state_directory)
     if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
         raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
     source = open_firm_log(log, log_config, state_directory)
@@ -168,7 +169,7 @@ def write_blend(
     as_json: JsonOption = False,
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
-    table = _load_table(table_path, credentials)
+    table = _load_table(table_path, credentials, state_directory)
     blend = _create_blend(open_firm_log(log, log_config, state_directory), table, prices)
     blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
@@ -193,7 +194,7 @@ def split_names(names: str | None) -> list[str] | None:
     return None if names is None else [name.strip() for name in names.split(",") if name.strip()]
 
 
-def _load_table(table_path: Path | None, credentials_path: Path | None) -> TableData:
+def _load_table(table_path: Path | None, credentials_path: Path | None, state_directory: Path | None) -> TableData:
     """Read or download a table. With credentials, its signature is verified."""
     credentials = load_credentials(credentials_path) if credentials_path else None
     if table_path:
@@ -204,7 +205,8 @@ def _load_table(table_path: Path | None, credentials_path: Path | None) -> Table
         version = connection.fetch_json("GET", "/v1/federation", FederationStatus).table_version
         if version is None:
             raise RetryLaterError("the federation has not published a table yet", "no_table")
-        table = decode_table(connection.send_request("GET", f"/v1/tables/{version}").content, credentials.public_key)[0]
+        content = connection.send_request("GET", f"/v1/tables/{version}").content
+        table = TrustedKey(credentials, state_directory).accept_table(content)
         if table.header.embedder:
             from fedrouter.embedders import fetch_embedder_files
 

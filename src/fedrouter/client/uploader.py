@@ -23,6 +23,7 @@ from fedrouter.client.summarize.summarizer import (
     update_ledger,
 )
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
+from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike
@@ -90,7 +91,7 @@ def upload_log(
             is_recovered = _recover_receipt(session, header)
             receipt, open_round = session.status.latest_receipt, session.status.open_round
             if receipt and (receipt.round_id == open_round.round_id if open_round else is_recovered):
-                receipt.verify(credentials.public_key)
+                _verify_receipt(receipt, credentials, session.store, receipt.round_id, receipt.upload_digest)
                 return UploadResult(receipt.round_id, receipt, was_sent=False)
             prepared = _prepare_upload(session, header, source, settings, approved_digest)
             try:
@@ -123,8 +124,9 @@ def prepare_upload(
 def send_upload(prepared: PreparedUpload, connection: CoordinatorConnection, state_directory: PathLike) -> Receipt:
     """Send with retries, and keep the verified receipt. Raises ConflictError with code `round_closed` if late."""
     receipt = connection.fetch_json("PUT", prepared.path, Receipt, prepared.content)
-    _verify_receipt(receipt, connection.credentials, prepared.round_id, prepared.digest)
-    LedgerStore(state_directory).save_receipt(prepared.sequence, receipt)
+    store = LedgerStore(state_directory)
+    _verify_receipt(receipt, connection.credentials, store, prepared.round_id, prepared.digest)
+    store.save_receipt(prepared.sequence, receipt)
     return receipt
 
 
@@ -174,7 +176,7 @@ def create_round_summary(
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings)
     version = min(SUMMARY_FORMAT_VERSION, status.summary_format_version)
     # Version 1 cannot hold the cells that a table would pool, so their rows wait in their clusters instead.
-    table = fetch_table(session.connection, status) if version > 1 else None
+    table = fetch_table(session.connection, status, session.store.directory) if version > 1 else None
     summary, statistics = create_summary(
         ledger, source, firm_id, pool, status.embedding_space, settings, table, version
     )
@@ -219,13 +221,16 @@ def _recover_receipt(session: LedgerSession, header: LedgerHeader) -> bool:
     receipt = session.status.latest_receipt
     if not (release and receipt) or session.store.load_receipt(release.sequence):
         return False
-    _verify_receipt(receipt, session.connection.credentials, release.round_id, release.upload_digest)
+    _verify_receipt(receipt, session.connection.credentials, session.store, release.round_id, release.upload_digest)
     session.store.save_receipt(release.sequence, receipt)
     return True
 
 
-def _verify_receipt(receipt: Receipt, credentials: Credentials, round_id: int, upload_digest: str | None) -> None:
+def _verify_receipt(
+    receipt: Receipt, credentials: Credentials, store: LedgerStore, round_id: int, upload_digest: str | None
+) -> None:
     receipt.verify(credentials.public_key)
+    TrustedKey(credentials, store.directory).check_signer(receipt.signature, "the receipt")
     if (receipt.round_id, receipt.firm_id, receipt.upload_digest) != (round_id, credentials.name, upload_digest):
         raise SignatureError(
             f"the receipt is for round_id={receipt.round_id} and upload_digest={receipt.upload_digest}, "

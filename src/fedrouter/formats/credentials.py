@@ -14,7 +14,7 @@ Role = Literal["admin", "firm", "node"]
 class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     """`ca_certificate` is PEM text of a private CA that is trusted in addition to the system's.
 
-    `key_chain` holds the key rotations up to the time of issue. A node refuses new tables from an earlier key.
+    `key_chain` holds the key rotations up to the time of issue. A member refuses new tables from an earlier key.
     """
 
     format_version: Literal[1] = 1

@@ -41,8 +41,11 @@ class VersionFloor:
         """Make the floor durable at `proof.version` or above. If it is there already, no disk space is needed."""
         stored_proof = self.read_proof()
         if stored_proof is None or stored_proof.version < proof.version:
-            create_private_directory(self.path.parent)
-            write_file_atomically(self.path, msgspec.json.encode(_FloorFile(1, proof)))
+            self.save_proof(proof)
+
+    def save_proof(self, proof: TableProof) -> None:
+        create_private_directory(self.path.parent)
+        write_file_atomically(self.path, msgspec.json.encode(_FloorFile(1, proof)))
 
 
 def open_second_floor(floor_directory: Path, data_directory: Path, public_key: str) -> VersionFloor:

@@ -57,6 +57,19 @@ def count_rotations(key_chain: bytes) -> int:
     return len(key_chain) // _LINK_SIZE
 
 
+def check_current_signer(signature: bytes, pinned_chain: bytes, followed_signature: bytes, subject: str) -> None:
+    """Raise SignatureError, naming `subject`, if a member knows that the key of `signature` is superseded.
+
+    `followed_signature` is that of the member's latest table. `pinned_chain`, from its credentials, prevails over it.
+    """
+    followed_chain = get_signer_chain(followed_signature)
+    chain = followed_chain if followed_chain.startswith(pinned_chain) else pinned_chain
+    if not get_signer_chain(signature).startswith(chain):
+        raise SignatureError(
+            f"{subject} is not signed by the key of rotation_count={count_rotations(chain)} or a successor"
+        )
+
+
 def sign_message(private_key: str, message: bytes) -> bytes:
     return _load_private_key(private_key).sign(message) + get_key_chain(private_key)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from fedrouter.client.evaluation.blend_sample import create_blend
@@ -10,6 +11,7 @@ from fedrouter.client.log_source import set_default_embedder
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.upload.session import fetch_status, fetch_table
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
 from fedrouter.http.transport import CoordinatorConnection
@@ -30,19 +32,27 @@ class BlendRefresher:
     def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
         """Return the digest of the new blend, or None if the federation has no table yet."""
         status, store = fetch_status(connection), LedgerStore(self.state_directory)
-        if (table := fetch_table(connection, status)) is None:
+        if (table := fetch_table(connection, status, self.state_directory)) is None:
             return None
         # Otherwise, rows that were read before an erasure could be written after it.
         with store.hold_lock():
             source = open_source(self.log, self.log_config, store)
             set_default_embedder(source, status.embedder, connection.fetch_file)
             blend = create_blend(source, RoutingTable(table), prices=self.prices)
-            content = blend.to_bytes()
-            for directory in (self.state_directory, *self.list_node_directories()):
-                write_file_atomically(directory / BLEND_FILE_NAME, content)
-            if self.send_blend:
-                self.send_blend(content)
+            self._distribute_blend(blend.to_bytes())
         return blend.digest
+
+    def _distribute_blend(self, content: bytes) -> None:
+        """Try every destination, then raise the first error."""
+        directories, errors = (self.state_directory, *self.list_node_directories()), []
+        writers = [partial(write_file_atomically, directory / BLEND_FILE_NAME) for directory in directories]
+        for write_blend in filter(None, (*writers, self.send_blend)):
+            try:
+                write_blend(content)
+            except (FedRouterError, OSError) as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
 
     def list_node_directories(self) -> Sequence[Path]:
         """Return `data_directories`, or else those of the nodes whose feedback directories are part of the log."""

@@ -6,11 +6,13 @@ import random
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 
 from fedrouter.client.upload.session import fetch_status
 from fedrouter.client.uploader import UploadResult
-from fedrouter.errors import AuthenticationError, FedRouterError, LedgerError, RetryLaterError
-from fedrouter.formats.credentials import Credentials
+from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, LedgerError, RetryLaterError
+from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.http.transport import CoordinatorConnection
 
 logger = logging.getLogger(__name__)
@@ -21,8 +23,8 @@ _BLEND_RETRY_SECONDS = 120.0
 
 
 def join_rounds(
-    credentials: Credentials,
-    upload: Callable[[], UploadResult],
+    credentials_path: Path,
+    upload: Callable[[Credentials], UploadResult],
     stop_event: threading.Event,
     poll_seconds: float,
     max_round_count: int | None = None,
@@ -30,22 +32,24 @@ def join_rounds(
 ) -> list[int]:
     """Call `upload` once in each round until `stop_event` is set, and return the IDs of the rounds joined.
 
-    `refresh_blend` is called once for each new table.
+    `refresh_blend` is called once for each new table. A replaced token in `credentials_path` needs no restart.
 
     Outages and bad logs are logged and retried. A revoked credential or an unusable ledger needs a person and raises.
     """
     round_ids: list[int] = []
     failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
     blend_version, blend_retry_time = None, math.inf
-    with CoordinatorConnection(credentials, retry_seconds=0) as connection:
+    with CoordinatorConnection(load_credentials(credentials_path), retry_seconds=0) as connection:
         while not stop_event.is_set():
+            with suppress(InvalidInputError):  # The file may be incomplete while it is replaced.
+                connection.credentials = load_credentials(credentials_path)
             round_id = 0
             try:
                 status = fetch_status(connection)
                 round_id = status.open_round.round_id if status.open_round else 0
                 is_delayed = round_id == failed_round_id and time.monotonic() < retry_time
                 if round_id and round_id not in round_ids[-1:] and not is_delayed:
-                    result = upload()
+                    result = upload(connection.credentials)
                     round_ids.append(result.round_id)
                     error_delay_seconds = poll_seconds
                     fields = {"round_id": result.round_id, "credited_weight": result.receipt.credited_weight}

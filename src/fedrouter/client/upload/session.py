@@ -2,15 +2,17 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader, Release
 from fedrouter.client.ledger.store import RESET_ADVICE, LedgerStore
+from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
-from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table import TableData
 from fedrouter.http.transport import CoordinatorConnection
 
 
@@ -21,12 +23,12 @@ def fetch_status(connection: CoordinatorConnection) -> FederationStatus:
     return connection.fetch_json("GET", "/v1/federation", FederationStatus)
 
 
-def fetch_table(connection: CoordinatorConnection, status: FederationStatus) -> TableData | None:
+def fetch_table(connection: CoordinatorConnection, status: FederationStatus, state_directory: Path) -> TableData | None:
     """Return the verified table in force, or None if the federation has none in its present embedding space."""
     if status.table_version is None:
         return None
     content = connection.send_request("GET", f"/v1/tables/{status.table_version}").content
-    table = decode_table(content, connection.credentials.public_key)[0]
+    table = TrustedKey(connection.credentials, state_directory).accept_table(content)
     return table if table.header.embedding_space == status.embedding_space else None
 
 

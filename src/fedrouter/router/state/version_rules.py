@@ -8,9 +8,9 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from fedrouter.errors import InvalidTableError, SignatureError
+from fedrouter.errors import InvalidTableError
 from fedrouter.formats.proofs import TableProof
-from fedrouter.formats.signatures import count_rotations, get_signer_chain
+from fedrouter.formats.signatures import check_current_signer
 
 
 @dataclass(frozen=True)
@@ -33,13 +33,8 @@ class TrustedVersion:
             return
         if held is not None and version <= held.version:
             raise InvalidTableError(f"coordinator sent version={version}, expected > {held.version}")
-        followed_chain = b"" if self.proof is None else get_signer_chain(self.proof.signature)
-        chain = followed_chain if followed_chain.startswith(pinned_chain) else pinned_chain
-        if not get_signer_chain(offer.signature).startswith(chain):
-            raise SignatureError(
-                f"table version={version} is not signed by the key of rotation_count={count_rotations(chain)} "
-                "or a successor"
-            )
+        followed_signature = self.proof.signature if self.proof else b""
+        check_current_signer(offer.signature, pinned_chain, followed_signature, f"table version={version}")
 
 
 def derive_trusted_version(

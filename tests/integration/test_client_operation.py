@@ -1,0 +1,126 @@
+"""A client keeps working, and refuses a leaked key, while the operator replaces keys and tokens."""
+
+import shutil
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+from unittest import mock
+
+import httpx
+import pytest
+import trustme
+
+from fedrouter.client.upload.blend_refresh import BlendRefresher
+from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.errors import FedRouterError, SignatureError
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.signatures import generate_successor_key
+from fedrouter.http.transport import CoordinatorConnection
+from tests.faults.federation import DIMENSION, Federation
+from tests.support.client_logs import create_rows
+from tests.support.cluster import run_command, wait_until
+
+
+@pytest.fixture
+def federation(create_cluster, tmp_path):
+    """One firm that has uploaded `log.parquet` with `firm.json` and `state` in `tmp_path`, and the resulting table."""
+    federation = Federation(create_cluster(dimension=DIMENSION, router_count=0), [400])
+    create_rows(400, dimension=DIMENSION).write_parquet(tmp_path / "log.parquet")
+    federation.firms[0].save(tmp_path / "firm.json")
+    federation.admin.open_round()
+    upload_log(tmp_path / "log.parquet", federation.firms[0], tmp_path / "state")
+    federation.table_version = federation.admin.close_round().table_version
+    return federation
+
+
+@contextmanager
+def start_command(*arguments):
+    with subprocess.Popen([*FEDROUTER_COMMAND, *map(str, arguments)], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("source_of_key", ["table", "credentials"])
+def test_tables_and_receipts_of_a_superseded_key_are_refused(federation, tmp_path, source_of_key):
+    admin_path, firm = Path(federation.cluster.admin_credentials), federation.firms[0]
+    log, state = tmp_path / "log.parquet", tmp_path / "state"
+    leaked_key = (admin_path.parent / "signing.key").read_text().strip()
+    old_table = federation.admin.download_table(federation.table_version)
+    refresher = BlendRefresher(log, None, state, (), None, ())
+    run_command("coordinator", "rotate-key", "--directory", admin_path.parent)
+    if source_of_key == "credentials":
+        new_path = tmp_path / "new.json"
+        run_command("admin", "--credentials", admin_path, "firm", "replace-token", firm.name, "--output", new_path)
+        firm = load_credentials(new_path)
+    federation.admin.open_round()
+    with CoordinatorConnection(firm) as connection:
+        if source_of_key == "table":
+            refresher.refresh_blend(connection)
+        send_request = connection.send_request
+
+        def replace_table(method, path, *arguments):
+            is_table = path.startswith("/v1/tables/")
+            return httpx.Response(200, content=old_table) if is_table else send_request(method, path, *arguments)
+
+        with (
+            mock.patch.object(connection, "send_request", replace_table),
+            pytest.raises(SignatureError, match=r"table version=\d+ is not signed by the key of rotation_count=1"),
+        ):
+            refresher.refresh_blend(connection)
+        prepared = prepare_upload(log, connection, state)
+        receipt = send_upload(prepared, connection, state)
+        for key in (leaked_key, generate_successor_key(leaked_key)):
+            with (
+                mock.patch.object(connection, "fetch_json", return_value=receipt.sign(key)),
+                pytest.raises(SignatureError, match="the receipt is not signed by the key of rotation_count=1"),
+            ):
+                send_upload(prepared, connection, state)
+
+
+def test_upload_from_before_a_rotation_stays_acknowledged(federation, tmp_path):
+    arguments = tmp_path / "log.parquet", federation.firms[0], tmp_path / "state"
+    federation.admin.add_firm("absent", 1)
+    federation.admin.open_round()
+    first = upload_log(*arguments)
+    run_command("coordinator", "rotate-key", "--directory", Path(federation.cluster.admin_credentials).parent)
+    with CoordinatorConnection(federation.firms[0]) as connection:
+        refresher = BlendRefresher(arguments[0], None, arguments[2], (), None, ())
+        wait_until(lambda: refresher.refresh_blend(connection) and (tmp_path / "state" / "key-proof.json").exists())
+    second = upload_log(*arguments)
+    assert (second.was_sent, second.receipt.upload_digest) == (False, first.receipt.upload_digest)
+
+
+def test_running_client_follows_a_new_token_and_reaches_a_node_with_a_private_ca(federation, tmp_path):
+    authority, credentials = trustme.CA(), tmp_path / "firm.json"
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(tmp_path / "node.pem")
+    node_arguments = "--credentials", credentials, "--data-directory", tmp_path / "node", "--port", 0
+    tls_arguments = "--tls-certificate", tmp_path / "node.pem", "--tls-key", tmp_path / "node.pem"
+    with start_command("router", "serve", *node_arguments, *tls_arguments) as node:
+        arguments = ["--credentials", credentials, "--state-directory", tmp_path / "state", "--poll-seconds", 0.1]
+        arguments += ["--node-url", node.stdout.readline().split()[1], "--node-token-file", tmp_path / "node" / "token"]
+        arguments += ["--node-ca-certificate", tmp_path / "ca.pem", "--max-rounds", 1]
+        with start_command("client", "run", tmp_path / "log.parquet", *arguments) as client:
+            wait_until((tmp_path / "node" / "firm.blend").exists)
+            replacement = "firm", "replace-token", federation.firms[0].name, "--output", tmp_path / "new.json"
+            run_command("admin", "--credentials", federation.cluster.admin_credentials, *replacement)
+            shutil.copy(tmp_path / "new.json", credentials)
+            run_command("admin", "--credentials", federation.cluster.admin_credentials, "round", "open")
+            assert client.wait(120) == 0
+    assert federation.admin.close_round().upload_count == 1
+
+
+def test_unwritable_data_directory_keeps_the_blend_from_no_other_node(federation, tmp_path):
+    directories, sent_blends = [tmp_path / "unwritable", tmp_path / "node"], []
+    (directories[0] / "firm.blend").mkdir(parents=True)
+    directories[1].mkdir()
+    refresher = BlendRefresher(tmp_path / "log.parquet", None, tmp_path / "state", directories, sent_blends.append, ())
+    with (
+        CoordinatorConnection(federation.firms[0]) as connection,
+        pytest.raises((FedRouterError, OSError), match="unwritable/firm"),
+    ):
+        refresher.refresh_blend(connection)
+    assert sent_blends == [(directories[1] / "firm.blend").read_bytes()]
