@@ -5,12 +5,19 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from fedrouter import RouterClient
+from fedrouter.client.upload.session import fetch_table
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.summary import Summary
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
 
@@ -52,3 +59,11 @@ def test_client_run_uploads_routed_feedback_and_refreshes_the_blend(tmp_path, re
     count = entries["count"].sum()
     assert count >= 36 and has_flag(entries, SumFlag.ROUTED).all() and (entries["period"] == version).all()
     assert (entries["quality"].sum(), round(entries["net_cost"].sum() / count, 6)) == (count, 0.002)
+
+    # A restore can remove the table between the request for the status and that for the table.
+    stale_status = FederationStatus(embedding_space=EmbeddingSpace(), models=(), table_version=version - 1)
+    with (
+        CoordinatorConnection(load_credentials(tmp_path / "firm.json")) as connection,
+        pytest.raises(RetryLaterError, match="no longer has table"),
+    ):
+        fetch_table(connection, stale_status, state)

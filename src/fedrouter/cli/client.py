@@ -1,5 +1,6 @@
 """`fedrouter client`: the commands that a firm runs on its own log. Heavy modules are imported per command."""
 
+import dataclasses
 import signal
 import sys
 import threading
@@ -202,6 +203,8 @@ def run_client(
     configure_logging()
     stop_event = threading.Event()
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
+    # Standard error holds only JSON log lines.
+    settings = dataclasses.replace(settings, report_progress=None)
     for path in filter(None, (log, log_config)):
         if not path.exists():
             raise InvalidInputError(f"path={str(path)!r} does not exist")

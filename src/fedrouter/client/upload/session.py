@@ -8,7 +8,14 @@ from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, 
 from fedrouter.client.ledger.state import LedgerHeader, Release
 from fedrouter.client.ledger.store import RESET_ADVICE, LedgerStore
 from fedrouter.client.upload.trusted_key import TrustedKey
-from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
+from fedrouter.errors import (
+    ConflictError,
+    InvalidInputError,
+    LedgerError,
+    NotFoundError,
+    RetryLaterError,
+    SignatureError,
+)
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
@@ -27,7 +34,11 @@ def fetch_table(connection: CoordinatorConnection, status: FederationStatus, sta
     """Return the verified table in force, or None if the federation has none in its present embedding space."""
     if status.table_version is None:
         return None
-    content = connection.send_request("GET", f"/v1/tables/{status.table_version}").content
+    try:
+        content = connection.send_request("GET", f"/v1/tables/{status.table_version}").content
+    except NotFoundError as error:
+        # The store was restored after it had reported `status`.
+        raise RetryLaterError(f"the coordinator no longer has table version={status.table_version}") from error
     table = TrustedKey(connection.credentials, state_directory).accept_table(content)
     return table if table.header.embedding_space == status.embedding_space else None
 
