@@ -92,3 +92,17 @@ Two costs showed only there, and nothing was changed after them.
 - **`flat` loses 20% to 60% after routed feedback** in two sizes, with or without the correction, although selection has no
   effect there. With 36 firms and three clustering seeds, the change is +20%, +17% and +3%, and +14%, -1% and -9% without the
   older selection term. That term takes routed rows for a preference by difficulty.
+
+## Replaced by marked rows
+
+Summaries now mark routed rows and carry their predicted offset (`learning-in-operation.md`), so the guess has left the
+builder. `python -m benchmarks.alternatives.routed_row_guess` adds its two covariates to the present quality regression,
+without the wider prior. With 36 firms at 0.3 of full size and a tenth more rows that are routed but not marked:
+
+| Family | First table | After the feedback | The same with the guess |
+|---|---|---|---|
+| `default` | 12.5 | 10.9 | 10.0 |
+| `discrete` | 8.8 | 8.5 | 7.5 |
+
+So unmarked rows, as from a client of release 0.2.1, still help at this size, and the guess would gain a further 9% to 12%.
+We did not repeat the full-size case, where the uncorrected bias was largest.

@@ -1,5 +1,7 @@
 # Thin evidence
 
+These were the first rules for thin evidence. `leave-out-bound.md` describes the bound that replaced them.
+
 A cheap, poor model that looks best on 15 samples from 2 firms may get at most 1% of that region's traffic. Shrinkage
 and a margin of 0.3 standard deviations gave it 67% to 95% in the benchmark's trials. Their regions are far from all
 others, so the prior is wide, and 40 trials in one build widened it further.
