@@ -55,11 +55,22 @@ CHANGES = {
 def test_two_firms_of_100_cannot_promote_a_model(cooperative, source_count, bad_count, change):
     summaries = create_summaries(cooperative, source_count)
     summaries[:bad_count] = [change_model(summary, **CHANGES[change]) for summary in summaries[:bad_count]]
-    table, _ = build_with_flags(summaries)
+    table, flags = build_with_flags(summaries)
     assert table.route_batch(cooperative.centers).models == cooperative.best_models
+    assert flags.keys() <= {"firm-00", "firm-01"}
+    assert not any("cheap" in reason or "dear" in reason for reason in flags.values())
     if source_count < 5:
         assert table.data.header.provisional_models == ("middle",)
         assert [model.is_provisional for model in describe_table(table.data).models] == [False, True, False]
+
+
+def test_fit_converges_from_a_start_that_false_sources_have_moved_far_off(cooperative):
+    summaries = create_summaries(cooperative, 5)
+    for index in range(2):
+        summaries[index] = change_model(cooperative.create_summary(index, topics=[*range(12)] * 20), 1.0, 1.0, 1000)
+    table, flags = build_with_flags(summaries)
+    assert table.estimate_models(None)["middle"].quality == pytest.approx(cooperative.quality[:, 1].mean(), abs=0.02)
+    assert list(flags) == ["firm-00", "firm-01"]
 
 
 def test_five_of_eight_sources_that_overrate_a_model_are_flagged_and_not_used(cooperative):

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedrouter.policy.builder.design import Design
 from fedrouter.policy.builder.effects import ROOT_VARIANCE, Cells
@@ -44,10 +45,10 @@ class FirmEffects:
         variances = self.variances * self._scales
         return SourcePrior(variances[:, 0], variances[:, self._basis_count :])
 
-    def remove_constants(self, sources: SourceMeans) -> SourceMeans:
-        """Subtract from each source's mean its firm's constant, as the firm's other sources estimate it."""
+    def remove_constants(self, sources: SourceMeans, is_excluded: NDArray[np.bool_]) -> SourceMeans:
+        """Subtract from each source's mean its firm's constant, as the firm's other included sources estimate it."""
         prior = self.get_prior()
-        weights = sources.precisions / (1 + sources.precisions * prior.source_variances)
+        weights = ~is_excluded * sources.precisions / (1 + sources.precisions * prior.source_variances)
         sums, totals = (values.sum(axis=1, keepdims=True) - values for values in (weights * sources.means, weights))
         totals += 1 / prior.firm_variances[:, None]
         variance = self.variances[-1] / (1 - 2 / self._settings.firm_freedom)

@@ -27,7 +27,7 @@ _MIN_DERIVATIVE = 0.05
 # The iteration does not resolve scores more finely than this variance.
 _MIN_SCORE_VARIANCE = 0.01
 _MIN_NOISE_FREEDOM = 5
-_MAX_LOG_RATIO = 1.25
+_MAX_LOGIT_STEP, _MAX_LOG_RATIO = 3.5, 1.25
 
 
 class Regression(ABC):
@@ -91,7 +91,7 @@ class Regression(ABC):
 
     def estimate_levels(self) -> SourceMeans:
         """Return each source's own estimate of its model's level, relative to the fitted level."""
-        return self.firms.remove_constants(self.sources)
+        return self.firms.remove_constants(self.sources, self.is_excluded)
 
     def compute_contributions(self) -> Contributions:
         """Return the observations of the region scores plus the source effects."""
@@ -205,11 +205,13 @@ class QualityRegression(Regression):
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         means = expit(scores)
-        derivatives = np.maximum(means * (1 - means), np.float32(_MIN_DERIVATIVE))
-        return (self.design.quality - means) / derivatives, 1 / (self.design.counts * derivatives)
+        errors = self.design.quality - means
+        # Far from the fit, a full Newton step would overshoot and oscillate. Shortening it keeps the solution.
+        derivatives = np.maximum(means * (1 - means), np.maximum(np.abs(errors) / _MAX_LOGIT_STEP, _MIN_DERIVATIVE))
+        return errors / derivatives, 1 / (self.design.counts * derivatives)
 
     def _find_excluded_sources(self, sources: SourceMeans) -> NDArray[np.bool_]:
-        levels = self.firms.remove_constants(sources)
+        levels = self.firms.remove_constants(sources, self.is_excluded)
         self.quality_errors = SourceMeans(find_quality_errors(levels), levels.precisions)
         return np.asarray(self.quality_errors.means != 0)
 
