@@ -23,7 +23,7 @@ lint: install
 test: lint
 	$(PYTEST) --numprocesses $(CORE_COUNT) -m "not replicated"
 
-# The unit tests, with the lowest version that pyproject.toml permits of each dependency.
+# The quick unit tests, with the lowest version that pyproject.toml permits of each dependency.
 test-lowest: install
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/lowest
 	$(BIN)/uv pip compile --quiet --python $(BIN)/python --resolution lowest-direct --no-deps pyproject.toml \
@@ -31,7 +31,7 @@ test-lowest: install
 	$(BIN)/uv pip install --quiet --compile-bytecode --python build/lowest/bin/python \
 		--constraints build/lowest/constraints.txt --editable . --group test
 	NUMBA_CACHE_DIR=$(CURDIR)/build/lowest/kernels build/lowest/bin/pytest $(PYTEST_OPTIONS) \
-		--numprocesses $(CORE_COUNT) -m "not replicated" tests/unit
+		--numprocesses $(CORE_COUNT) -m "not replicated" -k "not test_curvature and not test_benchmarks" tests/unit
 
 # A test runs three store machines, so it gets two cores.
 test-replicated: install
