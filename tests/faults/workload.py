@@ -269,7 +269,8 @@ class Workload:
             operator.close_round(status.latest_round.round_id, timeout_seconds=5)
             return
         if self.embedders:
-            spec = self.embedders[self._round_count // _EMBEDDER_CHANGE_INTERVAL_ROUNDS % len(self.embedders)]
+            interval_rounds = max(3, round(_EMBEDDER_CHANGE_INTERVAL_ROUNDS / self._time_scale))
+            spec = self.embedders[self._round_count // interval_rounds % len(self.embedders)]
             if spec.embedding_space != status.embedding_space:
                 operator.change_embedder(NewEmbeddingSpace(spec.embedding_space, spec))
         duration_seconds, has_short_deadline = rng.choice([0.3, 1.0, 2.0, 3.0]) * self._time_scale, rng.random() < 0.25
