@@ -81,6 +81,17 @@ def test_running_node_follows_its_blend_file_and_replays_every_blend(publisher, 
     assert (report.is_verified, report.replayed_count, report.gaps) == (True, 300, [])
 
 
+def test_new_blend_waits_until_its_copy_for_the_replay_is_stored(publisher, open_router, replay, directory):
+    router, embeddings, blend = open_router(), create_embeddings(100), create_blend(publisher.tables[5])
+    (directory / "blends").write_bytes(b"")  # Writing the copy fails, as on a full disk.
+    blend.save(directory / "firm.blend")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: router.route_batch(embeddings).blend_digest, timeout_seconds=2)
+    (directory / "blends").unlink()
+    assert wait_until(lambda: router.route_batch(embeddings).blend_digest) == blend.digest
+    assert replay().is_verified
+
+
 def test_old_blend_is_deleted_unless_the_audit_log_or_late_feedback_needs_it(publisher, open_router, directory):
     router, blends = open_router(), [create_blend(publisher.tables[5], seed) for seed in range(4)]
     for index, blend in enumerate(blends):

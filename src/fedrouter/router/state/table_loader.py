@@ -48,6 +48,7 @@ class TableLoader:
         self.embedders = EmbedderStore(settings)
         self._loaded_path = self._prepared_path = ""
         self._loaded_table: RoutingTable | None = None
+        self._unstored_blend: Blend | None = None
         self._load_served_table = functools.lru_cache(8)(
             functools.partial(load_served_table, settings.data_directory, settings.credentials)
         )
@@ -71,8 +72,11 @@ class TableLoader:
             self._delete_old_blends()
 
     def refresh_blend(self, version: int) -> None:
-        """Prepare the active table again if the blend file has changed."""
+        """Prepare the active table again if the blend file has changed. A full disk delays that."""
+        self._store_blend()
         if self._prepared_path not in ("", self._get_prepared_path(version)):
+            self._read_blend()
+            self._store_blend()  # Without the copy, the blend's decisions could never be replayed.
             self.prepare_table(self._store.load_table(version)[0])
 
     def has_new_blend(self, version: int) -> bool:
@@ -112,13 +116,19 @@ class TableLoader:
         except InvalidInputError as error:
             _logger.error("blend is unreadable, so the shared table is served", extra={"error": str(error)})
             return None
-        path = _get_blend_path(self._settings.data_directory, blend.digest)
+        self._unstored_blend = blend
         with contextlib.suppress(OSError):
+            self._store_blend()
+        return blend
+
+    def _store_blend(self) -> None:
+        if (blend := self._unstored_blend) is not None:
+            path = _get_blend_path(self._settings.data_directory, blend.digest)
             if not path.exists() or path.read_bytes() not in (b"", blend.to_bytes()):
                 create_private_directory(path.parent)
                 blend.save(path)
             path.touch()
-        return blend
+            self._unstored_blend = None
 
     def _delete_old_blends(self) -> None:
         """Keep the blends that were in force within the feedback window, and those that the audit log needs."""
