@@ -217,12 +217,13 @@ class RoutedRequest:
                 reason = DecisionReason.SKIPPED_FAILING if scope is PROVIDER_SCOPE else DecisionReason.SKIPPED_INCAPABLE
                 models = tuple(name for name in preferred.models if name not in skipped)
                 preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
+        preferred = preferred if preferred.models else widest
         if (turn := self._previous_turn) and turn.model in preferred.models and len(preferred.models) > 1:
             if self.profile.is_tool_result or self.profile.has_stored_turns:
                 yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)
             elif self._is_cache_worth_more(turn, preferred.models):
                 yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)
-        if preferred is not widest and preferred.models:
+        if preferred is not widest:
             yield preferred
         yield widest
 

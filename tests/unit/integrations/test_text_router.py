@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +12,7 @@ from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
+from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
@@ -64,3 +66,22 @@ def test_request_is_embedded_again_when_the_embedder_changes(tmp_path, dimension
             decision = asyncio.run(routing.start_attempt(MESSAGES)).decision
             expected_quality = router.route_text(MESSAGES[0]["content"]).expected_quality
     assert (decision.table_version, decision.is_embedded, decision.expected_quality) == (2, True, expected_quality)
+
+
+@pytest.mark.parametrize("model", ["a", "b"])
+def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, model):
+    def start_attempt(messages, **options):
+        routing = RoutedRequest(text_router, CHAT_API, {"messages": messages}, RouteOptions(**options))
+        routing.record_turn(attempt := asyncio.run(routing.start_attempt(messages)), [])
+        return attempt
+
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a", "b"], embedder=get_test_spec())
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            text_router = TextRouter(router, None, dict.fromkeys("ab", ModelSettings()), RoutingSettings())
+            start_attempt(MESSAGES, allowed_models=(model,))
+            for name in "ab":
+                text_router.circuits.record_failure(PROVIDER_SCOPE, name, time.monotonic(), 600)
+            call = {"role": "assistant", "tool_calls": [{"id": "call-1"}]}
+            decision = start_attempt([*MESSAGES, call, {"role": "tool", "tool_call_id": "call-1"}]).decision
+    assert (decision.model, decision.reasons) == (model, ("held_for_tool_exchange",))
