@@ -1,19 +1,24 @@
 """A ledger keeps its evidence, and its groups, when the federation changes its embedder."""
 
+import shutil
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 import fedrouter
 from fedrouter.client.erasure.erase import bar_existing_queries
+from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.errors import LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import MODELS, create_rows, summarize_rows
 from tests.support.embedder import get_test_spec, load_test_embedder
@@ -99,3 +104,18 @@ def test_rows_from_before_a_reset_stay_withheld_in_the_new_space():
     bar_existing_queries(ledger, OLD_ROWS, parse_model_pool(MODELS), ReleaseSettings())
     later_rows = create_rows(200, seed=2, models=MODELS[:1], dimension=32)
     assert_totals(convert_rows(NEW_ROWS + later_rows, ledger), later_rows.embedding, later_rows.quality.sum())
+
+
+def test_stored_ledger_with_earlier_signatures_finds_a_query_in_both_spaces(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "fixtures/ledger-v2-earlier-signatures", tmp_path, dirs_exist_ok=True)
+    ledger = LedgerStore(tmp_path / "state").load_ledger()
+    assert [(len(space.origin), space.query_count) for space in ledger.header.earlier_spaces] == [(24, 40)]
+    for name in ("earlier-log.parquet", "log.parquet"):
+        columns = pq.read_table(tmp_path / name).to_pydict()
+        erased_queries = ErasedQueries(ledger, [hash_identifier("query_id", columns["query_id"][7])])
+        assert np.flatnonzero(erased_queries.match_embeddings(np.float32(columns["embedding"]))).tolist() == [7]
+    options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path / "state"}
+    assert fedrouter.summarize_log(tmp_path / "log.parquet", **options).sizes.sum() == 40
+    saved_ledger = LedgerStore(tmp_path / "state").load_ledger()
+    assert saved_ledger.queries.count == 40
+    np.testing.assert_array_equal(saved_ledger.earlier_signatures.values, ledger.earlier_signatures.values)
