@@ -1,5 +1,6 @@
 """Embeddings on their way from a log through the encoding threads, and the order of those threads."""
 
+import gc
 import os
 import threading
 
@@ -129,3 +130,16 @@ def test_sections_run_in_order_and_the_earliest_failure_is_raised():
     with pytest.raises(ValueError, match="2"):
         list(map_ordered_tasks(process_item, range(20), section_count=1, thread_count=4))
     assert entered_items == [0, 1, 2]
+
+
+def test_batches_are_freed_without_the_garbage_collector(tmp_path):
+    path = ROWS.write_parquet(tmp_path / "log.parquet")
+    summarize_log(path, firm_id="firm", models=MODELS, state_directory=tmp_path / "warm-up")
+    gc.collect()
+    gc.disable()
+    try:
+        initial_byte_count = pa.total_allocated_bytes()
+        summarize_log(path, firm_id="firm", models=MODELS, state_directory=tmp_path / "state")
+        assert pa.total_allocated_bytes() - initial_byte_count < parquet_reader.BATCH_BYTE_COUNT
+    finally:
+        gc.enable()

@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, SIGNATURE_WORD_COUNT
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
+from fedrouter.numerics.clustering import compute_squared_norms
+from fedrouter.numerics.compilation import njit
 from fedrouter.numerics.matrix_product import MatrixProduct, create_onnx_product
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
@@ -24,8 +25,9 @@ _MAX_ORIGIN_NORM = 0.6
 # Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to _MAX_WEIGHT, that cannot saturate.
 _MAX_VALUE, _MAX_WEIGHT = 127, 63
 _ORIGIN_SAMPLE_SIZE = 1024
-# The arrays of these rows stay in the cache between NumPy's passes.
-_TILE_ROW_COUNT = 1024
+# Every array operation releases the GIL, so smaller tiles cost context switches. Larger ones cost cache misses.
+_TILE_ROW_COUNT = 2048
+_TASK_ROW_COUNT = 8192
 
 
 class Assignment(NamedTuple):
@@ -65,15 +67,19 @@ def encode_rows(parts: list[Array], origin: NDArray[np.int16], executor: Executo
     embeddings = np.empty((row_count, len(origin)), np.int16)
     signatures = np.empty((row_count, SIGNATURE_WORD_COUNT), np.uint64)
 
-    def encode_tile(values: Array, start: int) -> None:
-        rows, factors = slice(start, start + len(values)), FIXED_POINT_SCALE / _compute_norms(values)[:, None]
-        is_float32_factor = factors.max() < np.finfo(np.float32).max
-        embeddings[rows] = np.rint(values * (factors.astype(np.float32) if is_float32_factor else factors))
-        products = project_rows(_quantize_rows(embeddings[rows], origin)[0])
-        signatures[rows] = np.packbits(products < 0, axis=1).view(np.uint64)
+    def encode_chunk(values: Array, chunk_start: int) -> None:
+        factors = FIXED_POINT_SCALE / _compute_norms(values)[:, None]
+        factors = factors.astype(np.float32) if factors.max() < np.finfo(np.float32).max else factors
+        indices = np.arange(chunk_start, chunk_start + len(values))
+        for start in range(0, len(values), _TILE_ROW_COUNT):
+            tile = slice(start, min(start + _TILE_ROW_COUNT, len(values)))
+            rows = slice(chunk_start + tile.start, chunk_start + tile.stop)
+            np.rint(values[tile] * factors[tile], out=embeddings[rows], casting="unsafe")
+            products = project_rows(_quantize_rows(embeddings, indices[tile], origin)[0])
+            signatures[rows] = np.packbits(products < 0, axis=1).view(np.uint64)
 
-    tiles = [part[start : start + _TILE_ROW_COUNT] for part in parts for start in range(0, len(part), _TILE_ROW_COUNT)]
-    list((executor.map if executor else map)(encode_tile, tiles, np.cumsum([0, *map(len, tiles)]).tolist()))
+    chunks = [part[start : start + _TASK_ROW_COUNT] for part in parts for start in range(0, len(part), _TASK_ROW_COUNT)]
+    list((executor.map if executor else map)(encode_chunk, chunks, np.cumsum([0, *map(len, chunks)]).tolist()))
     return EncodedRows(embeddings, signatures)
 
 
@@ -92,17 +98,52 @@ def _compute_norms(values: Array) -> NDArray[np.float64]:
     return np.asarray(np.sqrt(squared_norms, dtype=np.float64))
 
 
-def _quantize_rows(embeddings: Array, origin: Array) -> tuple[Array, Array, Array]:
-    """Return uint8 values [n, dimension], scales [n] and squared norms [n].
+def _quantize_rows(embeddings: Array, indices: Array, origin: Array) -> tuple[Array, Array, Array]:
+    """Return the uint8 values [n, dimension], scales [n] and squared norms [n] of `embeddings[indices]`.
 
     A row's values times its scale approximate its unit embedding minus the origin, which has that squared norm.
     """
-    offsets = np.subtract(embeddings, origin, dtype=np.float32)
-    squared_norms = compute_squared_norms(offsets) / np.float32(FIXED_POINT_SCALE**2)
-    largest = np.abs(offsets).max(axis=1, initial=1)
-    offsets *= (_MAX_VALUE / largest)[:, None]
-    values = np.rint(offsets, out=offsets).astype(np.int8).view(np.uint8) ^ QUERY_ZERO_POINT
-    return values, largest / (_MAX_VALUE * FIXED_POINT_SCALE), squared_norms
+    values = np.empty((len(indices), len(origin)), np.uint8)
+    scales, squared_norms = np.empty((2, len(indices)), np.float32)
+    _fill_quantized_rows(embeddings, indices, origin, values, scales, squared_norms)
+    return values, scales, squared_norms
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def _fill_quantized_rows(
+    embeddings: Array, indices: Array, origin: Array, values: Array, scales: Array, squared_norms: Array
+) -> None:
+    """Stored signatures depend on the float32 rounding of `values`, so `fastmath` must stay off."""
+    for position in range(len(indices)):
+        row, largest, squared_norm = indices[position], 1, 0
+        for column in range(len(origin)):
+            offset = embeddings[row, column] - origin[column]
+            largest = abs(offset) if abs(offset) > largest else largest
+            squared_norm += offset * offset
+        factor = np.float32(_MAX_VALUE) / np.float32(largest)
+        for column in range(len(origin)):
+            value = np.rint(np.float32(embeddings[row, column] - origin[column]) * factor)
+            values[position, column] = np.int32(value) + QUERY_ZERO_POINT
+        scales[position] = largest / (_MAX_VALUE * FIXED_POINT_SCALE)
+        squared_norms[position] = squared_norm / FIXED_POINT_SCALE**2
+
+
+@njit(cache=True, nogil=True)
+def _add_to_nearest_centers(
+    embeddings: Array, indices: Array, products: Array, factors: Array, biases: Array, outputs: tuple[Array, ...]
+) -> None:
+    """Set `labels`, turn the squared norms in `distances` into squared distances, and add the rows to `sums`."""
+    labels, distances, sums = outputs
+    for position in range(len(indices)):
+        row, label, best_score = indices[position], 0, np.float32(-np.inf)
+        for center in range(len(biases)):
+            score = np.float32(products[position, center]) * factors[position] - biases[center]
+            if score > best_score:
+                label, best_score = center, score
+        labels[position] = label
+        distances[position] -= 2 * best_score
+        for column in range(sums.shape[1]):
+            sums[label, column] += embeddings[row, column]
 
 
 @cache
@@ -128,16 +169,15 @@ class CenterAssigner:
         """Assign the fixed-point `embeddings[indices]`."""
         labels, distances = np.empty(len(indices), np.intp), np.empty(len(indices), np.float32)
 
-        def assign_tile(rows: slice) -> Array:
-            tile = embeddings[indices[rows]]
-            values, scales, squared_norms = _quantize_rows(tile, self._origin)
-            scores = self._multiply_rows(values).astype(np.float32)
-            scores *= (scales * self._scale)[:, None]
-            scores -= self._biases
-            labels[rows] = scores.argmax(axis=1)
-            distances[rows] = squared_norms - 2 * scores[np.arange(len(tile)), labels[rows]]
-            membership = create_membership_matrix(labels[rows], len(self._biases), np.ones(len(tile), np.int32))
-            return np.asarray(membership @ tile)
+        def assign_range(rows: slice) -> Array:
+            sums = np.zeros((len(self._biases), len(self._origin)), np.int32)
+            for start in range(rows.start, rows.stop, _TILE_ROW_COUNT):
+                tile = slice(start, min(start + _TILE_ROW_COUNT, rows.stop))
+                values, scales, distances[tile] = _quantize_rows(embeddings, indices[tile], self._origin)
+                products, factors = self._multiply_rows(values), scales * self._scale
+                outputs = labels[tile], distances[tile], sums
+                _add_to_nearest_centers(embeddings, indices[tile], products, factors, self._biases, outputs)
+            return sums
 
-        sums = np.sum(map_row_ranges(assign_tile, len(indices), _TILE_ROW_COUNT, executor), axis=0, dtype=np.int32)
+        sums = np.sum(map_row_ranges(assign_range, len(indices), _TASK_ROW_COUNT, executor), axis=0, dtype=np.int32)
         return Assignment(self, labels, distances, np.asarray(sums))

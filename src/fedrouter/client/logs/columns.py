@@ -4,7 +4,7 @@ import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cache, lru_cache
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 
 from fedrouter.client.logs.report import DESCRIPTIONS, Problem
 from fedrouter.errors import InvalidLogError
+
+_MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 
 
 class Segment(NamedTuple):
@@ -100,26 +102,15 @@ class FieldRequest:
 
     def extract_fields(self, columns: Mapping[str, pa.Array]) -> dict[str, pa.Array]:
         """Return the cells of each field. A row's cell is from the first of its candidates that has a value."""
-
-        @cache
-        def get_members(name: str, keys: tuple[str, ...]) -> list[Any]:
-            """Return the decoded objects at `keys` of a column, with normalized keys."""
-            values = get_values(name, keys) if keys else columns[name].to_pylist(maps_as_pydicts="lossy")
-            return [
-                {normalize_name(str(key)): member for key, member in value.items()} if isinstance(value, dict) else {}
-                for value in map(decode_json_cell, values)
-            ]
-
-        def get_values(name: str, keys: tuple[str, ...]) -> list[Any]:
-            return [members.get(keys[-1]) for members in get_members(name, keys[:-1])]
-
+        decoded_members: dict[str, _MembersByKeys] = {name: {} for name in columns}
         cells: dict[str, pa.Array] = {}
         for field_name, locations in self.find_locations(columns).items():
             for name, keys in locations:
-                array = _encode_values(get_values(name, tuple(keys))) if keys else columns[name]
+                array = columns[name]
+                if keys:
+                    array = _encode_values(_get_nested_values(array, tuple(keys), decoded_members[name]))
                 if array.null_count < len(array) or not (keys or field_name in cells):
                     cells[field_name] = _fill_missing_cells(cells[field_name], array) if field_name in cells else array
-        get_members.cache_clear()  # The two functions refer to each other, so only the garbage collector frees them.
         return cells
 
 
@@ -140,6 +131,18 @@ def decode_json_cell(value: Any) -> Any:
         except (msgspec.DecodeError, RecursionError):
             pass
     return value
+
+
+def _get_nested_values(column: pa.Array, keys: tuple[str, ...], members_by_keys: _MembersByKeys) -> list[Any]:
+    """Return each row's value at `keys`. `members_by_keys` caches the decoded objects, with normalized keys."""
+    if not keys:
+        return list(column.to_pylist(maps_as_pydicts="lossy"))
+    if keys[:-1] not in members_by_keys:
+        members_by_keys[keys[:-1]] = [
+            {normalize_name(str(key)): member for key, member in value.items()} if isinstance(value, dict) else {}
+            for value in map(decode_json_cell, _get_nested_values(column, keys[:-1], members_by_keys))
+        ]
+    return [members.get(keys[-1]) for members in members_by_keys[keys[:-1]]]
 
 
 def _encode_values(values: Iterable[Any]) -> pa.Array:

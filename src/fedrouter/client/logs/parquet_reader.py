@@ -13,7 +13,8 @@ import pyarrow.parquet as pq
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
 
 BATCH_BYTE_COUNT = 8 << 20
-_MAX_BATCH_ROW_COUNT = 4096
+# Each batch releases the GIL a fixed number of times. A row of text takes several times its size while it is embedded.
+_MAX_BATCH_ROW_COUNT, _MAX_TEXT_BATCH_ROW_COUNT = 8192, 4096
 
 
 def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
@@ -27,7 +28,7 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
     """Yield functions that each return one batch and can run on any thread."""
     path, group_index, first_row, metadata = segment
     group, all_names = metadata.row_group(group_index), metadata.schema.to_arrow_schema().names
-    request.check_fields(request.find_locations(all_names), path)
+    request.check_fields(locations := request.find_locations(all_names), path)
     names = request.select_columns(all_names)
 
     def create_batch(start: int, batch: pa.RecordBatch) -> RawBatch:
@@ -39,7 +40,8 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
         for chunk in map(group.column, range(metadata.num_columns))
         if any(f"{chunk.path_in_schema}.".startswith(f"{name}.") for name in names)
     )
-    batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), _MAX_BATCH_ROW_COUNT)
+    max_row_count = _MAX_TEXT_BATCH_ROW_COUNT if "query" in locations else _MAX_BATCH_ROW_COUNT
+    batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), max_row_count)
     row_count = 0
     with _open_file(path, metadata) as file:
         for batch in file.iter_batches(batch_size, [group_index], names, use_threads=False):

@@ -2,8 +2,9 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -133,6 +134,10 @@ class RowConverter:
     langfuse_index: LangfuseIndex | None
     accepts_any_model: bool
 
+    @cached_property
+    def _resolve_model_name(self) -> Callable[[str], int]:
+        return lru_cache(maxsize=1024)(ModelResolver(self.models, self.config.aliases).resolve_name)
+
     def convert_batch(self, batch: RawBatch) -> ConvertedBatch:
         batch, labels = add_token_counts(batch), self.read_labels(batch)
         problems = self.filter_rows(batch, labels)
@@ -204,7 +209,7 @@ class RowConverter:
         self, batch: RawBatch, problems: NDArray[np.uint8]
     ) -> tuple[NDArray[np.int32], Counter[tuple[str, int]]]:
         names, name_indices = scalars.encode_categories(batch.get_cells("model"))
-        resolved = np.array(list(map(ModelResolver(self.models, self.config.aliases).resolve_name, names)), np.int32)
+        resolved = np.array(list(map(self._resolve_model_name, names)), np.int32)
         row_counts, name_counts = np.bincount(name_indices[problems == Problem.NONE]), Counter[tuple[str, int]]()
         for index in np.flatnonzero(row_counts):
             name_counts[names[index][:256], int(resolved[index])] += int(row_counts[index])

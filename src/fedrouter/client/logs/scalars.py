@@ -42,13 +42,17 @@ def convert_to_text(cells: pa.Array) -> pa.Array:
     if isinstance(cells, pa.ExtensionArray) or pa.types.is_nested(cells.type):
         cells = pa.array([None if value is None else str(value) for value in cells.to_pylist()], pa.string())
     text = pc.utf8_trim_whitespace(cells.cast(pa.string()))
-    return pc.if_else(pc.is_in(text, pa.array(NULL_SPELLINGS)), None, text)
+    return pc.if_else(pc.is_in(text, pa.array(NULL_SPELLINGS, pa.string())), pa.scalar(None, pa.string()), text)
 
 
 def encode_categories(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
     """Return the distinct texts, with "" for a missing value, and each row's index into them."""
-    encoded = cells if pa.types.is_dictionary(cells.type) else convert_to_text(cells).dictionary_encode()
-    texts = [text or "" for text in convert_to_text(encoded.dictionary).to_pylist()]
+    if cells.null_count == len(cells):
+        return [""], np.zeros(len(cells), np.int32)
+    is_encoded = pa.types.is_dictionary(cells.type)
+    encoded = cells if is_encoded else convert_to_text(cells).dictionary_encode()
+    dictionary = convert_to_text(encoded.dictionary) if is_encoded else encoded.dictionary
+    texts = [text or "" for text in dictionary.to_pylist()]
     indices = convert_type(encoded.indices, pa.int32())
     return [*texts, ""], (indices.fill_null(len(texts)) if indices.null_count else indices).to_numpy()
 

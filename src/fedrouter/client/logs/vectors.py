@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.scalars import convert_to_text, convert_type, get_string_buffers
 from fedrouter.formats.federation import MAX_DIMENSION
+from fedrouter.numerics.clustering import compute_squared_norms
 from fedrouter.numerics.compilation import compile_inline, njit
 
 # Statuses that replace a length.
@@ -34,9 +35,11 @@ def parse_embeddings(cells: pa.Array, dimension: int) -> tuple[NDArray[np.float3
     if cells.null_count == len(cells):
         return np.empty((len(cells), dimension), np.float32), np.full(len(cells), Problem.MISSING_EMBEDDING, np.uint8)
     values, lengths = _read_cells(cells, dimension)
-    largest = np.abs(values).max(axis=1)
-    lengths[(lengths == dimension) & ~np.isfinite(largest)] = _NON_FINITE
-    lengths[(lengths == dimension) & (largest == 0)] = _ZERO
+    squared_norms = compute_squared_norms(values)
+    # The square of a valid float32 can overflow or underflow, so the values of these rows decide.
+    rows = np.flatnonzero((lengths == dimension) & ~((squared_norms > 0) & np.isfinite(squared_norms)))
+    lengths[rows[~np.isfinite(values[rows]).all(axis=1)]] = _NON_FINITE
+    lengths[rows[(values[rows] == 0).all(axis=1)]] = _ZERO
     problems = _PROBLEMS_BY_STATUS[np.maximum(-lengths, 0)]
     mark_rows(problems, lengths != dimension, Problem.WRONG_DIMENSION)
     return values, problems

@@ -1,9 +1,10 @@
 """One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
 
 import ctypes
+import gc
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from functools import cache
 from typing import Any
 
@@ -40,6 +41,7 @@ _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
 # glibc keeps the freed arrays of a fit in each thread's arena. Returning them lowers the peak by about 35 MiB.
 _trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
 _TRIM_WINDOW_COUNT = 16
+_FULL_COLLECTION_THRESHOLD = 1000
 
 
 def ingest_log(
@@ -64,6 +66,7 @@ def ingest_log(
     row_count_estimate = source.estimate_row_count()
     thread_count = settings.get_thread_count()
     with (
+        _defer_full_collections(),
         _get_thread_pool_controller().limit(limits=1, user_api="blas"),
         ThreadPoolExecutor(thread_count, "client-fit") as executor,
     ):
@@ -81,6 +84,19 @@ def ingest_log(
                     settings.report_progress(row_count, row_count_estimate)
         ingestion.finish_pass()
     return ledger.rows.count - kept_row_count
+
+
+@contextmanager
+def _defer_full_collections() -> Iterator[None]:
+    """Numba allocates enough objects in a first pass for 1 s of full garbage collections. Young ones still run."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(*thresholds[:2], _FULL_COLLECTION_THRESHOLD)
+    try:
+        yield
+    finally:
+        # Of concurrent passes, the one that raised the threshold restores it.
+        if thresholds[2] != _FULL_COLLECTION_THRESHOLD:
+            gc.set_threshold(*thresholds)
 
 
 @cache
