@@ -5,10 +5,11 @@ most 0.2% over its budget, with 98% of the quality of the best fixed weight in h
 
 `benchmarks/gateway/budget.py` simulates months with office hours, busy days, ten bursts and three levels of drift. Each
 starts without history. The four budgets are what the fixed weights 3, 10, 30 and 100 spend. In one world, that is 46%, 25%,
-13% and 6% of the spend at weight 0, and the cheapest model needs 2.6%. Settings were chosen on seeds 0 to 19.
+13% and 6% of the spend at weight 0, and the cheapest model needs 2.6%.
 
-## Controllers
+## The first controller
 
+Its settings were chosen on seeds 0 to 19. It is now `benchmarks/alternatives/budget_high_gain.py`.
 The table shows 80 months of 10,000 requests at drift 1. "Over" counts the months above 100.2% of their budget.
 
 | Controller | Over | Worst spend | Mean quality |
@@ -18,7 +19,7 @@ The table shows 80 months of 10,000 requests at drift 1. "Over" counts the month
 | The same with an eighth of the gain | 5 | 106.4% | 95.9% |
 | Know each recent request's cost at 83 weights, and solve for the weight (`benchmarks/alternatives/budget_curves.py`) | 4 | 102.7% | 96.5% |
 | The first, and count the request rate twice at the start, fading over two days | 2 | 101.2% | 97.3% |
-| **The same, four times** (chosen) | 0 | 100.0% | 97.4% |
+| **The same, four times** (chosen at first) | 0 | 100.0% | 97.4% |
 | The same, ten times | 0 | 99.4% | 97.3% |
 | The chosen one with twice the gain | 1 | 100.7% | 97.2% |
 
@@ -34,6 +35,55 @@ tightest budgets miss 98%**, with means of 96% to 98% and 94% to 96%. The cause 
 prototype on 160 months, the controller reached a mean of 97.7%. Given the true number of remaining requests it reached
 99.0%, and 99.5% when the reserve was also cut to a tenth of a day. A forecast from the same hours of the last three weeks reached 97.8%, and
 starting from a weight of 30 gained 0.05 points. Neither was worth its code.
+
+## The second controller
+
+**The first one did not hold the cap.** Its 480 months came from only 20 seeds. On 675 new traces, it exceeded the tightest budget
+in 4% of the months, by up to 9.7%. The cheapest model alone needs about half of that budget, so early overspending cannot be made up.
+The cap comes before quality, so the search, which had begun as one for quality, penalized every excess.
+
+The controller now integrates a *relative* weight: `cost_weight` times the planned cost of a request. That number hardly depends
+on prices or volume (0.03 to 0.17 for the four budgets in two worlds), so it has a useful initial value. The weight also follows the plan without waiting
+for the integrator, whose gain can then be 25 times lower.
+
+Settings were chosen with a Numba copy of the simulation and CMA-ES, and then rounded, on seeds 200 to 799: 600 traces of 3,000 requests and 75
+of 20,000, or 2,700 months. Quality is the mean at 3,000 requests, from the most generous budget to the tightest. "Slack" is the quality
+with 1.5 times the spend of weight 0, where the budget should do nothing. Each row below the chosen one differs from it as stated.
+
+| Controller | Over | Worst spend | Quality by budget, % | Slack, % |
+|---|---|---|---|---|
+| The first | 32 | 109.7% | 98.9, 98.2, 96.7, 94.1 | 99.9 |
+| The first, retuned around a reserve of 3 days and a window of 5 | 2 | 101.0% | 98.9, 98.2, 96.7, 93.1 | 99.9 |
+| **Chosen** | 0 | 99.9% | 98.8, 98.3, 97.3, 95.0 | 99.7 |
+| Integrate the absolute weight | 10 | 108.9% | 99.0, 98.4, 96.9, 93.1 | 100.0 |
+| The first one's gain | 16 | 104.5% | 98.6, 97.7, 95.9, 92.3 | 99.9 |
+| Start from weight 0 | 9 | 108.0% | 99.0, 98.3, 96.7, 92.6 | 100.0 |
+| Average the rate over 14 days instead of 4 | 5 | 102.8% | 98.9, 98.5, 97.5, 95.3 | 99.7 |
+| A reserve of one day | 3 | 101.0% | 98.8, 98.4, 97.5, 95.4 | 99.7 |
+| A growth factor of 1.25 instead of 1.4 | 6 | 103.1% | 99.0, 98.6, 97.8, 95.8 | 99.8 |
+| No growth factor | 25 | 109.7% | 99.3, 98.9, 98.1, 96.3 | 99.9 |
+| No growth factor, and a reserve of a tenth of a day | 385 | 112.7% | 99.3, 98.9, 98.2, 96.8 | 99.9 |
+| No growth factor, and the true number of remaining requests | 0 | 99.2% | 99.4, 99.3, 99.1, 98.4 | 99.7 |
+
+- Wrong guess: that the unspent budget explains the miss. Without margins the median spend is 98.7%, and the tightest budget still gets only 96.8%.
+- Three additions moved along the same trade-off between quality and excess, and were dropped: a reserve that grows with the relative
+  weight or with the cheapest model's true cost, a rate that discounts bursts, and a forecast by hour of the week.
+- The low gain does not make cost shocks worse. When all costs triple for the last 15% of the requests, the first controller exceeded 483 of the 2,700
+  budgets. The second exceeded 170, measured with a growth factor of 1.25 and a reserve of two days.
+- The low gain needs protection from windup. The relative weight stops at 1, and returns to at most its initial value with a new month or a
+  higher budget. The weight is 0 while requests cost a tenth of the plan or less. That rule and the limit each change quality by at most 0.02 points.
+
+On unseen seeds (100 to 119, and 1,000 to 1,199 at 3,000 requests; 2,880 months), with ranges over the sizes and drifts:
+
+| Controller | Over | Worst spend | Median spend | Median quality | Mean at the two tightest budgets |
+|---|---|---|---|---|---|
+| The first | 24 | 108.7% | 95.0% to 97.4% | 97.7% to 98.9% | 96.5% to 97.9%, 93.8% to 95.9% |
+| **The second** | 2 | 100.9% | 90.0% to 91.7% | 97.8% to 98.4% | 97.1% to 97.8%, 94.6% to 95.9% |
+
+**The two tightest budgets still miss 98%, and two months miss the cap.** Of the variants tried, only the one that knows the future traffic meets both.
+
+The margin has a price after the first month. In a second month with the same queries and new arrival times (240 seeds, 3,000 requests), the first controller reached
+99.2%, 98.8%, 98.1% and 96.6%, and exceeded 13 budgets by up to 4.7%. The second reached 99.1%, 98.7%, 97.7% and 95.5%, and exceeded none.
 
 ## Storing the usage
 

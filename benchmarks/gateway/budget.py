@@ -87,7 +87,7 @@ def measure_month(run_controller, request_count, drift, seed):
 
 def create_parser(description):
     parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--seeds", type=int, nargs=2, default=(100, 120), help="A range. Tuning used 0 to 20.")
+    parser.add_argument("--seeds", type=int, nargs=2, default=(100, 120), help="A range. Tuning: 200 to 800.")
     parser.add_argument("--requests", type=int, nargs="+", default=(3_000, 100_000), help="Per month.")
     parser.add_argument("--drifts", type=float, nargs="+", default=(0, 0.5, 1))
     parser.add_argument("--workers", type=int, default=3)

@@ -118,3 +118,28 @@ def test_month_ends_within_its_budget():
     quality, spend = run_month(traffic, float(budget), ControllerSettings())
     assert traffic.route_rows(slice(None), 0)[1] > 2 * budget
     assert spend <= budget and quality >= 0.97 * best_quality
+
+
+def test_tight_budget_holds_when_traffic_exceeds_the_early_rate():
+    """benchmarks/alternatives/budget_high_gain.py exceeds this budget."""
+    traffic = create_traffic(seed=667, request_count=3000, drift=1)
+    budget = float(traffic.route_rows(slice(None), 100)[1])
+    assert run_month(traffic, budget, ControllerSettings())[1] <= 1.002 * budget
+
+
+def test_budget_far_above_the_spend_has_weight_zero():
+    state = BudgetState()
+    for count in range(100):
+        state = update_budget_state(state, 1e6, FEBRUARY + count, count, 0.01 * count)
+        assert state.get_cost_weight(1e6) == 0
+
+
+@pytest.mark.parametrize(
+    ("budget", "now", "request_count", "spend"), [(200, FEBRUARY - 1, 99, 99), (100, FEBRUARY, 0, 0)]
+)
+def test_higher_budget_or_new_month_resets_the_integrator(budget, now, request_count, spend):
+    state, initial_weight = BudgetState(), ControllerSettings().initial_relative_weight
+    for count in range(100):
+        state = update_budget_state(state, 100, FEBRUARY - 200 + count, count, count)
+    assert state.relative_weight > 2 * initial_weight
+    assert update_budget_state(state, budget, now, request_count, spend).relative_weight == initial_weight

@@ -119,7 +119,7 @@ class UsageStore:
         state, month = msgspec.json.decode(self._get_document("budget"), type=BudgetState), get_month(now)
         row = self._execute("SELECT request_count, cost FROM months WHERE month = ?", (month,)).fetchone()
         request_count, spend = row or (0, 0.0)
-        if (month, request_count) != (state.month, state.request_count):
+        if (month, request_count, budget) != (state.month, state.request_count, state.budget):
             state = update_budget_state(state, budget, now, request_count, spend)
             self._set_document("budget", state)
         return state
