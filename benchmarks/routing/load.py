@@ -15,6 +15,9 @@ SAMPLE_DTYPE = np.dtype(
     [("scheduled", "<f8"), ("latency", "<f4"), ("request_index", "<u4"), ("status", "<u4"), ("padding", "<u4")]
 )
 
+# Concurrent loads must not start the generator while another thread compiles it.
+_build_lock = threading.Lock()
+
 
 @functools.cache
 def build_generator(is_tls):
@@ -53,18 +56,15 @@ def run_load(
     """
     generator_cpus = generator_cpus or split_cpus(len(server.cpus))[1]
     barrier, ports = barrier or threading.Barrier(1), getattr(server, "ports", None) or [server.port]
+    with _build_lock:
+        program = build_generator(server.is_tls)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory_name:
         directory = Path(directory_name)
         traffic.write_requests(directory / "requests", server.token)
         barrier.wait()
         processes = []
         for index, cpu in enumerate(generator_cpus):
-            command = [
-                build_generator(server.is_tls),
-                ports[index % len(ports)],
-                directory / "requests",
-                directory / str(index),
-            ]
+            command = [program, ports[index % len(ports)], directory / "requests", directory / str(index)]
             command += [max(1, connection_count // len(generator_cpus)), rate / len(generator_cpus)]
             command += [WARM_UP_SECONDS + seconds, 1000 * seed + index, burst_size]
             processes.append(
