@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import functools
+import gc
 import ssl
 from pathlib import Path
 
@@ -34,6 +35,8 @@ from fedrouter.router.state.table_sync import TableFollower
 # After freeing a block of this size, glibc keeps smaller blocks on its heap, and up to twice as much free memory.
 # Otherwise it returns the buffers of a large batch to the kernel, and each request pays for their page faults.
 _HEAP_BLOCK_SIZE = 16 << 20
+# With the default of 700, waiting requests cause frequent collections.
+_GC_THRESHOLD = 50_000
 
 
 class RouterServer:
@@ -84,6 +87,7 @@ class RouterServer:
         listener = self._listeners.pop(index)
         self._close_inherited_files()
         bytes(_HEAP_BLOCK_SIZE)
+        gc.set_threshold(_GC_THRESHOLD)
         np.seterr(over="ignore")  # A request with a huge value gets an error reply, and needs no warning.
         self._counters[index, START_COUNT] += 1
         engine = DecisionEngine(self._settings, self._state, self._loader, self._counters[index])
