@@ -126,3 +126,18 @@ def test_lasting_overload_sheds_only_batches_with_a_request_behind_them(
         return await send_requests(send_request, 2), await send_requests(send_request, 0)
 
     assert asyncio.run(send_during_and_after_overload()) == (expected_statuses, [200] * depth)
+
+
+@pytest.mark.parametrize(("cost_weight", "expected_status"), [(10, 200), (-1, 400)])
+def test_each_pipelined_long_prompt_gets_its_decision_or_error(router, cost_weight, expected_status):
+    prompt = " ".join(TEXTS * 3)
+
+    async def send_requests():
+        client = create_sender(router)(b"/v1/route", 3, query=prompt, cost_weight=cost_weight)
+        while len(client.get_replies()) < 3:
+            await asyncio.sleep(0)
+        return client.get_replies()
+
+    expected_model = get_expected_models(router, [prompt])[0] if expected_status == 200 else None
+    outcomes = [(status, json.loads(body).get("model")) for status, body in asyncio.run(send_requests())]
+    assert outcomes == [(expected_status, expected_model)] * 3

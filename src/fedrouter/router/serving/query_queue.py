@@ -45,7 +45,7 @@ class QueryQueue:
         self._is_end_scheduled = False
         self._shedder = LoadShedder()
         self._has_slow_embedder = False
-        self._tasks: set[asyncio.Task[bytes]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         bodies = self._bodies
@@ -55,9 +55,9 @@ class QueryQueue:
             if self._engine.get_table() is not self._table:
                 self._switch_table()
         if len(body) > _MAX_QUEUED_BODY_SIZE or (self._has_slow_embedder and b'"query"' in body):
-            self._tasks.add(task := asyncio.create_task(self._route_slow_request(body)))
+            self._tasks.add(task := asyncio.create_task(self._answer_slow_request(connection, body)))
             task.add_done_callback(self._tasks.discard)
-            connection.reply_from_future(task)
+            connection.defer_reply()
             return
         self._connections.append(connection)
         bodies.append(body)
@@ -137,6 +137,14 @@ class QueryQueue:
         self._encoder = DecisionEncoder(table, engine.token_encoder)
         self._has_slow_embedder = engine.embedder is not None and not engine.embedder.is_inline
         return table
+
+    async def _answer_slow_request(self, connection: HttpConnection, body: bytes) -> None:
+        """With `reply_from_future`, the reply would wait for all queries that arrive while `body` is routed."""
+        try:
+            reply = await self._route_slow_request(body)
+        except Exception as error:
+            reply = self._encode_error(convert_exception(error))
+        connection.finish_reply(reply)
 
     async def _route_slow_request(self, body: bytes) -> bytes:
         self.flush_replies()
