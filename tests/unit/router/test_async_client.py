@@ -33,12 +33,12 @@ class ScriptedConnection(asyncio.Protocol):
     """Calls `handle_requests` with the cost weights of the requests that each read completes."""
 
     def __init__(self, connections, handle_requests):
-        self.index, self.handle_requests = len(connections), handle_requests
+        self.connections, self.handle_requests = connections, handle_requests
         self.buffer, self.read_counts = b"", []
-        connections.append(self)
 
     def connection_made(self, transport):
-        self.transport = transport
+        self.transport, self.index = transport, len(self.connections)
+        self.connections.append(self)
 
     def data_received(self, data):
         self.buffer += data
