@@ -1,0 +1,43 @@
+# A benchmark of a whole year
+
+Code: `simulation/{year,events}.py`, `benchmarks/year/`. Results: [learning-in-operation.md](learning-in-operation.md).
+
+## Problem
+
+The policy benchmark scored one table on one frozen log, where it won 400 of 400 firms. A closed loop in another simulator,
+with 60 firms and 16 rounds, showed what that hid. Regret times 1,000 was 5.6 in an unchanged world, 14.2 when a model
+improved, 31.8 when a good model joined, and 48.5 when firms differed. A window of 6 rounds gave 18.8. Pricing the prompt's
+length took regret from 18.8 to 11.8 in one world and from 15.6 to 9.0 in another.
+
+The centralized baseline was also too weak. It had regret 16.4 where ridge on the pooled logs had 7.6 and the table 3.5.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How the policy is driven | Parquet files, ledgers on disk and the public functions | Arrays in memory would be faster, but the floors and the ledger were two of the causes above |
+| Exploration's cost | The expected regret of both choices on fixed test requests, weighted by the rate | The routed traffic itself: a small firm has about 20 requests per round |
+| A firm's own router | Fitted to the log that the firm really has, with fedrouter's routed rows | Its first log alone, which is weaker: it never sees the models that the federation found |
+| Pooled baseline | Shrunk cluster means with ridge slopes, of which plain ridge is one candidate | Plain ridge alone |
+| Bandit | Our vectorized LinUCB with forgetting, 36 settings at once | The `paretobandit` package was not run; ours follows the paper's method without its budget pacer |
+
+With the earlier builder, 24 firms and a model that gets worse, mean regret over 7 rounds was 55, against 35 for pooled
+ridge and 64 for the bandit. So the benchmark did show the problem.
+
+The price of real files is size: a year of 400 firms at full scale needs 460 GB, and has not been run.
+
+## A check in another world
+
+A separate script with 40 topics, 12 models, 30 firms, binary grades, one growing file, and no timestamps or prices prompted
+no change. One seed, regret times 1,000 without exploration's cost, on the builder of that day. Events start in round 3.
+
+| Case | Round 1 | 3 | 4 | 5 | 9 |
+|---|---|---|---|---|---|
+| A cheap model gains 1.5 logits | 9.4 | 64.0 | 4.4 | 3.7 | 1.5 |
+| A good model joins | 10.4 | 40.0 | 22.5 | 6.9 | 2.4 |
+| A window of 4 periods | 9.4 | 7.8 | 7.5 | 7.2 | 5.1 |
+| Routed rows are not marked | 9.4 | 7.9 | 7.4 | 6.3 | 4.9 |
+| Firms differ | 43.5 | 19.7 | 12.5 | 10.7 | 6.7 |
+| RouterBench, against the best answer in hindsight | 158.8 | 155.2 | 155.8 | 155.8 | 157.2 |
+
+On the real data, feedback neither helped much nor hurt, and no change was reported.
