@@ -25,8 +25,10 @@ _MAX_ORIGIN_NORM = 0.6
 # Without VNNI, ONNX Runtime adds two products in 16 bits. With weights up to _MAX_WEIGHT, that cannot saturate.
 _MAX_VALUE, _MAX_WEIGHT = 127, 63
 _ORIGIN_SAMPLE_SIZE = 1024
+# A score is half of (squared distance - the row's squared norm), at most 2 in magnitude. Scaled, it fits in int32.
+_SCORE_SCALE = 2**26
 # Every array operation releases the GIL, so smaller tiles cost context switches. Larger ones cost cache misses.
-_TILE_ROW_COUNT = 2048
+_TILE_ROW_COUNT = 1024
 _TASK_ROW_COUNT = 8192
 
 
@@ -135,13 +137,14 @@ def _add_to_nearest_centers(
     """Set `labels`, turn the squared norms in `distances` into squared distances, and add the rows to `sums`."""
     labels, distances, sums = outputs
     for position in range(len(indices)):
-        row, label, best_score = indices[position], 0, np.float32(-np.inf)
+        row, factor, best_key = indices[position], factors[position], 2**62
         for center in range(len(biases)):
-            score = np.float32(products[position, center]) * factors[position] - biases[center]
-            if score > best_score:
-                label, best_score = center, score
-        labels[position] = label
-        distances[position] -= 2 * best_score
+            # The minimum of integers that hold both the score and the index vectorizes, unlike an argmin.
+            score = biases[center] - np.float32(products[position, center]) * factor
+            key = (int(np.int32(score * np.float32(_SCORE_SCALE))) << 32) + center
+            best_key = key if key < best_key else best_key
+        labels[position] = label = best_key & (2**32 - 1)
+        distances[position] += 2 * (biases[label] - np.float32(products[position, label]) * factor)
         for column in range(sums.shape[1]):
             sums[label, column] += embeddings[row, column]
 

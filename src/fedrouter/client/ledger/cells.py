@@ -96,7 +96,8 @@ class CellCutter:
         order = np.flatnonzero(np.isin(buckets, buckets[roles == CELL_START]))
         if not len(order):
             return
-        order = order[np.argsort(buckets[order], kind="stable")]
+        # NumPy uses a radix sort for keys of up to 16 bits.
+        order = order[np.argsort(buckets[order].astype(np.min_scalar_type(buckets.max())), kind="stable")]
         members, roles = members[order], roles[order]
         member_cells = np.cumsum(roles == CELL_START) - 1
         evaluations["cell"][members] = ledger.cells.count + member_cells
@@ -108,9 +109,11 @@ class CellCutter:
     def _append_cells(self, members: Array, member_cells: Array, proxies: Array) -> None:
         """Freeze the values of `members`. Their `member_cells` ascend from 0."""
         ledger, evaluations, sizes = self._ledger, self._ledger.evaluations.values, np.bincount(member_cells)
-        evaluations["row_count"][members] = np.minimum(self._values.row_counts[members], np.iinfo(np.uint16).max)
+        # Ascending indices avoid a cache miss for each field of each member.
+        indices = np.sort(members)
+        evaluations["row_count"][indices] = np.minimum(self._values.row_counts[indices], np.iinfo(np.uint16).max)
         for name in VALUE_FIELDS:
-            evaluations[name][members] = getattr(self._values, name)[members]
+            evaluations[name][indices] = getattr(self._values, name)[indices]
         medians, cells = evaluations[members[np.cumsum(sizes) - 1 - sizes // 2]], ledger.cells.extend(len(sizes))
         cells[:] = 0
         cells["size"], cells["model"], cells["period"] = sizes, medians["model"], medians["period"]
