@@ -30,7 +30,7 @@ are written at the end, so its IDs stay consecutive. If the table changes before
 
 The last two rows used different loads, so they do not isolate the step size. A thread would not help on one core, because
 the scheduler's slices are longer than ours. The price is that a batch of 512 takes 10 ms on a busy worker, and that
-pipelined batches now wait under overload instead of being shed.
+pipelined batches need [their own rule for shedding](routing-regressions.md).
 
 Slicing broke the exploration cap, which the fault campaign found: the schedule counted rows of batches that were restarted.
 It now follows the audit log's sequence numbers.
@@ -50,4 +50,4 @@ Compiling takes about 30 s. Loading kernels in each worker would lose the memory
 supervisor still loads cached kernels, and Numba's `numba:compile` event tells it about a miss. Workers then run the kernels'
 Python sources and compile in a thread. That thread waits for the first table, because the follower has a low priority and
 would get a tenth of a shared core. The first decision takes 1.6 s instead of 16. A restart takes 1.3 s instead of 0.7; the
-node no longer patches Numba's cache to skip its imports, and it loads more kernels.
+node no longer patches Numba's cache to skip its imports.
