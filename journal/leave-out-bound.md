@@ -31,8 +31,7 @@ scores. Only a joint solution shows that. The four solutions take 0.13 s at 400 
 | Give a contradicted source no weight at all, not only no say in the level | 2 of 6, perfect scores, huge counts | +508% | +35%, as if they had withheld their data |
 | The same | 5 of 8, +0.3 | +1,069% | +2% |
 | Weight falls with the third power of a source's dispersion above 3 | 2 of 5, +0.3 on half the topics and -0.3 on the rest, huge counts | +81% | -1% |
-| Limit the fitted covariance of a model with at most 10 sources | 5 of 8 small sources in separate topics, +0.3 | +733% | +97%, together with the next row |
-| Leave out more sources if Cochran's Q rejects agreement | | | |
+| Limit the fitted covariance of a model with at most 10 sources, and leave out more sources if Cochran's Q rejects agreement | 5 of 8 small sources in separate topics, +0.3 | +733% | +97% |
 | The same limit, only in the solution without the dominant sources | 2 of 3, by topic | +84% | +15% |
 | Count an excluded source as one of the suspects | 2 of 4, +0.3, on a model with much traffic | +191% | +32% |
 | Add margin for the samples that leaving out removes | 2 of 3, +0.1, 21 honest samples (seed 101) | regret 14.7 | 8.9 |
@@ -44,7 +43,7 @@ The last step changed nothing in 50 worlds with true uploads. It would hold back
 its cost, until an eighth of the firms have explored it. Seed 101 prompted three of these steps, so the reported
 figures use seed 102.
 
-Three things went wrong on the way.
+Four things went wrong on the way.
 
 - **The fit punished the honest minority.** A source's dispersion included its mean residual, so three honest firms
   against five false ones looked noisy and could no longer object. Dispersions now exclude the source's mean.
@@ -52,6 +51,8 @@ Three things went wrong on the way.
   residuals from shrinkage, lost its weight, and was estimated at 0.40 instead of 0.68. Starting with wide covariances
   fixed mild cases, and let false levels move into the regions (+445%). Noise is now measured only between cells of
   one region and model.
+- **Newton's method diverged** (seed 102). Two sources with perfect scores set a model's start, and its level then
+  oscillated between -4 and 5 logits. Steps are now limited to 3.5 logits.
 - **Margins blocked learning.** In the closed loop, a model that is underrated gets no traffic and stays so. Without
   margins from the second round on, regret was 9.3 instead of 10.4, and 15.6 instead of 17.8 with new topics. The terms
   for variance and thin evidence now fade where routed answers are graded. The terms against false sources stay.

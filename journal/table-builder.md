@@ -25,7 +25,7 @@ difficulty add; that change was not measured by itself.
 We considered a neural network on the centroids and did not build it. Validation on centroids cannot see the error
 that matters, which is noise amplified on single queries, and a closed-form posterior also gives the margins.
 
-## What each part gains by itself
+## What each part of the first builder gained
 
 `python -m benchmarks.policy.ablation`, tuning seeds, with the release ledger. Cells are 1,000 times the regret, with
 the region count. Lower is better, except for RouterBench (10 seeds). This run predates the last change in
@@ -140,3 +140,75 @@ iteration gained 6% on rare topics with fewer passes over the data. `small-topic
 - **A margin proportional to the variance** instead of the standard deviation: 1%, within noise.
 - **Decomposing mixed centroids** into several regions was not built. At 36 firms, over 80% of the regret is on
   queries that match their region well; the cause is models that only 1 to 4 firms tried.
+
+## The second builder: one fit to convergence
+
+The first builder ran ten iterations and changed its algorithm in four of them: screening in the third, noise variances
+from the fourth, outlier variances and another cost residual from the fifth, and an approximate joint step from the sixth.
+Now regions and firm effects are solved jointly by conjugate gradients, sources are screened in every iteration, and the
+fit ends when scores change by under 0.08 posterior standard deviations. At 400 large firms, that took 4 or 5 iterations.
+The guess at routed rows, the stray-cell rule, the gate on slopes and the cross-validation of the smoothing are gone.
+`leave-out-bound.md` covers the margins. The package is not shorter, because the bound and list prices are new.
+
+Against the first builder on the same summaries, first-round regret is 2.3% higher on average in 20 worlds of 100 firms
+(-3% to +21%), and within 1% in four worlds of 400 firms. Leaving firms out accounts for that. RouterBench is 0.7316
+against 0.7314. On 4 cores, run alternately, a build of 400 firms took 4.4, 4.6 and 4.8 s against 4.1, 5.1 and 5.1 s, and
+one of 4,000 firms 29, 30 and 36 s against 29, 31 and 36 s.
+
+### What each part gains by itself
+
+`python -m benchmarks.policy.ablation`: ten families of 100 firms on the tuning seed, and ten splits of RouterBench.
+
+| Change | Regret, geometric mean | Largest rise | RouterBench |
+|---|---|---|---|
+| Defaults | +0.0% | +0% (default) | 0.7288 |
+| Another clustering seed | -1.0% | +3% (drift) | 0.7289 |
+| No slopes | +112.2% | +316% (confounded) | 0.7291 |
+| One slope group | +3.8% | +46% (nonlinear) | 0.7288 |
+| One prior for all features | +1.2% | +4% (anisotropic) | 0.7288 |
+| No trend between regions | -0.0% | +0% (flat) | 0.7288 |
+| No curvature | +0.0% | +0% (default) | 0.7288 |
+| Grader offset only | +8.6% | +22% (rare-topics) | 0.7288 |
+| No selection term | +7.1% | +98% (confounded) | 0.7289 |
+| Equal correlations between models | +8.4% | +41% (graders) | 0.7289 |
+| One tree | +7.9% | +40% (discrete) | 0.7282 |
+| No smoothing | -0.0% | +0% (default) | 0.7263 |
+| No whitening | +2.1% | +7% (graders) | 0.7288 |
+| No merging | +4.8% | +11% (confounded) | 0.7285 |
+| No search for missed topics | -0.4% | +3% (rare-topics) | 0.7285 |
+| No outlier variances | -0.4% | +0% (nonlinear) | 0.7287 |
+| No firm left out | -2.3% | -0% (confounded) | 0.7288 |
+| No thin evidence left out | -3.3% | -0% (heterogeneous) | 0.7288 |
+| No variance in the margin | -1.2% | +6% (discrete) | 0.7289 |
+
+Five parts gain little or nothing here. We kept each for a case that these worlds lack.
+
+| Part | Where it pays | Without it |
+|---|---|---|
+| Curvature | `nonlinear` with 400 firms | +23% regret |
+| Search for missed topics | `rare-topics` with 400 firms | +16% |
+| Trend between regions | 24 topics in 64 dimensions with 4 strong directions; the 8 topics of `tests/support/closed_loop.py` | +14%; 5.6 times the regret |
+| A prior per feature | The same two | +3%; 2.7 times |
+| Outlier variances | A model with 0.75 in one of 200 regions and 0.3 elsewhere, on 200 samples | Estimated at 0.43 instead of 0.77 |
+
+The trend and the prior per feature came from a world that shares no code with our simulator. There, regret jumped
+between 1 and 39 with the clustering seed. One real direction was shrunk together with 31 directions of noise, and where
+k-means split a topic along it, the halves were shrunk toward each other.
+
+### What failed
+
+Replacing parts of the table with the truth shows where the regret is. In `default` with 60 small firms it falls from
+20.6 to 20.3 with the true level of each model, to 12.6 with the true score of each practice area and model, and to 5.0
+with that of each topic. Most of those cells have few samples or none, so better estimators have little left to gain.
+
+| Tried | Result |
+|---|---|
+| Correcting a centroid that mixes topics with a linear map of the regions' scores | No change |
+| Shrinking the covariances toward the simulator's true sensitivities | -1% to +6% |
+| Average-linkage or Ward trees instead of k-means trees | -2% to +4%, depending on the world |
+| 20 trees instead of 8 | Under 1% |
+| A fitted bias or more variance for marked routed rows | Within 2% |
+| Half of the global slopes for unfamiliar queries | 0% to -7%, only in the round in which new topics appear; not adopted |
+| An absolute tolerance of 0.005 logits | 1% less simulated regret, but 24 iterations and 0.002 less on RouterBench, where the variances keep drifting |
+| Letting smoothing move scores by 1.6 instead of 1 standard deviation | No gain on RouterBench, and 5% to 8% more regret with overlapping topics |
+| Shrinking each model's level toward the line through the costs | +0.001 on RouterBench with 500 rows per firm; not adopted |

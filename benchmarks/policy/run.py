@@ -38,7 +38,6 @@ EXPERIMENTS = {
     "coverage": few_sources.measure_coverage,
     "thin-regions": thin_regions.measure_thin_regions,
     "pool-changes": pool_changes.measure_pool_changes,
-    "new-model": pool_changes.measure_new_model,
     "incremental": incremental.measure_incremental_rounds,
 }
 
