@@ -250,18 +250,6 @@ Our first prime was 1,000,003, for the fewest collisions. A review showed that v
 while publications are under 17 minutes apart, so the clock never caught up, and `admin recover` landed 940 s and
 3,940 s below a lost version in two examples. The prime is now 10,007.
 
-## Not covered
-
-- Two disks of the store lost at once, or a restored store together with a reboot on an old disk. No promise covers them.
-- The LiteLLM plug-in, raised floors, revoked and removed firms, `min_quality` and `--on-audit-failure block` under the
-  campaign. Each has its own tests.
-- Blocks and a node's erasure on separate machines. The simulated power loss only shortens files, so nothing tests that
-  an overwrite in place is synced.
-- That a blend is a good correction. The checker calls `apply_blend` too, so it shows only that every process agrees.
-- Leaks in the campaign are checked on totals. The search over all linear combinations runs without process faults, in
-  `tests/unit/client/test_release_privacy.py`.
-- That each region draws on 3 firms. A table does not show it, so only the builder's tests do.
-
 ## The runs of release 0.2.1
 
 No run lost data or gave a wrong decision. One found a version with two contents, after a clock step and a restore. The
@@ -303,3 +291,79 @@ A `stacked` series counts as one fault. The runs included 39 erasures that chang
 
 Random faults rarely hit a window of milliseconds. `integration/test_replicated_store.py` and
 `integration/test_store_promotion.py` force the store's known interleavings.
+
+## A fifth review: texts, 400 firms and joint restores
+
+Release 0.2.1 passed on vectors, 4 models and about 20 firms, and the faults that were reproduced afterwards lay just
+outside that. A reader who had written none of the new code listed the promises again.
+
+| Promise | Workload | Check |
+|---|---|---|
+| Retirements, prices, revocations, blocks and versions survive a restore of the store together with nodes | `old_disk_with_nodes`. One node keeps its disk, is cut off half of the time, and then reboots on its own old disk | `change_checks.py`, and the existing checks of versions and blocks |
+| Any node accepts feedback at any age | A backlog of grades goes to random nodes, and one audit log is tiny. A 404 used to be ignored | `check_feedback_is_accepted` |
+| Callers that send text do not notice a change of the embedder | Two embedders alternate every few rounds | The replay embeds each text with the embedder of the decision's table |
+| A running node takes up a new blend | One every 5 s | `check_nodes_use_their_blend` |
+| A rotated key stays superseded | `rotate_key` | `check_superseded_keys_sign_no_table` |
+| A tool exchange keeps its model | Eight open exchanges for the gateway and for the plug-in | `check_tool_exchanges_keep_their_model` |
+| Each answer counts once toward the budget | The usage database of every disk is read | `check_answers_are_billed_once` |
+
+The operator toggles one model every few seconds, so a lost change of that model is soon hidden by the next. The check of
+restores therefore uses changes that are never undone: one more model retired, one more firm revoked, and a price that only
+falls. The workload on vectors stays beside the new one, because only it has a slow hosted embedder and erasures on a node.
+
+### What that found
+
+| Found by | Violation | Fix |
+|---|---|---|
+| `old_disk_with_nodes` | **P2:** 725 decisions below an earlier version. The first coordinator to start raised its floor to the restored table, and the second took that floor as a confirmation. A restart or a second worker would have done the same | An unconfirmed table leaves no floor |
+| A real full disk on separate machines | A node took up a new blend without storing its copy, and never tried again. Those decisions could not be replayed. The simulated full disk also fails the write of the blend itself, which hid this | The blend waits for its copy |
+| A fallback across a change of the embedder | The gateway and the plug-in dropped the embedding, and decided from the cooperative-wide estimates | Each attempt embeds again if the space has changed |
+| Separate machines, 1 of 1,905 tool exchanges | With every allowed model skipped, the last resort ignored the conversation | It holds the model too |
+| An erasure after a change of the embedder | `client erase` was refused until the firm had uploaded the matter once more | The ledger keeps its own space |
+| A reset, then a change of the embedder | Every upload ended in `IndexError` | Withheld rows have no cluster |
+| A restore during an upload | The client ended with a permanent `not_found` for the table that the status had named | Retry later |
+
+One run also broke the cap on exploration with sliced batches. That had been fixed minutes earlier.
+
+### Mistakes
+
+- **Firms with a weight of 10** were capped by the builder, as documented, and 23 tables "miscounted". The third review made the
+  same mistake.
+- **Four checks asked for more than the product promises.** A repeated receipt has a new signature after a key rotation. A
+  blend reaches the workers one by one. An empty disk forgets the conversations. A table that a node returns late is not the
+  parent of the next version. Each check now permits exactly that, and the guarantees state the first three.
+- **Rotated records** were first excused by the listed gaps. A stream that is deleted whole leaves none, so the check now
+  requires the latest half of the log's capacity.
+- **400 firms through 1,200 proxies in one process** took 110 s for a round. Letting idle proxies sleep did not change that.
+  With 96 senders, requests queued in the harness and were hedged to all three coordinators. With 24, a round takes 30 s.
+
+### The changes that others made to these tests
+
+| Change | Verdict |
+|---|---|
+| A table that a node returned needs no parent and no round; a recovery may repeat a change made before the restore | Justified, since adopting them is the new promise. It had no violating history, and now has: a table that nobody had read before the restore |
+| An exploration must equal the reference's draw | As exact as before, but the reference is now the product's own |
+| A node with default options may explore 2% | Justified. That it waits for feedback is checked only in `unit/router/test_controls.py` |
+| The replay omits a gateway's `skipped_models`, each of which must have failed before | Justified, but weaker: a model that stays skipped for too long would pass. The gateway's own tests cover the probes |
+| A new model gets no traffic before it has evidence | Replaced, because exploration is now the default. It gets only explorations |
+| The memory snapshot test no longer waits for the gate to close | Stricter |
+| The election model's `is_tolerable` excludes any forgotten WAL that one standby holds, not only commits | Justified, since no rule can choose between the two histories. It narrows the promise, as `replication.md` says. The model also skips such states when both standbys are reachable |
+| A stopped, restored node can unblock only what its file knows | Fails on the safe side |
+| Identifiers have no largest step | Follows from versions that grow with the elapsed time |
+
+## Not covered
+
+- Two disks of the replicated store lost at once. No promise covers that.
+- A budget that binds or is spent. The controller runs, and the spend is checked.
+- Holding a conversation for the prompt cache, provider statuses other than 503, hanging providers, the Responses and
+  Messages APIs, the judge, and LiteLLM's streams and proxy.
+- List prices, labels, replaced tokens, removed firms, raised floors, `min_quality`, `--on-audit-failure block`, and members
+  of an earlier release.
+- Uploads of feedback rows, and `client run` with its own blend refresh. The clients' logs have no routed rows.
+- A node's erasure with texts or on separate machines. The simulated power loss only shortens files, and spares SQLite's,
+  so nothing tests that an overwrite in place is synced.
+- That a blend is a good correction or an embedding is right. The checker calls the product's `apply_blend` and embedder, so
+  it shows only that every process agrees.
+- Leaks are checked on totals. The search over all linear combinations runs without process faults, in
+  `tests/unit/client/test_release_privacy.py`.
+- That each region draws on 3 firms. A table does not show it, so only the builder's tests do.
