@@ -84,6 +84,16 @@ def test_failed_node_costs_one_attempt_and_is_probed_later(behavior):
     assert simulation.attempt_counts[0] == 34
 
 
+def test_call_succeeds_after_every_node_has_shed_it():
+    call = Call(Simulation(5, 5).pool, wire.create_route_request([1.0], 10.0, {}), 100.0)
+    refusal = 503, msgspec.json.encode({"error": {"code": "overloaded", "message": "overloaded"}})
+    replies = [refusal, refusal, (200, msgspec.json.encode(Decision("a", [], 5, 0, 0, 0)))]
+    while replies:
+        if (node := call.advance(now := max(call.wake_time, 100.0))) is not None:
+            call.record_reply(node, *replies.pop(0), now)
+    assert (call.reply.model, now) == ("a", pytest.approx(100.05))
+
+
 def test_hedging_is_delayed_when_every_node_is_suspended():
     simulation = Simulation(SILENT, 5)
     simulation.pool.nodes[0].probe_time, simulation.pool.nodes[1].probe_time = 100.3, 100.4

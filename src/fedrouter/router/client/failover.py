@@ -11,7 +11,7 @@ from fedrouter.router.client.wire import Request
 
 ReplyT = TypeVar("ReplyT")
 
-# While every node fails, rounds of attempts repeat for this long, which covers the restart of a node.
+# While every node fails, rounds of attempts repeat for this long, which covers a restart or a brief overload.
 _RETRY_SECONDS = 1.5
 _RETRY_INTERVAL_SECONDS = 0.05
 # After this many hedge intervals of silence, a lagging node's reply is used, or a suspended node is asked too.
@@ -183,7 +183,7 @@ class Call(Generic[ReplyT]):
         if not isinstance(error, RetryLaterError | AuthenticationError):
             raise error
         self._end_attempt(node, now)
-        if isinstance(error, RetryLaterError) and error.code not in ("table_too_old", "overloaded"):
+        if isinstance(error, RetryLaterError) and error.code != "table_too_old":
             self._retriable_nodes += (node,)
         self._error = error
 
