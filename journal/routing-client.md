@@ -158,3 +158,32 @@ postponement is enough for its purpose, which is to read the replies that arrive
 `http.client.connection.ClientConnection`, which holds a queue of pending replies. A streaming reply and a failover attempt
 are its two kinds of reply. Their pools stay separate: one pipelines and limits its growth, and the other gives each request
 a connection.
+
+## Texts and feedback on separate machines
+
+The target was 300,000 text decisions/s with feedback on a tenth on 24 worker cores, through a power loss and a new table, with no
+lost request or grade and a p99.9 within twice that of nginx. **Only the part about losses is met, and at 120,000/s.** The setup is
+in [failover.md](../docs/performance/failover.md). The runs used commit 9410600, and the later ones also the one-line change of
+3c1f40a.
+
+At 200,000/s a node's 4 vCPUs were 92% busy: two thirds of a core for each of 3 workers, one core for the tunnels, and 10% taken by
+the host. That is 80 µs of worker time per decision, about three times the cost over loopback. 66 clients spread over 24 workers
+leave few requests for each read, which is the likely cause; it was not profiled. Workers with whole cores of their own were not
+measured, so this does not show what 24 free cores can do.
+
+| At 120,000/s | Failed requests of 2.4 million, in each run | p99.9 during the event, ms |
+| --- | --- | --- |
+| A node that replied `overloaded` is not asked again | 403; 3,870; 2,074; 0 | 703; 866; 858; 221 |
+| It is asked again, every 50 ms for 1.5 s (chosen) | 0; 0; 0 | 643; 696; 368 |
+
+Retries add to an overload. But this one lasts about a second, and each client has at most
+512 active calls. Under a lasting overload of 300,000/s, one run each, 31,914 decisions failed with the old rule and none with the new
+one. The error of each failed call was not recorded in the first three runs; the nodes' counters showed almost only shed requests.
+
+Batches of 16 texts at 300,000/s, with the old rule, did worse than single texts: over 60% of the calls failed. That is not explained.
+
+The next thing to try is the preference for the highest version. A reply from a lagging node makes the client ask the others, which
+multiplies the load exactly while the nodes prepare the table. The runs did not separate that from the power loss.
+
+For comparison, release 0.2.1 answered 300,000 ready vectors/s without feedback on 16 such nodes with 2 workers each. None of 37.8
+million requests failed. p99 was 9 to 11 ms, and p99.9 during a pause, a partition or a power loss 16 to 53 ms.
