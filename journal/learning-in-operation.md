@@ -39,7 +39,9 @@ topics before and after each recent period. A Bayesian spatial scan weighs a com
 each neighborhood. The table stores only the period at which a change began, so that clients keep that boundary when
 they merge old periods. Its size and place are estimated anew each round. A change below the reporting threshold, a log
 Bayes factor of 6, is applied in proportion to its probability; for an improvement, that brings the traffic which
-settles it.
+settles it. Such a step is limited to 0.35 logits. Without that limit, ten near-perfect cells from five firms once raised
+a model by almost a logit, and the second table's regret rose to 23.8 from 21.0; with it, and with two evaluations at the
+prediction added to each residual, it fell to 14.7.
 
 ## What each part gains
 
@@ -73,6 +75,17 @@ offsets, which lowered the regret of rounds 5 to 8 from 16.8 to 14.7 (four seeds
 
 A new topic's first cells mix subtopics that later tables route differently, which looked like a change of a model in
 about one run of five. Such topics now have four times the tolerance.
+
+## What is still open
+
+- An improvement of a rarely used model in one practice area is followed in one round with four times the small size's
+  rows, but hardly at all at the small size. Exploration has one priority per model, and none per model and area.
+- Improvements of one logit were often measured as 0.6 to 0.8 at first. A table routes to a weak model where its estimate
+  is too high, and rows from before the change share the first cells. Pooling the latest period alone first gained
+  nothing (16.4 against 16.3, five worlds).
+- In the reported runs, 12 of 512 rounds in four families at the small size had a false alarm, one of them in an
+  unchanged world. With the builder's later priors, the four unchanged years had none. The cause was not found, and the
+  other years were not repeated in full.
 
 ## Without a previous table
 

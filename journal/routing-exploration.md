@@ -31,7 +31,8 @@ unchanged world, beside about 10 without exploration. In the last column, a mode
 | Within 0.9 logits, weight 2, falling with the square of the rows | 25% | 0.3 | 0 of 2 |
 | The same with weight 5 | 37% to 66% | 0.4 to 0.9 | 5 of 7 |
 
-The last rule was chosen, with weight 4. The square spends the offers on the models that lack traffic. Without the error
+The last rule was chosen, with weight 4 and a range that grows from 0.75 logits to 1.35 for a model without
+recent rows. On five slow worlds, that range lowered the regret of rounds 5 and 6 from 16.4 to 15.6. The square spends the offers on the models that lack traffic. Without the error
 term, regret after new topics was 17.7 against 17.4, and 10.5 against 10.7 in an unchanged world: within noise, because
 near ties among the ordinary decisions already try most uncertain models.
 
