@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from benchmarks.alternatives.log_decoders.json_arrays import extract_number_lists
 from benchmarks.alternatives.log_decoders.parquet_footer import read_column_chunks
 from benchmarks.alternatives.log_decoders.parquet_pages import plan_column
-from fedrouter.client.logs.columns import Segment
+from fedrouter.client.logs.columns import FileSegment
 from fedrouter.client.logs.vectors import parse_embeddings
 
 _RUNS_PER_BATCH = 8
@@ -30,7 +30,7 @@ def map_parquet_embeddings(path, dimension, function):
 
     with ThreadPoolExecutor(2) as executor:
         for index, chunks in enumerate(read_column_chunks(path, metadata.num_row_groups, metadata.num_columns)):
-            column = plan_column(Segment(path, index, 0, metadata), 0, chunks[0])
+            column = plan_column(FileSegment(path, index, 0, metadata), 0, chunks[0])
             first_runs = range(0, len(column.runs), _RUNS_PER_BATCH)
             yield from executor.map(decode_batch, [column] * len(first_runs), first_runs)
 

@@ -24,7 +24,7 @@ from benchmarks.alternatives.log_decoders.parquet_format import (
     decode_runs,
     read_page_headers,
 )
-from fedrouter.client.logs.columns import Segment
+from fedrouter.client.logs.columns import FileSegment
 from fedrouter.errors import InvalidLogError
 
 # 2 MiB of float32 values, which stay in the cache between reading and encoding.
@@ -149,7 +149,7 @@ def _has_uniform_levels(
     return bool((levels == max_level).all())
 
 
-def plan_column(segment: Segment, column_index: int, chunk) -> PagedColumn | None:
+def plan_column(segment: FileSegment, column_index: int, chunk) -> PagedColumn | None:
     """Return the pages of one row group's column, or None unless it holds float lists of one length and no null."""
     path, schema = segment.path, segment.metadata.schema.column(column_index)
     row_count = segment.metadata.row_group(segment.row_group_index).num_rows

@@ -12,7 +12,7 @@ import pytest
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
-from fedrouter.client.erasure.erase import bar_existing_queries, erase_rows
+from fedrouter.client.erasure.erase import erase_rows, withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import NOT_ROUTED
@@ -136,7 +136,9 @@ class History:
         shutil.rmtree(self.directory)
         ledger, store = Ledger(), LedgerStore(self.directory)
         ledger.bind_identity("firm", self.space)
-        bar_existing_queries(ledger, self.removed_rows + self.log, parse_model_pool(TRACEABLE_MODELS), self.settings)
+        withhold_existing_queries(
+            ledger, self.removed_rows + self.log, parse_model_pool(TRACEABLE_MODELS), self.settings
+        )
         with store.hold_lock():
             store.save_ledger(ledger)
         # Requests to erase later rows were lost with the ledger.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure.erase import bar_existing_queries, erase_rows
+from fedrouter.client.erasure.erase import erase_rows, withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.preview import preview_offline
@@ -124,7 +124,7 @@ def test_log_replaced_by_a_much_shorter_one_is_released(summarize):
 def test_reset_of_a_readable_ledger_does_not_strand_new_rows():
     rows, ledger = create_rows(1100), Ledger()
     summarize_rows(rows, ledger)
-    bar_existing_queries(ledger, rows, parse_model_pool(MODELS), ReleaseSettings())
+    withhold_existing_queries(ledger, rows, parse_model_pool(MODELS), ReleaseSettings())
     assert summarize_rows(rows + create_rows(330, seed=1), ledger).sizes.sum() >= 320
 
 

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import fedrouter
-from fedrouter.client.erasure.erase import bar_existing_queries
+from fedrouter.client.erasure.erase import withhold_existing_queries
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
@@ -101,7 +101,7 @@ def test_log_that_cannot_be_linked_is_refused():
 
 def test_rows_from_before_a_reset_stay_withheld_in_the_new_space():
     (ledger := Ledger()).bind_identity("firm", EmbeddingSpace(dimension=64))
-    bar_existing_queries(ledger, OLD_ROWS, parse_model_pool(MODELS), ReleaseSettings())
+    withhold_existing_queries(ledger, OLD_ROWS, parse_model_pool(MODELS), ReleaseSettings())
     later_rows = create_rows(200, seed=2, models=MODELS[:1], dimension=32)
     assert_totals(convert_rows(NEW_ROWS + later_rows, ledger), later_rows.embedding, later_rows.quality.sum())
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from fedrouter.client.logs import json_reader, open_log
 from fedrouter.client.logs.check import check_log
-from fedrouter.client.logs.columns import FieldRequest, Segment
+from fedrouter.client.logs.columns import FieldRequest, FileSegment
 from tests.support.logs import read_log, write_config
 
 ROW = {"embedding": [0.5, -2e-07, 3, 4, 5, 6, 7, 8], "model": "a", "quality": 0.5, "cost": 0.01}
@@ -22,7 +22,7 @@ VALUES = st.recursive(
 def test_cells_hold_the_values_of_the_file(tmp_path_factory, rows):
     path = tmp_path_factory.getbasetemp() / "values.jsonl"
     path.write_text("".join(json.dumps(row) + "\n" for row in rows))
-    (read_batch,) = json_reader.read_json(Segment(path), FieldRequest({"x": ["x"], "y": ["y"]}, []), "utf-8")
+    (read_batch,) = json_reader.read_json(FileSegment(path), FieldRequest({"x": ["x"], "y": ["y"]}, []), "utf-8")
     for name, cells in read_batch().cells.items():
         assert cells.to_pylist() == [row[name] if isinstance(row[name], str) else json.dumps(row[name]) for row in rows]
 

@@ -208,7 +208,7 @@ def reset_ledger(
             source.set_default_embedder(status.embedder, connection.fetch_file)
             # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
             source.accept_all_queries([model.name for model in status.models])
-        bar_existing_queries(ledger, source, status.models, settings)
+        withhold_existing_queries(ledger, source, status.models, settings)
         last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)
         store.save_ledger(ledger, rewrite_blocks=True)
@@ -216,7 +216,7 @@ def reset_ledger(
     return ResetReport(ledger.header.sequence, ledger.queries.count)
 
 
-def bar_existing_queries(
+def withhold_existing_queries(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings
 ) -> None:
     """Mark every query of `ledger` and of `source` as never to be released."""

@@ -78,7 +78,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     exclusion_digest: str = ""
 
 
-class Segment(msgspec.Struct, frozen=True, array_like=True):
+class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
     fingerprint: bytes
     row_count: int
 
@@ -98,7 +98,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     embedder: EmbedderSpec | None = None
     earlier_spaces: list[EarlierSpace] = []
     models: list[str] = []
-    segments: list[Segment] = []
+    segments: list[LedgerSegment] = []
     releases: list[Release] = []
     erased_hashes: list[int] = []
     has_exclusions: bool = False

@@ -19,7 +19,7 @@ from fedrouter.errors import InvalidLogError
 _MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 
 
-class Segment(NamedTuple):
+class FileSegment(NamedTuple):
     """A text file, or one row group of a Parquet file with the file's metadata and the number of earlier rows."""
 
     path: Path
@@ -32,7 +32,7 @@ class Segment(NamedTuple):
 class RawBatch:
     """Consecutive rows of one file: an Arrow array for each field that the file has."""
 
-    segment: Segment
+    segment: FileSegment
     row_numbers: NDArray[np.int64]
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
@@ -33,7 +33,7 @@ def open_text(path: Path, encoding: str) -> io.TextIOWrapper:
     return io.TextIOWrapper(open_stream(path), "utf-8-sig" if encoding == "utf-8" else encoding)
 
 
-def read_csv(segment: Segment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
+def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch."""
     path = segment.path
     with open_text(path, encoding) as file:

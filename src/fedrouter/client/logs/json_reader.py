@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment, normalize_name
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch, normalize_name
 from fedrouter.client.logs.csv_reader import open_text
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
@@ -31,7 +31,7 @@ _NULL = msgspec.Raw(b"null")
 _DECODING_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 
 
-def read_json(segment: Segment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
+def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each decode one batch and can run on any thread."""
     path = segment.path
     with open_text(path, encoding) as file:
@@ -94,7 +94,7 @@ def _create_batch(path: Path, request: FieldRequest, rows: dict[int, Row], unrea
     for names in spellings.values():
         arrays = [_create_column([row.get(name, _NULL) for row in rows.values()]) for name in names]
         columns[names[0]] = pc.coalesce(*arrays) if len(arrays) > 1 else arrays[0]
-    return RawBatch(Segment(path), np.fromiter(rows, np.int64), request.extract_fields(columns), unreadable)
+    return RawBatch(FileSegment(path), np.fromiter(rows, np.int64), request.extract_fields(columns), unreadable)
 
 
 def _create_column(values: list[msgspec.Raw]) -> pa.Array:

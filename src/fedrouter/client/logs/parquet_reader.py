@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 
 BATCH_BYTE_COUNT = 8 << 20
 # Each batch releases the GIL a fixed number of times. A row of text takes several times its size while it is embedded.
@@ -24,7 +24,7 @@ def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
     )
 
 
-def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
+def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch and can run on any thread."""
     path, group_index, first_row, metadata = segment
     group, all_names = metadata.row_group(group_index), metadata.schema.to_arrow_schema().names
@@ -51,7 +51,7 @@ def read_parquet(segment: Segment, request: FieldRequest, _encoding: str) -> Ite
         raise EOFError(f"the row group has row_count={row_count}, expected {group.num_rows}")
 
 
-def list_row_groups(path: Path) -> list[Segment]:
+def list_row_groups(path: Path) -> list[FileSegment]:
     """Return the row groups that have rows. Raise ValueError or OSError if the footer is damaged."""
     segments, row_count = [], 0
     with _open_file(path) as file:
@@ -60,7 +60,7 @@ def list_row_groups(path: Path) -> list[Segment]:
             # On damaged column metadata, `RowGroupMetaData.column` aborts the process, whereas a read raises an
             # exception. So read a row first, and never use `statistics`. See journal/parquet-pages.md.
             if next(file.iter_batches(1, [index], use_threads=False), None) is not None:
-                segments.append(Segment(path, index, row_count, metadata))
+                segments.append(FileSegment(path, index, row_count, metadata))
                 row_count += metadata.row_group(index).num_rows
     if row_count != metadata.num_rows:
         raise ValueError(f"the row groups have row_count={row_count}, expected {metadata.num_rows}")
@@ -70,13 +70,13 @@ def list_row_groups(path: Path) -> list[Segment]:
     return segments
 
 
-def describe_row_group(segment: Segment) -> tuple[bytes, list[range]]:
+def describe_row_group(segment: FileSegment) -> tuple[bytes, list[range]]:
     """Return the schema and the byte ranges that determine a row group's rows, wherever it lies in the file."""
     schema = segment.metadata.schema.to_arrow_schema().remove_metadata()
     return schema.serialize().to_pybytes(), _list_byte_ranges(segment)
 
 
-def _list_byte_ranges(segment: Segment) -> list[range]:
+def _list_byte_ranges(segment: FileSegment) -> list[range]:
     group, file_size, byte_ranges = segment.metadata.row_group(segment.row_group_index), segment.path.stat().st_size, []
     for chunk in map(group.column, range(segment.metadata.num_columns)):
         start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)

@@ -14,7 +14,7 @@ from typing import TypeVar
 import numpy as np
 import xxhash
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.csv_reader import read_csv
 from fedrouter.client.logs.file_errors import get_format_suffix, is_parquet_file, translate_errors
 from fedrouter.client.logs.json_reader import read_json
@@ -70,15 +70,15 @@ def find_files(path: Path) -> list[Path]:
     return [path]
 
 
-def list_segments(files: Iterable[Path]) -> list[Segment]:
+def list_segments(files: Iterable[Path]) -> list[FileSegment]:
     segments = []
     for path in files:
         with translate_errors(path):
-            segments += list_row_groups(path) if is_parquet_file(path) else [Segment(path)]
+            segments += list_row_groups(path) if is_parquet_file(path) else [FileSegment(path)]
     return segments
 
 
-def compute_fingerprints(segments: Sequence[Segment], *, in_background: bool = False) -> Iterator[bytes]:
+def compute_fingerprints(segments: Sequence[FileSegment], *, in_background: bool = False) -> Iterator[bytes]:
     """Yield a hash of each segment's content. File names, sizes and times are not trusted to show a change."""
     digests, pieces = [], []
     for index, segment in enumerate(segments):
@@ -120,11 +120,11 @@ def _get_thread_count() -> int:
 
 
 def map_batches(
-    segments: Sequence[Segment],
+    segments: Sequence[FileSegment],
     request: FieldRequest,
     encoding: str,
     convert: Callable[[RawBatch], ResultT],
-    is_selected: Callable[[Segment], bool] | None = None,
+    is_selected: Callable[[FileSegment], bool] | None = None,
 ) -> Iterator[ResultT]:
     """Yield `convert(batch)` in log order. Batches are decoded and converted on threads, a few ahead."""
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
 from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
@@ -41,7 +41,7 @@ class ConvertedBatch:
     `name_counts` counts the rows that passed the filters by their logged model name and its `resolve_name`.
     """
 
-    segment: Segment
+    segment: FileSegment
     row_numbers: NDArray[np.int64]
     unreadable_rows: dict[int, Problem]
     found_fields: set[str]

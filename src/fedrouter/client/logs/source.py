@@ -19,7 +19,7 @@ from fedrouter.client.erasure.cache_locations import record_cache_directory
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
-from fedrouter.client.logs.columns import FieldRequest, RawBatch, Segment
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
@@ -48,7 +48,7 @@ class _Part:
 
     name: str
     files: list[Path]
-    segments: list[Segment]
+    segments: list[FileSegment]
     config: LogConfig
     score_paths: Sequence[Path] = ()
     trace_files: Sequence[Path] = ()
@@ -268,7 +268,7 @@ class FileLog:
         self.report.ignored_files = self._ignored_files
         indices: dict[tuple[Path, int], int] = {}
 
-        def is_selected(segment: Segment) -> bool:
+        def is_selected(segment: FileSegment) -> bool:
             return segment_indices is None or indices[segment[:2]] in segment_indices
 
         is_whole_log = True

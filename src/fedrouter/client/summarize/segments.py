@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 import xxhash
 
-from fedrouter.client.ledger.state import Ledger, Segment, get_bytes
+from fedrouter.client.ledger.state import Ledger, LedgerSegment, get_bytes
 from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
@@ -59,7 +59,7 @@ def read_changed_segments(
             row_counts[index] += len(batch.quality)
             yield batch
         header.segments += [
-            Segment(value, row_counts[index]) for index, value in new_segments.list_fingerprints().items()
+            LedgerSegment(value, row_counts[index]) for index, value in new_segments.list_fingerprints().items()
         ]
 
     return read_batches()
