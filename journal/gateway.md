@@ -150,3 +150,24 @@ The last two rows are medians of 20 alternating runs. Yielding adds work, but co
 which presumably keeps that step in the CPU's caches. The remaining profile is flat: the decision with its audit record and ID takes 20%,
 embedding 14%, sending 11%, and the usage record about 10%. The rate depends strongly on the host's other load: the same code gave
 1,800 to 4,500 requests a second within one minute.
+
+## A second profile
+
+Reading events took 23% of a stream's time, and only about a third of that was JSON decoding. System calls and the event loop took 30%.
+The table gives the worker's CPU time per request after a change, divided by that before it. Each cell has the medians of two series of 40
+alternating runs of 0.3 s. The first change does not touch whole replies, so its last cell shows the noise. The machine has no instruction counters.
+
+| Change | Streams | Whole replies |
+|---|---|---|
+| Read the leading text chunks of one socket read in one loop, without classifying each | 0.92, 0.95 | 1.03, 1.00 |
+| Cache msgspec's decoder for each type | 0.97, 0.93 | 0.95, 1.00 |
+
+The first change gains only where several events arrive in one read. The second is within the noise for whole replies. It stays because
+the four calls of a request take 3.1 us instead of 9.0 when timed alone. Inserting a usage row takes 6 to 9 us alone, and was left as it is.
+
+**3,000 requests a second is not reached reliably.** The two series had medians of 3,238 and 2,900. `benchmarks.gateway.overhead` later gave 2,155
+(1,583 to 2,527) while a test suite shared the gateway's core. No run had an idle machine. Streams reached 1,328 a second, or 74% of nginx in the
+same run, against 53% before. The changes explain about a tenth more, and the machine's load presumably the rest.
+
+**With an instant embeddings endpoint, release 0.2.1 is still faster.** Five alternating runs of 0.5 s on the busy machine gave 1,578 against 2,760 whole replies a second, and
+663 against 1,183 streams. That gap for whole replies is wider than the one above, and we did not find out why.
