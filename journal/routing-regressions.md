@@ -49,6 +49,21 @@ received. A backlog on few connections stays below 2 MiB and is not shed; TCP sl
 | A long prompt's task writes its own reply, without a callback in the next iteration. | The prompt's p50 fell from 3.4 ms (2.1 to 7.1) to 3.1 (1.3 to 7.3), which is within the noise. It saves one iteration by construction. | Yes |
 | A threshold of 50,000 for garbage collection. | Collection fell from 1.4% of the feedback profile to no samples. | Yes |
 | Feedback groups of 256 instead of 128. | 61 µs (49 to 65) per row, against 55 (47 to 71). | No |
+| Batch steps of 16 rows and 3 KiB of text, instead of 32 and 8 KiB. | The p99 of single texts was 13.3 ms (1.9 to 21), against 13.6 (1.4 to 19), in 11 pairs. The core was saturated, so this needs a quiet machine. | No |
+
+The steps of a batch of 512 texts take 80 to 480 µs, although a slice should last 50. The longest ones write the audit
+records and encode the reply, and do not shrink with the step size.
+
+## What remains against 0.2.1
+
+| Path, in alternating runs | 0.2.1 | Now |
+| --- | --- | --- |
+| `Router.route` on one vector, µs, five runs | 8.2 (7.9 to 8.6) | 11.0 (10.7 to 16.1) |
+| Restart, seconds, five runs | 0.91 (0.84 to 1.18) | 1.43 (1.19 to 1.53) |
+| Raw batches of 256 on an idle Zen 3 core, µs per row | 1.81; 1.77; 1.77 | 3.73; 2.98 |
+
+So raw batches are still well behind. In the faster run, the region search, the model choice and the audit record cost
+about what they did in 0.2.1. The likely remainder is encrypting and sending 540 more bytes per row, and the slices.
 
 ## Restart
 
