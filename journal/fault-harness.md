@@ -321,6 +321,7 @@ falls. The workload on vectors stays beside the new one, because only it has a s
 | Separate machines, 1 of 1,905 tool exchanges | With every allowed model skipped, the last resort ignored the conversation | It holds the model too |
 | An erasure after a change of the embedder | `client erase` was refused until the firm had uploaded the matter once more | The ledger keeps its own space |
 | A reset, then a change of the embedder | Every upload ended in `IndexError` | Withheld rows have no cluster |
+| The start of the last run on separate machines | An application forked while its `Router` fetched the embedder. The child kept the directory's `flock`, so the follower waited for ever and the node never served | The lock is released before its descriptor is closed |
 | A restore during an upload | The client ended with a permanent `not_found` for the table that the status had named | Retry later |
 
 One run also broke the cap on exploration with sliced batches. That had been fixed minutes earlier.
@@ -336,6 +337,19 @@ One run also broke the cap on exploration with sliced batches. That had been fix
   requires the latest half of the log's capacity.
 - **400 firms through 1,200 proxies in one process** took 110 s for a round. Letting idle proxies sleep did not change that.
   With 96 senders, requests queued in the harness and were hedged to all three coordinators. With 24, a round takes 30 s.
+
+### The runs
+
+| Run | Commit | Faults | Decisions | Result |
+|---|---|---|---|---|
+| Separate machines, both stores | 9410600 | 62 | 8,062,774 | The missing blend, twice, and the tool exchange. Three timeouts came from stopping the nodes before `rounds` had finished |
+| `--text --seed 3 --faults 36`, the schedule that found the P2 violation | b95204a | 152 | 374,470 | No violation |
+| Separate machines, replicated | 31a2acf | 33 | 2,881,289 | No violation |
+| Separate machines, SQLite | 31a2acf | 0 | 0 | The inherited lock, before the first fault |
+| The same, with that fix | 31a2acf plus the change of 43e536a | 29 | 2,813,519 | No violation |
+
+The runs on separate machines used `--raw-firms 386`, `--requests-per-second 3000` and one schedule of 270 s, with 0.1% packet loss
+to the store. Their checks and the replay's table versions were spread over 8 processes, which took under a minute.
 
 ### The changes that others made to these tests
 
