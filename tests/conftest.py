@@ -65,7 +65,11 @@ def postgres_database_url(postgres_server):
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     """Move each fault campaign, which takes minutes, to the start of another worker's share of the tests."""
-    share_size = len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    if worker_count < 8:
+        # On few cores, two campaigns at once starve each other while they compile the kernels.
+        return
+    share_size = len(items) // worker_count
     campaigns = [item for item in items if item.path.name == "test_campaign.py"]
     items[:] = [item for item in items if item not in campaigns]
     for index, campaign in enumerate(campaigns):
