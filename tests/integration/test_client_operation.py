@@ -107,6 +107,8 @@ def test_running_client_follows_a_new_token_and_reaches_a_node_with_a_private_ca
             wait_until((tmp_path / "node" / "firm.blend").exists)
             replacement = "firm", "replace-token", federation.firms[0].name, "--output", tmp_path / "new.json"
             run_command("admin", "--credentials", federation.cluster.admin_credentials, *replacement)
+            with pytest.raises(subprocess.TimeoutExpired):
+                client.wait(7)
             shutil.copy(tmp_path / "new.json", credentials)
             run_command("admin", "--credentials", federation.cluster.admin_credentials, "round", "open")
             assert client.wait(120) == 0

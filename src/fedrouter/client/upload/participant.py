@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 # After an error that a retry alone does not cure, such as an invalid log, the delay doubles up to this.
 _MAX_ERROR_DELAY_SECONDS = 900.0
 _BLEND_RETRY_SECONDS = 120.0
+# A coordinator reports a replaced token as revoked until its next read of the store.
+_REFUSAL_CONFIRMATION_SECONDS = 5.0
 
 
 def join_rounds(
@@ -38,7 +40,7 @@ def join_rounds(
     """
     round_ids: list[int] = []
     failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
-    blend_version, blend_retry_time = None, math.inf
+    blend_version, blend_retry_time, refusal_deadline = None, math.inf, math.inf
     with CoordinatorConnection(load_credentials(credentials_path), retry_seconds=0) as connection:
         while not stop_event.is_set():
             with suppress(InvalidInputError):  # The file may be incomplete while it is replaced.
@@ -56,7 +58,16 @@ def join_rounds(
                     logger.info("upload_acknowledged", extra=fields)
                 if refresh_blend and (status.table_version != blend_version or time.monotonic() > blend_retry_time):
                     blend_version, blend_retry_time = status.table_version, _try_refresh(refresh_blend, connection)
-            except (AuthenticationError, LedgerError):
+                refusal_deadline = math.inf
+            except AuthenticationError as error:
+                if error.code == "token_replaced":
+                    refusal_deadline = math.inf
+                elif time.monotonic() > refusal_deadline:
+                    raise
+                else:
+                    refusal_deadline = min(refusal_deadline, time.monotonic() + _REFUSAL_CONFIRMATION_SECONDS)
+                logger.warning("upload_postponed", extra={"code": error.code, "reason": str(error)})
+            except LedgerError:
                 raise
             except RetryLaterError as error:
                 logger.warning("upload_postponed", extra={"code": error.code, "reason": str(error)})

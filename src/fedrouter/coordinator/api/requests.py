@@ -69,7 +69,9 @@ async def authenticate_token(follower: StoreFollower, token: str, roles: Collect
     if caller is None or caller.has_expired(get_time_ms()):
         raise AuthenticationError("the token is unknown, revoked or expired")
     if caller.role not in roles and caller.expires_ms is not None:
-        raise AuthenticationError("the token was replaced and can only read tables; use the new credentials file")
+        raise AuthenticationError(
+            "the token was replaced and can only read tables; use the new credentials file", "token_replaced"
+        )
     if caller.role not in roles:
         raise AuthorizationError(f"the token has role={caller.role}, expected {' or '.join(roles)}")
     return caller
