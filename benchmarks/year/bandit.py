@@ -6,6 +6,7 @@ prices, and learns from each grade within the period. The setting with the lowes
 
 import itertools
 from concurrent.futures import Executor
+from functools import partial
 
 import numpy as np
 
@@ -17,16 +18,18 @@ _COMPONENT_COUNT = 25
 _UPDATES_PER_PERIOD = 20
 # (width of the confidence bound, share of the evidence that is kept per period, penalty of the slopes)
 SETTINGS = list(itertools.product((0.03, 0.1, 0.3, 1.0), (1.0, 0.85, 0.6), (30.0, 300.0, 3000.0)))
+# All settings run in this many firms, of all sizes, and then the best few in every firm.
+_TUNING_FIRM_COUNT, _FINAL_SETTING_COUNT = 12, 5
 
 
 class Bandits:
-    """One bandit for each of SETTINGS."""
+    """One bandit for each of `settings`."""
 
-    def __init__(self) -> None:
-        self._widths, self._kept_shares, penalties = np.array(SETTINGS).T
+    def __init__(self, settings: list) -> None:
+        self._widths, self._kept_shares, penalties = np.array(settings).T
         self._priors = penalties[:, None, None, None] * np.eye(_COMPONENT_COUNT + 1)
         self._priors[..., -1, -1] = 1
-        self._moments = np.zeros((len(SETTINGS), len(MODEL_NAMES), _COMPONENT_COUNT + 1))
+        self._moments = np.zeros((len(settings), len(MODEL_NAMES), _COMPONENT_COUNT + 1))
         self._grams = np.zeros((*self._moments.shape, _COMPONENT_COUNT + 1))
 
     def choose_models(self, features: np.ndarray, cost_terms: np.ndarray) -> np.ndarray:
@@ -45,9 +48,9 @@ class Bandits:
         self._moments = factors * self._moments + np.einsum("smfn,sn->smf", selected, grades)
 
 
-def score_firm(run: Run, firm_index: int) -> np.ndarray:
+def score_firm(run: Run, settings: list, firm_index: int) -> np.ndarray:
     """Return the mean regrets [setting, round]."""
-    year, log, bandits = run.year, run.year.create_first_log(firm_index), Bandits()
+    year, log, bandits = run.year, run.year.create_first_log(firm_index), Bandits(settings)
     models = get_model_indices(log["model"].to_pylist())
     embeddings = log["embedding"].flatten().to_numpy().reshape(len(models), -1)
     variances, directions = np.linalg.eigh(np.cov(embeddings.T))
@@ -60,7 +63,7 @@ def score_firm(run: Run, firm_index: int) -> np.ndarray:
     bandits.add_grades(features, models[None], log["quality"][None] - mean_grade)
     output_tokens = log.get("output_tokens", 1e6 * log["cost"] / year.output_prices[models])
     length_slopes = np.linalg.lstsq(features, output_tokens)[0]
-    regret_sums = np.zeros((len(SETTINGS), run.round_count))
+    regret_sums = np.zeros((len(settings), run.round_count))
     for period in range(1, run.round_count + 1):
         row_count = year.count_graded_requests(firm_index)
         parts = [year.sample_test_requests(firm_index, period, TEST_REQUEST_COUNT)]
@@ -88,6 +91,10 @@ def score_firm(run: Run, firm_index: int) -> np.ndarray:
 
 def score_bandit(run: Run, executor: Executor) -> tuple[np.ndarray, tuple[float, float, float]]:
     """Return the mean regret in each round, and the setting."""
-    regrets = np.mean(run.map_firms(score_firm, executor), axis=0)
+    order = np.argsort(run.year.world.row_counts)
+    firm_indices = [int(part[len(part) // 2]) for part in np.array_split(order, _TUNING_FIRM_COUNT) if len(part)]
+    tuning_regrets = np.mean(list(executor.map(partial(score_firm, run, SETTINGS), firm_indices)), axis=(0, 2))
+    settings = [SETTINGS[index] for index in tuning_regrets.argsort()[:_FINAL_SETTING_COUNT]]
+    regrets = np.mean(run.map_firms(score_firm, executor, settings), axis=0)
     best_index = int(regrets.mean(axis=1).argmin())
-    return regrets[best_index], SETTINGS[best_index]
+    return regrets[best_index], settings[best_index]

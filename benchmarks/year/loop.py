@@ -125,10 +125,15 @@ def run_period(run: Run, period: int, firm_index: int) -> dict:
 
 
 def simulate_rounds(run: Run, executor: Executor, score_baselines=None) -> Iterator[dict]:
-    """Yield each round's results: the arrays of `run_period`, stacked over firms, and those of `score_baselines`."""
-    run.map_firms(write_first_log, executor)
-    table = None
-    for round_number in range(1, run.round_count + 1):
+    """Yield each round's results: the arrays of `run_period`, stacked over firms, and those of `score_baselines`.
+
+    The simulation continues after the last round whose table is in `run.directory`.
+    """
+    completed_count = len(list(run.directory.glob("*.table")))
+    table = fedrouter.load_table(run.get_table_path(completed_count)) if completed_count else None
+    if table is None:
+        run.map_firms(write_first_log, executor)
+    for round_number in range(completed_count + 1, run.round_count + 1):
         summaries = run.map_firms(summarize_firm, executor, round_number)
         start_time = time.perf_counter()
         table = fedrouter.build_table(summaries, models=run.year.get_pool(round_number), previous=table)

@@ -31,6 +31,11 @@ class Event:
     has_token_counts: bool = True
 
 
+WHOLE_YEAR_FIELDS = (
+    "retained_period_count", "overrating", "firm_preference_std", "group_preference_std", "graded_share",
+    "has_firms_without_grades", "has_token_counts",
+)  # fmt: skip
+
 EVENTS = {
     "unchanged": Event(),
     "worse": Event(skill_change=-1.0),

@@ -41,14 +41,18 @@ class LogStatistics:
         self.models, self.assign_clusters = models, assign_clusters
         self.levels, self.origin = create_levels(centers), centers.mean(axis=0)
         shape, dimension = (len(centers), len(self.models)), centers.shape[1]
-        cell_sums = np.zeros((3, *shape))
+        self._cell_sums = np.zeros((3, *shape))
         self.embedding_sums = np.zeros((*shape, dimension))
         self.gram_matrices = np.zeros((shape[1], dimension, dimension))
-        self.moments = np.zeros((2, shape[1], dimension))
+        self._raw_moments = np.zeros((2, shape[1], dimension))
+        self.add_batches(batches)
+
+    def add_batches(self, batches: Iterable[LogBatch]) -> None:
+        shape = len(self.embedding_sums), len(self.models)
         for batch in batches:
-            labels = assign_clusters(batch.embeddings)
+            labels = self.assign_clusters(batch.embeddings)
             columns = np.searchsorted(self.models, batch.model_indices)
-            cell_sums += sum_cells(labels, columns, (batch.quality, batch.cost), shape)
+            self._cell_sums += sum_cells(labels, columns, (batch.quality, batch.cost), shape)
             targets = np.array([batch.quality, batch.cost], np.float32)
             for column in range(shape[1]):
                 rows = np.flatnonzero(columns == column)
@@ -56,12 +60,12 @@ class LogStatistics:
                 design -= self.origin
                 self.embedding_sums[:, column] += create_membership_matrix(labels[rows], shape[0]) @ design
                 self.gram_matrices[column] += design.T @ design
-                self.moments[:, column] += targets[:, rows] @ design
-        self.counts, self.target_sums = cell_sums[0], cell_sums[1:]
+                self._raw_moments[:, column] += targets[:, rows] @ design
+        self.counts = self._cell_sums[0]
+        self.prices = estimate_prices(self.counts, self._cell_sums[2])
         # The targets are quality, and cost as a multiple of the model's price.
-        self.prices = estimate_prices(self.counts, self.target_sums[1])
-        self.target_sums[1] /= self.prices
-        self.moments[1] /= self.prices[:, None]
+        units = np.array([np.ones_like(self.prices), self.prices])
+        self.target_sums, self.moments = self._cell_sums[1:] / units[:, None], self._raw_moments / units[:, :, None]
 
     def generate_slopes(self) -> Iterator[Floats]:
         """Yield slopes [2, m, dimension]: zero, then ridge fits over the whole log and within clusters."""

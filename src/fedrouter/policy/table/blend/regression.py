@@ -48,5 +48,8 @@ def fit_effects(
         # MacKay's update: the squared norm of the effects over the number of them that the rows determine.
         determined_count = model_count - sum_in_order((precision * covariance).ravel()) / scale
         squared_norm = sum_in_order(means * sum_in_order(precision * means))
-        scale = max((_DEGREES_OF_FREEDOM + squared_norm) / (_DEGREES_OF_FREEDOM + determined_count), 1)
+        next_scale = max((_DEGREES_OF_FREEDOM + squared_norm) / (_DEGREES_OF_FREEDOM + determined_count), 1)
+        if next_scale == scale:
+            break
+        scale = next_scale
     return Posterior(means[effects], means[model_count:], covariance[effects, effects])
