@@ -1,6 +1,5 @@
 """The console's pages. Each loads its data in a store thread and renders a template with escaping on."""
 
-import math
 from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -12,6 +11,7 @@ import msgspec
 from fedrouter.coordinator.console import charts
 from fedrouter.coordinator.console.listing import PAGE_SIZE, Listing, filter_entries, normalize_name, select_page
 from fedrouter.coordinator.console.queries import find_version_at, get_round_times
+from fedrouter.coordinator.rounds.rules import format_coverage
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.members import list_firms
 from fedrouter.coordinator.store.nodes import list_nodes
@@ -65,8 +65,7 @@ _environment = jinja2.Environment(
 _environment.globals.update(charts=charts, min_coverage_percent=MIN_COVERAGE_PERCENT)
 _environment.filters.update(
     count="{:,}".format,
-    # Rounded down, so that a coverage just below the threshold does not print as the threshold.
-    coverage=lambda share: f"{math.floor(round(1000 * share, 10)) / 10:.1f}%",
+    coverage=format_coverage,
     date=lambda time_ms: f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d}",
     duration=format_duration,
     percent="{:.1%}".format,
