@@ -4,10 +4,14 @@ import base64
 from pathlib import Path
 
 import msgspec
+import pytest
 
+from fedrouter import load_table
+from fedrouter.errors import SignatureError
+from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import Block, NodeState, PollReply, TablePoll
 from fedrouter.formats.signatures import count_rotations, derive_public_key
-from fedrouter.formats.table import decode_table
+from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.table_delta import apply_table_delta
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
@@ -19,6 +23,19 @@ def test_rotated_key_signs_the_stored_table_and_the_first_key_verifies_it():
     data, _ = decode_table(TABLE_CONTENT, PUBLIC_KEY)
     assert count_rotations(data.header.key_chain) == 1
     assert data.to_bytes((FIXTURE_DIRECTORY / "coordinator/rotated-signing.key").read_text().strip()) == TABLE_CONTENT
+
+
+def test_load_table_with_credentials_refuses_a_superseded_key(tmp_path):
+    data, _ = decode_table(TABLE_CONTENT)
+    credentials = Credentials(
+        role="node", name="a", token="", coordinator_urls=(), public_key=PUBLIC_KEY, key_chain=data.header.key_chain
+    )
+    assert load_table(FIXTURE_DIRECTORY / "table-v3-rotated-key.table", credentials).version == data.header.version
+    first_key_data = TableData(msgspec.structs.replace(data.header, key_chain=b""), data.arrays)
+    (path := tmp_path / "table").write_bytes(first_key_data.to_bytes(base64.b64encode(bytes(32)).decode()))
+    assert load_table(path, PUBLIC_KEY).version == data.header.version
+    with pytest.raises(SignatureError, match="rotation_count=1"):
+        load_table(path, credentials)
 
 
 def test_poll_opens():

@@ -16,7 +16,9 @@ from fedrouter.errors import (
     check_type,
     convert_os_errors,
 )
+from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
+from fedrouter.formats.signatures import check_current_signer
 from fedrouter.formats.table import TableData, TableHeader, decode_table
 from fedrouter.numerics.compilation import is_compiling
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
@@ -391,10 +393,18 @@ class RoutingTable:
         return self._multiply_regions
 
 
-def load_table(path: PathLike, public_key: str | None = None) -> RoutingTable:
-    """Read a table file. With `public_key`, also verify its signature."""
+def load_table(path: PathLike, public_key: str | Credentials | None = None) -> RoutingTable:
+    """Read a table file. With `public_key`, also verify its signature.
+
+    The federation's public key accepts each of its successive signing keys. `Credentials` in its place also refuse
+    the keys that were superseded when they were issued.
+    """
     try:
         content = parse_path("path", path).read_bytes()
     except OSError as error:
         raise InvalidTableError(f"cannot read table file: {error}") from error
-    return RoutingTable.from_bytes(content, public_key)
+    if not isinstance(public_key, Credentials):
+        return RoutingTable.from_bytes(content, public_key)
+    data, proof = decode_table(content, public_key.public_key)
+    check_current_signer(proof.signature, public_key.key_chain, b"", f"table version={proof.version}")
+    return RoutingTable(data, content)
