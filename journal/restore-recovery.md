@@ -37,7 +37,19 @@ Detection alone left five reproduced faults: a retired model and a revoked token
 | One signed document of all settings and revocations | Two diverged documents cannot be merged. At about 100 bytes per revocation, 1,000 of them sent to 8,000 nodes are 800 MB per change |
 | A log of signed changes, merged as a set, in which the latest entry of each key counts | Chosen. The merge is independent of order, so evidence may arrive before or after `recover`. A poll carries one digest, and the reply only the new entries |
 
-The store derives the entries by comparing its state before and after each update, so a new procedure cannot forget to log. Entries only revoke tokens. If they could also enrol, a leaked signing key would be enough to become the admin. The admin command keeps a copy too, because a federation may have no running node.
+The store derives the entries by comparing its state before and after each update, so a new procedure cannot forget to log. The admin command keeps a copy too, because a federation may have no running node.
+
+### Enrolments
+
+At first, entries only revoked tokens, and the operator repeated lost enrolments. A firm whose token had been replaced was even locked out, because the revocation came back and the new token did not.
+
+| Option | Verdict |
+|---|---|
+| Enrolments in the log that all members hold | Not built. It would name every firm and its weight to all others, and 4,000 entries of 300 bytes to 8,000 nodes are 10 GB |
+| Each member presents its own signed enrolment | Not built. The store does not know its token, so the endpoint needs no authentication. A leaked signing key could then enrol any number of firms, and a revoked member could withhold its revocation |
+| Entries that only the admin reads and returns | Chosen. It grants no new authority, and `recover` already presents that copy |
+
+A revocation also overwrites the member's entry with `null`. Otherwise a lost new token, returned late, would undo a revocation made after the restore, which names only the old token. The admin's copy holds the latest entry of each key, so repeated imports of weights do not grow it.
 
 ### The start-up rule
 

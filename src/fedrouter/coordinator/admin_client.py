@@ -26,7 +26,7 @@ MAX_POLL_INTERVAL_SECONDS = 1.0
 # The operations that add to the change log.
 _LOGGED_OPERATIONS = {
     api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
-    api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE,
+    api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.ADD_MEMBERS, api.SET_WEIGHT,
 }  # fmt: skip
 
 logger = logging.getLogger(__name__)

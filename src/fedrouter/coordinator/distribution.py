@@ -17,7 +17,7 @@ from fedrouter.coordinator.store import recovery
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.embedders import read_embedder_file
 from fedrouter.coordinator.store.federation import Snapshot
-from fedrouter.coordinator.store.members import Caller
+from fedrouter.coordinator.store.members import MEMBER_KEY_PREFIX, Caller
 from fedrouter.coordinator.store.nodes import NodePoll, record_polls, store_blocks
 from fedrouter.coordinator.store.tables import read_table_content
 from fedrouter.errors import (
@@ -130,13 +130,18 @@ class TableDistributor:
         await self._wait_for_change(snapshot, min(poll.wait_seconds, MAX_WAIT_SECONDS))
         return await self._create_answer(await follower.get_recent_snapshot(), caller, poll, {})
 
-    async def exchange_changes(self, offered: ChangeLog) -> ChangeLog:
-        """Adopt the changes that the store has lost, and return the whole log."""
+    async def exchange_changes(self, caller: Caller, offered: ChangeLog) -> ChangeLog:
+        """Adopt the changes that the store has lost, and return those that `caller` may read."""
+        if caller.role == "admin":
+            log = await self._follower.call(partial(self._exchange_admin_changes, offered))
+            await self._follower.wait_for_read()
+            return log
+        changes = {change for change in offered.changes if not change.key.startswith(MEMBER_KEY_PREFIX)}
         snapshot = await self._follower.wait_for_read()
-        if not set(offered.changes).issubset(snapshot.change_log.changes):
+        if not changes.issubset(snapshot.change_log.changes):
             async with self._adoption_lock:
                 snapshot = await self._follower.get_recent_snapshot()
-                if unknown_changes := set(offered.changes).difference(snapshot.change_log.changes):
+                if unknown_changes := changes.difference(snapshot.change_log.changes):
                     await self._follower.call(partial(self._adopt_changes, unknown_changes))
                     snapshot = await self._follower.wait_for_read()
         return snapshot.change_log
@@ -197,6 +202,13 @@ class TableDistributor:
             recovery.raise_alarm(self._store, proof)
             raise _TableMissingError
         recovery.check_proof(self._store, proof)
+
+    def _exchange_admin_changes(self, offered: ChangeLog) -> ChangeLog:
+        log = self._store.run(recovery.read_admin_change_log)
+        if unknown_changes := set(offered.changes).difference(log.changes):
+            self._adopt_changes(unknown_changes)
+            return self._store.run(recovery.read_admin_change_log)
+        return log
 
     def _adopt_changes(self, changes: set[Change]) -> None:
         verified_changes = []

@@ -1,7 +1,7 @@
 """The change log: the operator's changes of the pool, the settings and the tokens, each signed by the coordinator.
 
-Members keep copies without interpreting them, so that a restored store can adopt what it lost. No change names a
-firm. See journal/restore-recovery.md.
+Members keep copies without interpreting them, so that a restored store can adopt what it lost. Only the admin's
+copy names firms. See journal/restore-recovery.md.
 """
 
 import itertools

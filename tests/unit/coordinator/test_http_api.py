@@ -179,6 +179,17 @@ def test_unsigned_change_is_not_adopted(coordinator):
     assert (status.models[0].name, status.restore_alarm) == ("a", None)
 
 
+def test_only_the_admin_reads_and_returns_enrolments(coordinator):
+    (firm,) = add_firms(coordinator, 1)
+    value = json.dumps({"role": "firm", "name": "returned", "token_digest": "1" * 64, "sample_weight": 1})
+    change = Change(0, "member firm returned", value).sign((coordinator.directory / "signing.key").read_text())
+    for credentials in (firm, coordinator.admin.credentials):
+        with CoordinatorConnection(credentials) as connection:
+            keys = {entry.key for entry in connection.exchange_changes(ChangeLog((change,))).changes}
+        is_enrolled = "returned" in {member.name for member in coordinator.admin.list_firms()}
+        assert (f"member firm {firm.name}" in keys) == is_enrolled == (credentials.role == "admin")
+
+
 def test_forged_proof_raises_no_alarm(coordinator):
     (firm,) = add_firms(coordinator, 1)
     with pytest.raises(InvalidInputError, match="not signed") as error:

@@ -6,8 +6,14 @@ import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_signing_key
-from fedrouter.coordinator.store import builds, federation, rounds, tables, uploads
-from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, check_proof, recover_store
+from fedrouter.coordinator.store import builds, federation, members, rounds, tables, uploads
+from fedrouter.coordinator.store.recovery import (
+    adopt_changes,
+    adopt_table,
+    check_proof,
+    read_admin_change_log,
+    recover_store,
+)
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats import admin_messages as api
@@ -142,6 +148,41 @@ def test_adoption_keeps_the_later_change_of_each_key(driver, open_driver, tmp_pa
     assert [(model.price_factor, model.context_tokens, model.input_price) for model in models] == [
         (3, None, None), (2, 200, None), (1, None, None), (1, 100, 1),
     ]  # fmt: skip
+
+
+def test_admin_copy_returns_enrolments_tokens_and_weights(driver, open_driver, tmp_path):
+    driver.add_firms(x=100, y=100, rejoined=100)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    driver.add_firms(new=300, revoked=400)
+    driver.run(members.set_weight, api.WeightChange("x", 200))
+    driver.run(members.replace_token, api.NewToken("firm", "y", "1" * 64, 0))
+    driver.run(members.revoke_member, api.MemberName("firm", "revoked"))
+    driver.run(members.remove_member, api.MemberName("firm", "rejoined"))
+    entries = api.NewMember("firm", "rejoined", "2" * 64, 500), api.NewMember("node", "edge", "3" * 64, firm="new")
+    driver.run(members.add_members, api.NewMembers(entries))
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    restored.run(adopt_changes, driver.run(read_admin_change_log).changes)
+    assert restored.run(federation.read_snapshot, None).callers == driver.run(federation.read_snapshot, None).callers
+    weights = {firm.name: firm.sample_weight for firm in restored.run(members.list_firms, api.Request())}
+    assert weights == {"new": 300, "rejoined": 500, "x": 200, "y": 100}
+
+
+def test_lost_enrolment_undoes_no_later_revocation(driver, open_driver, tmp_path):
+    driver.add_firms(x=100, y=100)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    driver.add_firms(new=300, revoked=400)
+    driver.run(members.replace_token, api.NewToken("firm", "x", "1" * 64, 0))
+    driver.run(members.add_members, api.NewMembers((api.NewMember("node", "edge", "3" * 64, firm="y"),)))
+    outdated_copy = driver.run(read_admin_change_log)
+    driver.run(members.revoke_member, api.MemberName("firm", "revoked"))
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    restored.run(adopt_changes, driver.run(federation.read_snapshot, None).change_log.changes)
+    restored.run(recover_store, api.Request())
+    restored.run(members.revoke_member, api.MemberName("firm", "x"))
+    restored.run(members.remove_member, api.MemberName("firm", "y"))
+    restored.run(adopt_changes, outdated_copy.changes)
+    assert {caller.name for caller in restored.run(federation.read_snapshot, None).callers.values()} == {"admin", "new"}
+    assert restored.run(uploads.get_federation_status, get_caller("new")).is_ledger_restored
 
 
 def test_table_alone_proves_a_retirement_and_a_price(driver, open_driver, tmp_path):

@@ -139,7 +139,7 @@ class MemberApi:
         """Send a copy of the change log, from which a restored store adopts what it lost, and get the current one."""
         with self._limit_uploads(caller):
             log = decode_message(await read_body(request, MAX_CHANGE_LOG_SIZE, self._body_timeout_seconds), ChangeLog)
-            return create_json_response(await self._distributor.exchange_changes(log))
+            return create_json_response(await self._distributor.exchange_changes(caller, log))
 
     async def download_file(self, request: Request, caller: Caller) -> Response:
         """Download a file of the federation's embedder by its SHA-256."""

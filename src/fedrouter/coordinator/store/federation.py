@@ -115,10 +115,12 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
         callers = previous.callers
     else:
         callers = list_callers(transaction)
-    if previous is not None and previous.state.change_revision == state.change_revision:
+    is_unchanged = previous is not None and previous.state.change_revision == state.change_revision
+    log = previous.change_log if previous is not None and is_unchanged else read_change_log(transaction)
+    # A change of a member leaves this log equal, and must not wake the polls.
+    if previous is not None and (is_unchanged or log == previous.change_log):
         log, change_counts = previous.change_log, previous.change_counts
     else:
-        log = read_change_log(transaction)
         change_counts = {digest: count for count, digest in enumerate(log.compute_prefix_digests())}
     if previous is not None and previous.state.block_revision == state.block_revision:
         blocks = previous.blocks

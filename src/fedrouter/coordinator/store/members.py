@@ -1,6 +1,7 @@
 """Firms, node credentials and the admin credential. The store holds only the SHA-256 of each token."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,6 +18,7 @@ from fedrouter.formats.admin_messages import (
     Enrolment,
     Member,
     MemberName,
+    NewMember,
     NewMembers,
     NewToken,
     Request,
@@ -27,6 +29,8 @@ from fedrouter.formats.credentials import Role
 
 ADMIN_NAME = "admin"
 TOKEN_KEY_PREFIX = "token "
+# These changes name firms and make tokens valid, so only the admin may read or return them.
+MEMBER_KEY_PREFIX = "member "
 
 
 @dataclass(frozen=True)
@@ -67,7 +71,7 @@ def set_admin_token(transaction: Transaction, token_digest: str) -> None:
     _revoke_tokens(transaction, "admin", ADMIN_NAME, _Revocation())
     transaction.execute(delete(members).where(members.c.role == "admin"))
     transaction.execute(insert(members).values(_create_row("admin", ADMIN_NAME, token_digest, 0)))
-    _invalidate_callers(transaction)
+    invalidate_callers(transaction)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -78,7 +82,7 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
     if count > 1:
         raise InvalidInputError(f"{role}={name!r} appears {count} times in the request")
     used_digests = _list_used_digests(transaction)
-    new_rows, existing_count = [], 0
+    new_rows, changed_entries, existing_count = [], [], 0
     for entry in request.members:
         subject, weight = f"{entry.role}={entry.name!r}", entry.sample_weight or 0
         if (entry.role == "firm") != (weight > 0):
@@ -98,14 +102,17 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
         used_digests.add(entry.token_digest)
         if row is None:
             new_rows.append(_create_row(entry.role, entry.name, entry.token_digest, weight) | {"firm": entry.firm})
+            changed_entries.append(entry)
         elif (row.state, row.sample_weight, row.firm) != ("active", weight, firm := entry.firm or row.firm):
             changes = {"state": "active", "token_digest": entry.token_digest, "sample_weight": weight, "firm": firm}
             transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(changes))
+            changed_entries.append(msgspec.structs.replace(entry, firm=firm))
     if len(stored) + len(new_rows) > MAX_MEMBER_COUNT:
         raise InputTooLargeError(f"member_count={len(stored) + len(new_rows)}, expected <= {MAX_MEMBER_COUNT}")
     if new_rows:
         transaction.execute(insert(members), new_rows)
-    _invalidate_callers(transaction)
+    _log_members(transaction, changed_entries, is_active=True)
+    invalidate_callers(transaction)
     return Enrolment(len(request.members) - existing_count, existing_count)
 
 
@@ -137,7 +144,7 @@ def replace_token(transaction: Transaction, request: NewToken) -> Member:
             revocation = _Revocation(transaction.now_ms + round(1000 * request.grace_seconds))
             _store_revocation(transaction, digest, request.role, request.name, revocation)
             transaction.log_changes({TOKEN_KEY_PREFIX + digest: revocation})
-    _invalidate_callers(transaction)
+    invalidate_callers(transaction)
     return _update_member(transaction, request.role, request.name, state="active", token_digest=request.token_digest)
 
 
@@ -170,14 +177,29 @@ def remove_member(transaction: Transaction, request: MemberName) -> Member:
     return member
 
 
+def adopt_enrolment(transaction: Transaction, change: Change) -> None:
+    """Repeat a lost enrolment, new token or weight, unless the token is revoked or the node's firm is removed."""
+    entry = msgspec.json.decode(change.value, type=NewMember | None)
+    if (
+        entry is None
+        or transaction.execute(select(former_tokens).filter_by(token_digest=entry.token_digest)).first()
+        or transaction.execute(select(members).filter_by(role="firm", name=entry.firm, state="removed")).first()
+    ):
+        return
+    weight = entry.sample_weight or 0
+    changes = {"state": "active", "token_digest": entry.token_digest, "sample_weight": weight, "firm": entry.firm}
+    if not transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(changes)).rowcount:
+        row = _create_row(entry.role, entry.name, entry.token_digest, weight)
+        transaction.execute(insert(members), row | {"firm": entry.firm, "is_ledger_restored": True})
+
+
 def adopt_revocation(transaction: Transaction, change: Change) -> None:
-    """Repeat a lost revocation, replacement or removal. No change makes a token valid."""
+    """Repeat a lost revocation, replacement or removal."""
     digest, revocation = change.key.removeprefix(TOKEN_KEY_PREFIX), msgspec.json.decode(change.value, type=_Revocation)
     role, name = find_token_holder(transaction, digest) or (None, None)
     _store_revocation(transaction, digest, role, name, revocation)
     is_current = (members.c.token_digest == digest) & (members.c.state == "active")
     transaction.execute(update(members).where(is_current).values(state="revoked"))
-    _invalidate_callers(transaction)
     if (
         revocation.is_removed
         and role is not None
@@ -222,7 +244,7 @@ def _revoke_tokens(transaction: Transaction, role: Role, name: str, revocation: 
     for digest in digests:
         _store_revocation(transaction, digest, role, name, revocation)
     transaction.log_changes({TOKEN_KEY_PREFIX + digest: revocation for digest in digests})
-    _invalidate_callers(transaction)
+    invalidate_callers(transaction)
 
 
 def _store_revocation(
@@ -238,13 +260,24 @@ def _create_row(role: Role, name: str, token_digest: str, sample_weight: int) ->
     return {**identity, "state": "active", "ledger_sequence": 0, "ledger_digest": "", "is_ledger_restored": False}
 
 
-def _invalidate_callers(transaction: Transaction) -> None:
+def _log_members(transaction: Transaction, entries: Iterable[NewMember], *, is_active: bool) -> None:
+    # A coordinator of release 0.2 would not log a later revocation, so a restore could make that token valid again.
+    if not transaction.state.is_upgrade_pending:
+        transaction.log_changes(
+            {f"{MEMBER_KEY_PREFIX}{entry.role} {entry.name}": entry if is_active else None for entry in entries}
+        )
+
+
+def invalidate_callers(transaction: Transaction) -> None:
     transaction.update_state(member_revision=generate_revision())
 
 
 def _update_member(transaction: Transaction, role: Role, name: str, **changes: Any) -> Member:
     condition = match_member(role, name)
     if transaction.execute(update(members).where(condition, members.c.state != "removed").values(changes)).rowcount:
+        row = transaction.execute(select(members).where(condition)).one()
+        entry = NewMember(row.role, name, row.token_digest, row.sample_weight or None, row.firm)
+        _log_members(transaction, [entry], is_active=row.state == "active")
         return _select_members(transaction, condition)[0]
     raise NotFoundError(f"{role}={name!r} is not enrolled")
 

@@ -1,12 +1,19 @@
 """Detecting a restored store from what members hold, adopting that, and recovering."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
-from sqlalchemy import select, update
+from sqlalchemy import ColumnElement, select, update
 
-from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX, adopt_revocation, find_token_holder
+from fedrouter.coordinator.store.members import (
+    MEMBER_KEY_PREFIX,
+    TOKEN_KEY_PREFIX,
+    adopt_enrolment,
+    adopt_revocation,
+    find_token_holder,
+    invalidate_callers,
+)
 from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, members, participants, routing_tables
@@ -92,14 +99,29 @@ def _set_alarm(transaction: Transaction, proof: Proof) -> str | None:
 
 
 def read_change_log(transaction: Transaction) -> ChangeLog:
-    rows = transaction.execute(select(*(changes.c[name] for name in Change.__struct_fields__)))
-    return ChangeLog(tuple(sorted(Change(*row) for row in rows)))
+    """Return the changes that every member may read."""
+    return ChangeLog(_read_changes(transaction, ~changes.c.key.startswith(MEMBER_KEY_PREFIX)))
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def read_admin_change_log(transaction: Transaction) -> ChangeLog:
+    """Return the latest change of each key, those of the members included."""
+    return ChangeLog(_select_latest_changes(_read_changes(transaction)))
+
+
+def _read_changes(transaction: Transaction, *conditions: ColumnElement[bool]) -> tuple[Change, ...]:
+    rows = transaction.execute(select(*(changes.c[name] for name in Change.__struct_fields__)).where(*conditions))
+    return tuple(sorted(Change(*row) for row in rows))
+
+
+def _select_latest_changes(entries: Iterable[Change]) -> tuple[Change, ...]:
+    return tuple(sorted({change.key: change for change in sorted(entries)}.values()))
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change]) -> int:
     """Repeat those of the verified `offered_changes` that the store has lost. Return their number."""
-    log = {(change.version, change.key): change for change in read_change_log(transaction).changes}
+    log = {(change.version, change.key): change for change in _read_changes(transaction)}
     offered = {(change.version, change.key): change for change in offered_changes}
     lost = {
         key: change for key, change in offered.items() if key not in log and _has_trusted_signer(transaction, change)
@@ -109,15 +131,18 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change]) -
     version, old_models = max(lost)[0], transaction.state.models
     _record_loss(transaction, version, f"it does not know change version={version}")
     transaction.insert_changes(lost.values(), adopted_ms=transaction.now_ms)
-    for change in {change.key: change for change in sorted((log | lost).values())}.values():
+    for change in _select_latest_changes((log | lost).values()):
         if (change.version, change.key) not in lost:
             continue
         if change.key.startswith(TOKEN_KEY_PREFIX):
             adopt_revocation(transaction, change)
+        elif change.key.startswith(MEMBER_KEY_PREFIX):
+            adopt_enrolment(transaction, change)
         else:
             transaction.write_state(transaction.state.apply_change(change))
             if change.key.startswith("setting ") and transaction.state.restore_alarm is None:
                 refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
+    invalidate_callers(transaction)
     if transaction.state.restore_alarm is None and transaction.state.models != old_models:
         republish_latest_table(transaction, "recover")
     return len(lost)
@@ -240,8 +265,8 @@ def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
         if node.poll_age_seconds > uptime_seconds or not node.node_id
     ]
     lines = [
-        "Members cannot prove enrolments, new tokens, weights or uploads. Repeat `firm add`, `firm import`, `node add` "
-        "and `firm set-weight` with the same credential files."
+        "Enrolments, new tokens and weights return only from the admin command's copy of the change log. If another "
+        "user account made the latest of them, run `recover` there too, or repeat them with the same credential files."
     ]
     if len(names) == len(records):
         lines.append(
