@@ -1,7 +1,7 @@
 """Selects the queries that explore."""
 
 import math
-import random
+from random import Random
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.context import REASONS_OFFSET
@@ -17,7 +17,7 @@ class ExplorationSchedule:
 
     def __init__(self, rate: float) -> None:
         self._block_size = math.ceil(1 / max(rate, 1e-18))
-        self._random = random.Random()
+        self._random = Random()
         self._next_index = self._draw_index(block_index=1)
 
     def mark_rows(self, parameters: Array, contexts: Array, first_sequence: int, row_count: int) -> None:

@@ -1,9 +1,15 @@
 import contextlib
+import random
 
 import pytest
 
 from fedrouter.router.in_process import Router
 from tests.support.routing import TablePublisher
+
+
+@pytest.fixture(autouse=True)
+def seed_exploration(monkeypatch):
+    monkeypatch.setattr("fedrouter.router.exploration.Random", lambda: random.Random(0))
 
 
 @pytest.fixture

@@ -34,7 +34,8 @@ def test_decisions_equal_those_of_the_table(table, open_router):
     assert 0 < len(batch.unfamiliar_indices) < 100
 
 
-def test_node_and_request_restrictions_intersect_also_in_fallbacks_and_exploration(table, open_router):
+def test_node_and_request_restrictions_intersect_also_in_fallbacks_and_exploration(publisher, open_router):
+    publisher.publish_table(5, is_uncertain=True, models=MODELS)
     router = open_router(allowed_models=["a", "b", "c"], exploration_rate=0.5, max_exploration_rate=1)
     decisions = [router.route(row, allowed_models={"b", "c", "d", "retired"}) for row in create_embeddings(400)]
     assert {model for decision in decisions for model in (decision.model, *decision.fallback_models)} == {"b", "c"}
