@@ -90,6 +90,14 @@ def test_mutated_body_is_refused_or_decoded_correctly_with_a_warm_cache(body, ed
         list(decode_json_batch(memoryview(bytes(mutated_body).replace(b'"embedding"', b'"embeddings"')), 3))
 
 
+def test_repeated_restriction_is_refused():
+    options = b'"allowed_models": ["a"], "allowed_models": null}'
+    errors = QueryDecoder(3, 1, pack_options, HashEmbedder).decode_bodies([b'{"embedding": [1, 2, 3], ' + options])
+    assert '"allowed_models" twice' in str(errors[0])
+    with pytest.raises(InvalidInputError, match='"allowed_models" twice'):
+        list(decode_json_batch(memoryview(b'{"embeddings": [[1, 2, 3]], ' + options), 3))
+
+
 def test_truncated_body_is_not_completed_by_the_next_one():
     decoder = QueryDecoder(3, 3, pack_options, HashEmbedder)
     for body, size in itertools.product(VALID_BODIES[:2] + VALID_BODIES[-3:-1], range(37)):

@@ -6,6 +6,7 @@ from urllib.parse import parse_qs
 import msgspec
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS
@@ -33,6 +34,8 @@ _UNSET_VALUES = msgspec.Raw(b"null"), msgspec.Raw(b"false")
 # With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
 _UPSTREAM_FALLBACK_FIELDS = frozenset(("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks"))
 _FORWARDED_HEADERS = (b"anthropic-version", b"anthropic-beta", b"openai-beta")
+_QUOTED_FIELD_NAME = f'"{FIELD_NAME}"'.encode()
+_repeated_key_check = RepeatedKeyCheck((FIELD_NAME, *CONTAINER_FIELDS, *RouteOptions.__struct_fields__))
 
 
 class ModelRequest(msgspec.Struct, frozen=True):
@@ -67,6 +70,8 @@ def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -
 
 def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     document: dict[str, Any] = decode_json(body, _JsonObject)
+    if _QUOTED_FIELD_NAME in body:
+        _repeated_key_check.check_body(body)
     all_fields = {
         name: _decode_field(name, content) if name in _FIELD_TYPES or content in _UNSET_VALUES else content
         for name, content in document.items()

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.errors import InputTooLargeError, InvalidInputError
 from fedrouter.router.options import SharedOptions, check_text
-from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decode_embedding, decode_json
+from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decode_embedding, decode_json, decode_options
 
 MAX_BATCH_ROW_COUNT = 65536
 
@@ -58,7 +58,7 @@ def decode_json_batch(body: memoryview, dimension: int) -> Generator[None, None,
         end = yield from _decode_rows(body, end, None if is_text else dimension, rows)
     if len(body) - (end - match.end(1)) > MAX_ROUTE_BODY_SIZE:
         raise InputTooLargeError(f"the parameters of the batch exceed {MAX_ROUTE_BODY_SIZE} bytes")
-    request = decode_json(b"".join([body[: match.end(1)], b'":0', body[end:]]), BatchRequest)
+    request = decode_options(b"".join([body[: match.end(1)], b'":0', body[end:]]), BatchRequest)
     if bytes(request.embeddings) + bytes(request.queries) != b"0":
         raise InvalidInputError("invalid request body: expected only one of embeddings and queries")
     return Batch(rows if is_text else _convert_rows(b"".join(rows), dimension), request, request.input_tokens)

@@ -13,9 +13,10 @@ import simdjson
 
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError, RetryLaterError
+from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.context import MAX_CONTEXT_SIZE, set_input_tokens
-from fedrouter.router.options import RouteOptions
+from fedrouter.router.options import RouteOptions, SharedOptions
 from fedrouter.router.serving.body_parsing import (
     KEYS,
     MAX_ENVELOPE_SIZE,
@@ -44,6 +45,7 @@ class RouteRequest(RouteOptions, frozen=True, kw_only=True, gc=False):
     query: str | None = None
 
 
+_repeated_key_check = RepeatedKeyCheck(SharedOptions.__struct_fields__)
 _number_parser: Any = simdjson.Parser()
 
 
@@ -65,8 +67,15 @@ def decode_json(content: bytes | memoryview | msgspec.Raw, request_type: type[Re
         raise InvalidInputError(f"invalid request body: {reason}") from None
 
 
+def decode_options(body: bytes, request_type: type[RequestT]) -> RequestT:
+    """Like `decode_json`, for a body with routing parameters."""
+    request = decode_json(body, request_type)
+    _repeated_key_check.check_body(body)
+    return request
+
+
 def decode_route_request(body: bytes) -> RouteRequest:
-    request = decode_json(body, RouteRequest)
+    request = decode_options(body, RouteRequest)
     if (request.query is None) != bool(request.embedding) or request.query == "":
         raise InvalidInputError("invalid request body: expected either embedding or a non-empty query")
     return request
@@ -175,7 +184,7 @@ class QueryDecoder:
             self._slots[:], self._entries_size = 0, 1
             return True
         try:
-            request = decode_json(envelope, RouteRequest)
+            request = decode_options(envelope, RouteRequest)
             parameters, context = self._pack_options(request)
             parameters = set_input_tokens(parameters, request.input_tokens)
         except FedRouterError:
