@@ -14,9 +14,10 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.files import BLEND_FILE_NAME
-from fedrouter.formats.identifiers import IdentifierKind, split_label
+from fedrouter.formats.identifiers import hash_label_entries
 from fedrouter.integrations.usage.store import erase_usage
 from fedrouter.router import erasure
+from fedrouter.router.audit.label_lists import find_label_lists
 
 
 class CopyReport(msgspec.Struct):
@@ -104,12 +105,10 @@ def _find_label_lists(data_directories: Sequence[Path], hashes: set[int]) -> set
     for directory in data_directories:
         pairs.update(erasure.read_feedback_labels(directory))
         erase_usage(directory, record_labels, is_dry_run=True)
-    labels_by_kind: dict[IdentifierKind, list[str]] = {"client": [], "matter": []}
-    for pair in pairs:
-        for (kind, labels), label in zip(labels_by_kind.items(), pair, strict=True):
-            if label and hashes & hash_identifiers({kind: split_label(label)}):
-                labels.append(label)
-    return hash_identifiers(labels_by_kind)
+    lists = [hash_label_entries("client", client) for client, _ in pairs]
+    lists += [hash_label_entries("matter", matter) for _, matter in pairs]
+    audited_hashes = (find_label_lists(directory, hashes) for directory in data_directories)
+    return {entries[0] for entries in lists if not hashes.isdisjoint(entries)}.union(*audited_hashes)
 
 
 def _ask_user(preview: erasure.NodeErasureReport) -> bool:

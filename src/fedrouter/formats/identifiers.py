@@ -61,6 +61,12 @@ def split_label(text: str) -> list[str]:
     return list(dict.fromkeys([text, *map(str.strip, re.split(r"[;|\n]", text))]))
 
 
+@lru_cache(maxsize=1 << 14)
+def hash_label_entries(kind: IdentifierKind, label: str | None) -> tuple[int, ...]:
+    """Return the hash of `label`, and then those of the labels that it lists."""
+    return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in split_label(label or "") if entry))
+
+
 def format_hash(value: int) -> str:
     """Return an identifier whose hash is `value`. It stands for a query ID or label of which only the hash is known."""
     return f"{HASH_PREFIX}{value:016x}"

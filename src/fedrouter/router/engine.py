@@ -122,6 +122,8 @@ class DecisionEngine:
                 self._parameters_by_key.clear()
             if len(repr(key)) <= _MAX_CACHED_OPTIONS_SIZE:
                 self._parameters_by_key[key] = parameters
+        if options.client or options.matter:
+            self.audit_writer.note_labels(options.client, options.matter)
         return parameters, pack_context(options.client, options.matter, options.explore, getattr(options, "reasons", 0))
 
     def decide_rows(

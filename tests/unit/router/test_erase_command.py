@@ -13,6 +13,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.embedders.cache import read_cached_embeddings
+from fedrouter.errors import NotFoundError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.integrations.usage.store import DIRECTORY_NAME, UsageRecord, get_month, open_usage_store
@@ -74,6 +75,17 @@ def test_request_that_lists_several_matters_is_erased_by_each(open_router, publi
         router.record_feedback(router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
     assert erase_matter(tmp_path / "data")["audit_record_count"] == 1
     assert [row["matter"] for row in read_feedback_rows(tmp_path / "data")] == ["M-2; M-33"]
+
+
+def test_ungraded_request_that_lists_several_matters_is_erased_by_each(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router = open_router()
+    decisions = [router.route(EMBEDDING, matter=matter) for matter in ("M-2; M-3", "m-3|M-4", "M-2; M-33")]
+    assert erase_matter(tmp_path / "data")["audit_record_count"] == 2
+    router.record_feedback(decisions.pop().decision_id, 1, 0.01)
+    for decision in (*decisions, router.route(EMBEDDING, matter="M-5; M-3")):
+        with pytest.raises(NotFoundError, match="was erased"):
+            router.record_feedback(decision.decision_id, 1, 0.01)
 
 
 def test_unlabeled_records_are_found_after_changes_of_the_embedder(open_router, publisher, tmp_path):

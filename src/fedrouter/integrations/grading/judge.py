@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedrouter.client.logs.config import Exclusions, load_log_config
 from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.identifiers import IdentifierKind, split_label
+from fedrouter.formats.identifiers import IdentifierKind, hash_label_entries
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.integrations.gateway.completions import FinishedExchange
@@ -25,7 +25,6 @@ from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SY
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, get_prices
 from fedrouter.policy.decision import MAX_COST_WEIGHT
-from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
@@ -91,15 +90,15 @@ class Judge:
     def _may_send_text(self, exchange: FinishedExchange) -> bool:
         """The files are read for each exchange, so a new exclusion, erasure or block needs no restart."""
         model, options, exclusions = self._settings.model, exchange.request.options, load_exclusions(self._settings)
-        labels: dict[IdentifierKind, str] = {"client": options.client or "", "matter": options.matter or ""}
-        hashes = {kind: [hash_label(kind, label) for label in split_label(text)] for kind, text in labels.items()}
+        labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
+        hashes = {kind: hash_label_entries(kind, label) for kind, label in labels.items()}
         withheld_hashes = self._erased_identifiers.get_hashes().union(exclusions.list_hashes())
         return (
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)
             and model not in self._block_list.get_models()
             and all(map(withheld_hashes.isdisjoint, hashes.values()))
-            and (exclusions.unlabeled_rows == "keep" or all(any(hashes[kind]) for kind in exclusions.get_labels()))
+            and (exclusions.unlabeled_rows == "keep" or all(hashes[kind] for kind in exclusions.get_labels()))
         )
 
     async def _grade_exchange(self, exchange: FinishedExchange) -> None:

@@ -8,6 +8,7 @@ from io import FileIO
 from pathlib import Path
 
 from fedrouter.formats.files import sync_directory
+from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME
 from fedrouter.router.audit.segments import Segment, list_segments
 
 SYNC_INTERVAL_SECONDS = 1.0
@@ -22,6 +23,7 @@ class SegmentFlusher:
         self._data_directory = data_directory
         # Stream ID -> its last flushed segment, and that segment's flushed size.
         self._positions: dict[str, tuple[Segment, int]] = {}
+        self._flushed_label_lists_size = 0
 
     def run(self, stop_event: threading.Event) -> None:
         has_failed = False
@@ -37,6 +39,7 @@ class SegmentFlusher:
     def flush_segments(self) -> None:
         """Make every record durable that was written before this call."""
         positions, has_new_segment = {}, False
+        self._flush_label_lists()
         for segment in list_segments(self._data_directory):
             last_segment, flushed_size = self._positions.get(segment.stream_id, (None, 0))
             if last_segment is not None and segment < last_segment:
@@ -52,3 +55,11 @@ class SegmentFlusher:
         if has_new_segment:
             sync_directory(self._data_directory / "audit")
         self._positions = positions
+
+    def _flush_label_lists(self) -> None:
+        path = self._data_directory / "audit" / LABEL_LISTS_FILE_NAME
+        with contextlib.suppress(FileNotFoundError), FileIO(path) as file:
+            if (size := os.fstat(file.fileno()).st_size) != self._flushed_label_lists_size:
+                os.fsync(file.fileno())
+                sync_directory(path.parent)
+                self._flushed_label_lists_size = size

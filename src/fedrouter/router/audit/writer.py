@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import functools
 import logging
 import os
 import secrets
@@ -14,6 +15,7 @@ import numpy as np
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import sync_directory
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME, format_label_list
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
 from fedrouter.router.settings import NodeSettings
@@ -44,6 +46,8 @@ class AuditWriter:
         self._retry_time: float | None = None
         self._records = np.zeros((0, 0), np.uint32)
         self._record_bytes, self._record_size = memoryview(b""), 0
+        self._pending_label_lists = bytearray()
+        self.note_labels = functools.lru_cache(16384)(self._note_labels)
 
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
         """Record the first `row_count` of `rows`, which start at `next_sequence`. Return whether that succeeded.
@@ -56,6 +60,8 @@ class AuditWriter:
             if table is not self._table or self._size >= self._max_segment_size:
                 self._open_segment(table)
             assert self._file is not None
+            if self._pending_label_lists:
+                self._write_label_lists()
             pack_records = load_record_packing()
             for start in range(0, row_count, _WRITE_RECORD_COUNT):
                 end = min(start + _WRITE_RECORD_COUNT, row_count)
@@ -86,6 +92,16 @@ class AuditWriter:
             with contextlib.suppress(OSError):
                 self._file.close()
         self._file = self._table = None
+
+    def _note_labels(self, client: str | None, matter: str | None) -> None:
+        """Call this, through `note_labels`, before a record with these labels is appended."""
+        self._pending_label_lists += format_label_list("client", client) + format_label_list("matter", matter)
+
+    def _write_label_lists(self) -> None:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+        with FileIO(os.open(f"{self._directory}/{LABEL_LISTS_FILE_NAME}", flags, 0o600), "a") as file:
+            _write_content(file, bytes(self._pending_label_lists))
+        self._pending_label_lists.clear()
 
     def _open_segment(self, table: RoutingTable) -> None:
         sequence, dimension = self.next_sequence, table.embedding_space.dimension

@@ -14,6 +14,7 @@ import msgspec
 
 from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
 from fedrouter.formats.files import create_private_directory, sync_directory
+from fedrouter.formats.identifiers import hash_label_entries
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex
@@ -50,6 +51,11 @@ def list_feedback_files(data_directory: Path) -> list[Path]:
 
 def hash_row_identifiers(query_id: str, client: str | None, matter: str | None) -> tuple[int, int, int]:
     return hash_label("query_id", query_id), hash_label("client", client), hash_label("matter", matter)
+
+
+def _is_erased(row: FeedbackRow, erased_hashes: frozenset[int]) -> bool:
+    label_hashes = hash_label_entries("client", row.client) + hash_label_entries("matter", row.matter)
+    return not erased_hashes.isdisjoint((hash_label("query_id", row.query_id), *label_hashes))
 
 
 def has_recent_feedback(data_directory: Path) -> bool:
@@ -104,9 +110,7 @@ class FeedbackFiles:
         content, offsets = bytearray(), {}
         errors: dict[int, FedRouterError] = {}
         for row_index, (key, row) in enumerate(zip(keys, rows, strict=True)):
-            if erased_hashes and not erased_hashes.isdisjoint(
-                hash_row_identifiers(row.query_id, row.client, row.matter)
-            ):
+            if erased_hashes and _is_erased(row, erased_hashes):
                 errors[row_index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
             elif (stored_row := stored_rows.get(key)) is None:
                 stored_rows[key], offsets[key] = row, size + len(content)
