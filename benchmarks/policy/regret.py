@@ -2,7 +2,7 @@
 
 from benchmarks.policy.context import Context
 from benchmarks.policy.results import check_target, describe_value
-from fedrouter.simulation.scoring import compare_scores, compute_spend_saved
+from fedrouter.simulation.scoring import compare_scores, compute_costs_at_equal_quality, compute_spend_saved
 
 
 def measure_regret(context: Context) -> dict:
@@ -41,6 +41,6 @@ def measure_firm_gains(context: Context) -> dict:
         "Smallest gain": f"{comparison.gains[worst_index]:+.4f} ± {comparison.error_bars[worst_index]:.4f}",
         "Mean gain": float(comparison.gains.mean()),
         "Highest firm regret": float(score.firm_regrets.max()),
-        "Spend saved": describe_value(compute_spend_saved(score, local_score), ".0%"),
+        "Spend saved": describe_value(compute_spend_saved(compute_costs_at_equal_quality(score, local_score)), ".0%"),
         "Flagged": len(context.first_round.flagged_firms),
     }

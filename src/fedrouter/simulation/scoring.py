@@ -170,9 +170,9 @@ def compute_costs_at_equal_quality(score: Score, baseline: Score, cost_weight: f
     return costs
 
 
-def compute_spend_saved(score: Score, baseline: Score, cost_weight: float = DEFAULT_COST_WEIGHT) -> float:
-    """Return the share of spend saved at equal quality, if every firm asks equally many queries."""
-    spend, baseline_spend = compute_costs_at_equal_quality(score, baseline, cost_weight).sum(axis=1)
+def compute_spend_saved(costs_at_equal_quality: Floats) -> float:
+    """Return the share of spend saved, if every firm asks equally many queries."""
+    spend, baseline_spend = costs_at_equal_quality.sum(axis=1)
     return float(1 - spend / baseline_spend)
 
 

@@ -9,6 +9,7 @@ from fedrouter.simulation.scoring import (
     Score,
     choose_models,
     compare_scores,
+    compute_costs_at_equal_quality,
     compute_spend_saved,
     compute_upper_hull,
     score_choices,
@@ -60,5 +61,6 @@ def test_upper_hull_drops_dominated_points():
 
 @pytest.mark.parametrize(("baseline_quality", "expected_share"), [(0.7, 0.5), (0.4, 0.75), (0.95, 0)])
 def test_spend_saved_interpolates_the_frontier(baseline_quality, expected_share):
-    saved_share = compute_spend_saved(create_score([(1, 0.5), (3, 0.9)]), create_score([(4, baseline_quality)]))
+    costs = compute_costs_at_equal_quality(create_score([(1, 0.5), (3, 0.9)]), create_score([(4, baseline_quality)]))
+    saved_share = compute_spend_saved(costs)
     assert saved_share == pytest.approx(expected_share)

@@ -1,12 +1,12 @@
 """What one simulated firm does in the demo. Each function runs in a worker process."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
-from fedrouter.client.log_source import LogBatch
+from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.client.logs import open_log
 from fedrouter.client.uploader import PreparedUpload, prepare_upload, upload_log
 from fedrouter.formats.credentials import Credentials
@@ -25,7 +25,7 @@ from fedrouter.simulation.world import World
 
 @dataclass(frozen=True)
 class DemoFirm:
-    """Also a `LogSource`: the firm's first log, then the feedback that its node has recorded."""
+    """Also a `SegmentedLogSource`: the firm's first log, then the feedback that its node has recorded."""
 
     world: World
     index: int
@@ -40,13 +40,29 @@ class DemoFirm:
     def node_directory(self) -> Path:
         return self.state_directory.with_suffix(".node")
 
+    def list_segments(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
+    ) -> list[bytes]:
+        """The first log never changes, and feedback files only grow, so their size identifies their rows."""
+        return [b"first log", sum(path.stat().st_size for path in self._list_feedback_files()).to_bytes(8)]
+
+    def read_segments(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int]
+    ) -> Iterator[tuple[int, LogBatch]]:
+        paths = self._list_feedback_files()
+        sources: list[LogSource] = [self.world.get_log(self.index), *([open_log(paths)] if paths else [])]
+        for index, source in enumerate(sources):
+            if index in segment_indices:
+                yield from ((index, batch) for batch in source.read_batches(models, embedding_space))
+
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
-        yield from self.world.get_log(self.index).read_batches(models, embedding_space)
-        if paths := sorted(self.node_directory.glob("feedback/*.jsonl")):
-            yield from open_log(paths).read_batches(models, embedding_space)
+        return (batch for _, batch in self.read_segments(models, embedding_space, range(2)))
 
     def estimate_row_count(self) -> int:
         return self.row_count
+
+    def _list_feedback_files(self) -> list[Path]:
+        return sorted(self.node_directory.glob("feedback/*.jsonl"))
 
 
 def upload_firm_log(firm: DemoFirm) -> None:

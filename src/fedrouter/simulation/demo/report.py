@@ -21,7 +21,7 @@ def render_report(result: DemoResult) -> str:
         firms=sorted(result.firms, key=lambda firm: firm.local_cost - firm.cost),
         frontier_svg=_plot_frontiers(result),
         spend_svg=_plot_spend(result),
-        periods_svg=plot_periods(result),
+        periods_svg=_plot_periods(result),
     )
 
 
@@ -48,7 +48,7 @@ def _plot_spend(result: DemoResult) -> str:
     return _encode_svg(figure)
 
 
-def plot_periods(result: DemoResult) -> str:
+def _plot_periods(result: DemoResult) -> str:
     """Return regret by round above the traffic of the two models that changed, as SVG."""
     figure, numbers = Figure(figsize=(8, 5), layout="constrained"), range(1, len(result.periods) + 1)
     regret_axes = figure.add_subplot(211, ylabel="Regret (lower is better)")

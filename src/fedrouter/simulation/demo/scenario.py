@@ -104,7 +104,8 @@ class _Scenario:
         with LiveTraffic(world, self._node.url, self._node.token) as traffic:
             self._print_line("Scoring the node's replies against each firm's own router...")
             shared, local = self._score_node(traffic), score_local_routers(world, self._executor)
-            comparison, spend_saved = compare_scores(shared, local), compute_spend_saved(shared, local)
+            comparison, costs = compare_scores(shared, local), compute_costs_at_equal_quality(shared, local)
+            spend_saved = compute_spend_saved(costs)
             self._record_observation(
                 f"The shared table beats {comparison.won_count} of {world.firm_count} firms' own routers: regret "
                 f"{shared.mean_regret:.4f} against {local.mean_regret:.4f}, and {abs(spend_saved):.0%} "
@@ -142,7 +143,7 @@ class _Scenario:
             rounds=self._rounds,
             traffic=report,
             routers=[_describe_router(name, score) for name, score in scores.items()],
-            firms=list(map(FirmResult, *firm_columns, *compute_costs_at_equal_quality(shared, local).tolist())),
+            firms=list(map(FirmResult, *firm_columns, *costs.tolist())),
             periods=periods,
             new_model=world.held_back_model,
             degraded_model=degraded_model,
