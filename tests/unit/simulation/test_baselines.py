@@ -21,16 +21,13 @@ def test_local_router_nearly_matches_the_oracle_over_the_models_that_the_firm_tr
     assert limit < baselines.score_local_router(world, 0).mean_regret < limit + 0.5 * (constant_regret - limit)
 
 
-def test_centralized_router_gains_from_grader_offsets_and_both_searches_end_at_a_minimum():
+def test_search_for_the_published_method_s_region_count_ends_at_a_minimum():
     world = create_world("graders", seed=1, firm_count=12, scale=0.01, dimension=32)
     published = baselines.score_published_method(world)
-    centralized, without_offsets = baselines.score_centralized_router(world)
+    regrets = published.regrets_by_region_count
     assert baselines.score_oracle(world).mean_regret == 0
-    assert 0 < centralized.score.mean_regret < min(without_offsets.mean_regret, published.score.mean_regret)
-    for tuned in (published, centralized):
-        regrets = tuned.regrets_by_region_count
-        assert tuned.score.mean_regret == regrets[tuned.region_count] == min(regrets.values())
-        assert 2 * tuned.region_count in regrets
+    assert 0 < published.score.mean_regret == regrets[published.region_count] == min(regrets.values())
+    assert 2 * published.region_count in regrets
 
 
 def test_best_single_model_is_the_same_for_every_query():

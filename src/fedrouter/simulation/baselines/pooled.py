@@ -1,36 +1,24 @@
-"""Baselines that use every firm's rows: the published two-pass method, and a centralized router."""
+"""The published two-pass method, which uses every firm's rows."""
 
 from collections.abc import Callable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import sparse
 from threadpoolctl import threadpool_limits
 
-from fedrouter.client.evaluation.shrinkage import (
-    QUALITY_PRIOR_COUNTS,
-    Floats,
-    compute_means,
-    create_levels,
-    estimate_prices,
-    generate_cost_candidates,
-    shrink_means,
-    sum_cells,
-)
-from fedrouter.numerics.clustering import compute_cluster_means, create_membership_matrix, fit_clusters
+from fedrouter.client.evaluation.shrinkage import Floats, compute_means, sum_cells
+from fedrouter.numerics.clustering import compute_cluster_means, fit_clusters
 from fedrouter.numerics.cores import count_usable_cores
-from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows, sample_embeddings
+from fedrouter.simulation.baselines.rows import CenterIndex, fit_local_clusters, read_rows
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.scoring import (
-    COST_WEIGHTS,
     TEST_QUERY_COUNT,
     Score,
     choose_models,
-    compute_total_utility,
     concatenate_scores,
     score_choices,
 )
@@ -38,8 +26,6 @@ from fedrouter.simulation.workers import map_firms
 from fedrouter.simulation.world import World
 
 _REGION_COUNTS = tuple(2**exponent for exponent in range(3, 14))
-_POOLED_SAMPLE_SIZE = 300_000
-_SAMPLE_ROWS_PER_REGION = 100
 _ITERATION_COUNT = 12
 _TASK_ROW_COUNT = 4096
 _UNOBSERVED_QUALITY = -1e9
@@ -83,27 +69,6 @@ def score_published_method(
     return TunedScore(score, region_count, {region_count: score.mean_regret})
 
 
-def score_centralized_router(world: World, executor: Executor | None = None) -> tuple[TunedScore, Score]:
-    """Score shrunk k-means on the pooled raw logs, at its best region count and priors.
-
-    The first result subtracts each firm's estimated grader offset, if that helps. The second never does; it is the
-    best over the same region counts.
-    """
-    sample = np.concatenate(map_firms(_sample_pooled_rows, world, executor))
-    np.random.default_rng(0).shuffle(sample)
-    plain_scores = []
-
-    def score_regions(count: int) -> Score:
-        regions = _fit_regions(sample[: _SAMPLE_ROWS_PER_REGION * count], count, None)
-        cells = map_firms(partial(_sum_firm_cells, regions), world, executor)
-        plain_score, corrected_score = _score_shrunk_means(world, cells, regions)
-        plain_scores.append(plain_score)
-        return min(plain_score, corrected_score, key=lambda score: score.mean_regret)
-
-    tuned_score = _search_region_count(score_regions, 0.5 * sum(world.row_counts) ** 0.5, len(sample))
-    return tuned_score, min(plain_scores, key=lambda score: score.mean_regret)
-
-
 def estimate_pooled_means(counts: Floats, quality_sums: Floats, cost_sums: Floats) -> tuple[Floats, Floats]:
     """Return the published method's estimates of quality and cost, both [k, model_count]."""
     quality = np.where(counts > 0, compute_means(quality_sums, counts), _UNOBSERVED_QUALITY)
@@ -127,14 +92,8 @@ def _fit_centroids(world: World, firm_index: int) -> tuple[NDArray[np.float32], 
     return centers, np.bincount(labels) * (world.row_counts[firm_index] / len(labels))
 
 
-def _sample_pooled_rows(world: World, firm_index: int) -> NDArray[np.float32]:
-    share = world.row_counts[firm_index] / sum(world.row_counts)
-    return sample_embeddings(world, firm_index, int(np.ceil(share * _POOLED_SAMPLE_SIZE)))
-
-
-def _fit_regions(points: NDArray[np.float32], count: int, weights: Floats | None) -> NDArray[np.float32]:
+def _fit_regions(points: NDArray[np.float32], count: int, weights: Floats) -> NDArray[np.float32]:
     """Run k-means++ and then Lloyd's iterations, the latter in int8."""
-    weights = np.ones(len(points)) if weights is None else weights
     chunks = np.array_split(points, 1 + len(points) // _TASK_ROW_COUNT)
     with threadpool_limits(1), ThreadPoolExecutor(count_usable_cores()) as threads:
         centers = fit_clusters(points, count, weights, iteration_count=1, executor=threads).centers
@@ -168,39 +127,3 @@ def _score_estimates(world: World, cells: list[_FirmCells], quality: Floats, cos
         score_choices(choices[:, entry.test_labels], world.sample_queries(firm_index, TEST_QUERY_COUNT))
         for firm_index, entry in enumerate(cells)
     )
-
-
-def _sum_grader_offsets(cells: list[_FirmCells], counts: Floats, quality_sums: Floats) -> Floats:
-    """Fit quality = cell mean + firm offset by least squares, and return the offsets' sum in each cell."""
-    starts = np.cumsum([0, *(len(entry.indices) for entry in cells)])
-    entries = np.concatenate([entry.sums[0] for entry in cells]), np.concatenate([entry.indices for entry in cells])
-    firm_counts: Any = sparse.csr_array((*entries, starts), shape=(len(cells), counts.size))
-    cell_shares = firm_counts @ sparse.diags_array(1 / np.maximum(counts.ravel(), 1))
-    # The normal equations after eliminating the cell means. A unit penalty makes the offsets sum to zero.
-    matrix = np.diag(firm_counts.sum(axis=1) + 1) - (cell_shares @ firm_counts.T).toarray()
-    moments = np.array([entry.sums[1].sum() for entry in cells]) - cell_shares @ quality_sums.ravel()
-    return np.asarray(np.linalg.solve(matrix, moments) @ firm_counts).reshape(counts.shape)
-
-
-def _score_shrunk_means(world: World, cells: list[_FirmCells], regions: NDArray[np.float32]) -> list[Score]:
-    """Return the scores at the best priors, without and with grader offsets."""
-    counts, quality_sums, cost_sums = _pool_cells(cells, len(regions))
-    true_quality, true_cost = np.zeros((2, *counts.shape))
-    for firm_index, entry in enumerate(cells):
-        queries = world.sample_queries(firm_index, TEST_QUERY_COUNT)
-        membership = create_membership_matrix(entry.test_labels, len(regions))
-        true_quality += membership @ queries.quality[:, :POOL_SIZE]
-        true_cost += membership @ queries.cost[:, :POOL_SIZE]
-    utilities = true_quality - np.multiply.outer(COST_WEIGHTS, true_cost)
-    levels, prices = create_levels(regions), estimate_prices(counts, cost_sums)
-    costs = [prices * estimates for estimates in generate_cost_candidates(counts, cost_sums / prices, levels)]
-    exclusions = np.where(counts.any(axis=0), 0, _UNOBSERVED_QUALITY)
-    scores = []
-    for sums in (quality_sums, quality_sums - _sum_grader_offsets(cells, counts, quality_sums)):
-        qualities = [exclusions + shrink_means(counts, sums, levels, priors) for priors in QUALITY_PRIOR_COUNTS]
-        quality, cost = max(
-            ((quality, cost) for quality in qualities for cost in costs),
-            key=lambda pair: compute_total_utility(choose_models(pair[0], pair[1], COST_WEIGHTS), utilities),
-        )
-        scores.append(_score_estimates(world, cells, quality, cost))
-    return scores
