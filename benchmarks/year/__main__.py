@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-blend", action="store_true")
     parser.add_argument("--exploration-rate", type=float, default=DEFAULT_EXPLORATION_RATE)
     parser.add_argument("--expired-rounds", type=int, default=DEFAULT_EXPIRED_ROUND_COUNT)
+    parser.add_argument("--old-firm-share", type=float, default=0.0, help="share of firms that act as in release 0.2.1")
     parser.add_argument("--workers", type=int)
     parser.add_argument("--output", type=Path, help="append one JSON line per year to this file")
     options = parser.parse_args()
@@ -53,7 +54,7 @@ def simulate_years(world: World, options: argparse.Namespace, executor: Executor
     """Yield each event's results by round. The events that start in CHANGE_PERIOD share the rounds before it."""
 
     def simulate_year(event: Event, directory: Path, round_count: int, baselines: RefittedBaselines):
-        settings = not options.no_blend, options.exploration_rate, options.expired_rounds
+        settings = not options.no_blend, options.exploration_rate, options.expired_rounds, options.old_firm_share
         run = Run(create_year(world, event, CHANGE_PERIOD), directory, round_count, *settings)
         return run, list(simulate_rounds(run, executor, baselines.score_round))
 

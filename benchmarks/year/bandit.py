@@ -14,10 +14,9 @@ from benchmarks.year.loop import TEST_REQUEST_COUNT, Run, compute_regrets
 from fedrouter.simulation.models import MODEL_NAMES
 from fedrouter.simulation.scoring import get_model_indices
 
-_COMPONENT_COUNT = 25
+COMPONENT_COUNT = 25
 _UPDATES_PER_PERIOD = 20
-# (width of the confidence bound, share of the evidence that is kept per period, penalty of the slopes)
-SETTINGS = list(itertools.product((0.03, 0.1, 0.3, 1.0), (1.0, 0.85, 0.6), (30.0, 300.0, 3000.0)))
+
 # All settings run in this many firms, of all sizes, and then the best few in every firm.
 _TUNING_FIRM_COUNT, _FINAL_SETTING_COUNT = 12, 5
 
@@ -25,17 +24,20 @@ _TUNING_FIRM_COUNT, _FINAL_SETTING_COUNT = 12, 5
 class Bandits:
     """One bandit for each of `settings`."""
 
-    def __init__(self, settings: list) -> None:
+    # (width of the confidence bound, share of the evidence that is kept per period, penalty of the slopes)
+    SETTINGS = tuple(itertools.product((0.03, 0.1, 0.3, 1.0), (1.0, 0.85, 0.6), (30.0, 300.0, 3000.0)))
+
+    def __init__(self, settings: list, period_row_count: int) -> None:
         self._widths, self._kept_shares, penalties = np.array(settings).T
-        self._priors = penalties[:, None, None, None] * np.eye(_COMPONENT_COUNT + 1)
+        self._priors = penalties[:, None, None, None] * np.eye(COMPONENT_COUNT + 1)
         self._priors[..., -1, -1] = 1
-        self._moments = np.zeros((len(settings), len(MODEL_NAMES), _COMPONENT_COUNT + 1))
-        self._grams = np.zeros((*self._moments.shape, _COMPONENT_COUNT + 1))
+        self._moments = np.zeros((len(settings), len(MODEL_NAMES), COMPONENT_COUNT + 1))
+        self._grams = np.zeros((*self._moments.shape, COMPONENT_COUNT + 1))
 
     def choose_models(self, features: np.ndarray, cost_terms: np.ndarray) -> np.ndarray:
         """Return [setting, n], given the weighted costs [n, model_count] of the pool."""
         model_count = cost_terms.shape[1]
-        products = features @ np.linalg.inv(self._grams[:, :model_count] + self._priors)
+        products = features @ self._inverses[:, :model_count]
         bounds = np.einsum("smnf,smf->smn", products, self._moments[:, :model_count])
         bounds += self._widths[:, None, None] * np.sqrt(np.einsum("smnf,nf->smn", products, features))
         return (bounds - cost_terms.T).argmax(axis=1)
@@ -46,15 +48,22 @@ class Bandits:
         selected = (models[:, None] == np.arange(len(MODEL_NAMES))[:, None])[:, :, None] * features.T
         self._grams = factors[..., None] * self._grams + selected @ features
         self._moments = factors * self._moments + np.einsum("smfn,sn->smf", selected, grades)
+        self._inverses = np.linalg.inv(self._grams + self._priors)
+
+    def route_graded_requests(self, features: np.ndarray, cost_terms: np.ndarray, grades: np.ndarray) -> None:
+        """Choose a model for each request, and learn its entry of `grades` [n, model_count]."""
+        choices = self.choose_models(features, cost_terms)
+        self.add_grades(features, choices, grades[np.arange(len(grades)), choices])
 
 
-def score_firm(run: Run, settings: list, firm_index: int) -> np.ndarray:
+def score_firm(run: Run, bandit_class: type, settings: list, firm_index: int) -> np.ndarray:
     """Return the mean regrets [setting, round]."""
-    year, log, bandits = run.year, run.year.create_first_log(firm_index), Bandits(settings)
+    year, log, row_count = run.year, run.year.create_first_log(firm_index), run.year.count_graded_requests(firm_index)
+    bandits = bandit_class(settings, row_count)
     models = get_model_indices(log["model"].to_pylist())
     embeddings = log["embedding"].flatten().to_numpy().reshape(len(models), -1)
     variances, directions = np.linalg.eigh(np.cov(embeddings.T))
-    origin, basis = embeddings.mean(axis=0), directions[:, -_COMPONENT_COUNT:] / np.sqrt(variances[-_COMPONENT_COUNT:])
+    origin, basis = embeddings.mean(axis=0), directions[:, -COMPONENT_COUNT:] / np.sqrt(variances[-COMPONENT_COUNT:])
 
     def compute_features(values: np.ndarray) -> np.ndarray:
         return np.column_stack([(values - origin) @ basis, np.ones(len(values))])
@@ -65,7 +74,6 @@ def score_firm(run: Run, settings: list, firm_index: int) -> np.ndarray:
     length_slopes = np.linalg.lstsq(features, output_tokens)[0]
     regret_sums = np.zeros((len(settings), run.round_count))
     for period in range(1, run.round_count + 1):
-        row_count = year.count_graded_requests(firm_index)
         parts = [year.sample_test_requests(firm_index, period, TEST_REQUEST_COUNT)]
         regrets = compute_regrets(year, firm_index, period, parts[0])
         grades = np.empty((row_count, regrets.shape[1]))
@@ -80,21 +88,21 @@ def score_firm(run: Run, settings: list, firm_index: int) -> np.ndarray:
         cost_terms = year.get_cost_weight(firm_index) * cost[:, : regrets.shape[1]]
         for update in range(_UPDATES_PER_PERIOD):
             test_rows = np.arange(update, TEST_REQUEST_COUNT, _UPDATES_PER_PERIOD)
-            graded_rows = np.arange(update, row_count, _UPDATES_PER_PERIOD)
-            rows = np.concatenate([test_rows, TEST_REQUEST_COUNT + graded_rows])
-            test_choices, choices = np.hsplit(bandits.choose_models(features[rows], cost_terms[rows]), [len(test_rows)])
-            regret_sums[:, period - 1] += regrets[test_rows, test_choices].sum(axis=1)
+            choices = bandits.choose_models(features[test_rows], cost_terms[test_rows])
+            regret_sums[:, period - 1] += regrets[test_rows, choices].sum(axis=1)
             if row_count:
-                bandits.add_grades(features[TEST_REQUEST_COUNT + graded_rows], choices, grades[graded_rows, choices])
+                rows = slice(TEST_REQUEST_COUNT + update, None, _UPDATES_PER_PERIOD)
+                bandits.route_graded_requests(features[rows], cost_terms[rows], grades[update::_UPDATES_PER_PERIOD])
     return regret_sums / TEST_REQUEST_COUNT
 
 
-def score_bandit(run: Run, executor: Executor) -> tuple[np.ndarray, tuple[float, float, float]]:
+def score_bandit(run: Run, executor: Executor, bandit_class: type = Bandits) -> tuple[np.ndarray, tuple]:
     """Return the mean regret in each round, and the setting."""
     order = np.argsort(run.year.world.row_counts)
     firm_indices = [int(part[len(part) // 2]) for part in np.array_split(order, _TUNING_FIRM_COUNT) if len(part)]
-    tuning_regrets = np.mean(list(executor.map(partial(score_firm, run, SETTINGS), firm_indices)), axis=(0, 2))
-    settings = [SETTINGS[index] for index in tuning_regrets.argsort()[:_FINAL_SETTING_COUNT]]
-    regrets = np.mean(run.map_firms(score_firm, executor, settings), axis=0)
+    score_settings = partial(score_firm, run, bandit_class, bandit_class.SETTINGS)
+    tuning_regrets = np.mean(list(executor.map(score_settings, firm_indices)), axis=(0, 2))
+    settings = [bandit_class.SETTINGS[index] for index in tuning_regrets.argsort()[:_FINAL_SETTING_COUNT]]
+    regrets = np.mean(run.map_firms(score_firm, executor, bandit_class, settings), axis=0)
     best_index = int(regrets.mean(axis=1).argmin())
     return regrets[best_index], settings[best_index]

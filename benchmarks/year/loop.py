@@ -34,6 +34,11 @@ class Run:
     has_blend: bool = True
     exploration_rate: float = DEFAULT_EXPLORATION_RATE
     expired_round_count: int = DEFAULT_EXPIRED_ROUND_COUNT
+    # These firms act as in release 0.2.1: no blend, no exploration, no marks on routed rows and no table in a summary.
+    old_firm_share: float = 0.0
+
+    def is_upgraded(self, firm_index: int) -> bool:
+        return firm_index >= self.old_firm_share * self.year.world.firm_count
 
     def get_log_path(self, firm_index: int, period: int) -> Path:
         return self.directory / f"log-{firm_index}" / f"{period:03d}.parquet"
@@ -65,12 +70,13 @@ def write_first_log(run: Run, firm_index: int) -> None:
 
 
 def summarize_firm(run: Run, round_number: int, firm_index: int) -> fedrouter.Summary:
+    has_table = round_number > 1 and run.is_upgraded(firm_index)
     return fedrouter.summarize_log(
         run.get_log_path(firm_index, 0).parent,
         firm_id=run.year.world.firm_ids[firm_index],
         models=run.year.get_pool(round_number),
         state_directory=run.directory / f"state-{firm_index}",
-        table=load_table(run.get_table_path(round_number - 1)) if round_number > 1 else None,
+        table=load_table(run.get_table_path(round_number - 1)) if has_table else None,
         settings=ReleaseSettings(expired_round_count=run.expired_round_count),
     )
 
@@ -91,20 +97,21 @@ def run_period(run: Run, period: int, firm_index: int) -> dict:
     """Route and grade one period of a firm's traffic, and score the table that its nodes decide from."""
     year, row_count = run.year, run.year.count_graded_requests(firm_index)
     table = shared_table = load_table(run.get_table_path(period))
-    if run.has_blend:
+    if run.has_blend and run.is_upgraded(firm_index):
         table = table.apply_blend(fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table))
-    exploration_rate = run.exploration_rate if row_count else 0.0
+    exploration_rate = run.exploration_rate if row_count and run.is_upgraded(firm_index) else 0.0
     if row_count:
         requests = year.sample_requests(firm_index, period, row_count)
         explore = np.random.default_rng([firm_index, period]).random(row_count) < exploration_rate
         decisions = route_requests(run, table, firm_index, requests, explore)
-        columns = year.grade_answers(firm_index, period, requests, get_models(decisions)) | {
+        columns = year.grade_answers(firm_index, period, requests, get_models(decisions))
+        marks = {
             "table_version": np.full(row_count, table.version),
             "is_exploration": decisions["flags"] & FLAG_EXPLORED != 0,
             "expected_quality": decisions["quality"].astype(np.float64),
             "expected_cost": decisions["cost"].astype(np.float64),
         }
-        write_period(run, firm_index, period, columns)
+        write_period(run, firm_index, period, columns | marks if run.is_upgraded(firm_index) else columns)
 
     requests, rows = year.sample_test_requests(firm_index, period, TEST_REQUEST_COUNT), np.arange(TEST_REQUEST_COUNT)
     regrets = compute_regrets(year, firm_index, period, requests)
