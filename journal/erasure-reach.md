@@ -73,3 +73,10 @@ because they can be the only link to the unlabeled ones, so a later "yes" would 
 
 Root's `erase` also missed the embedding cache of the user who uploads. The state directory now lists every cache that was
 used with it, and the default cache of its owner is searched too.
+
+## Labels that list several clients
+
+An audit record has room for one hash per label, so `Acme; Beta` was erased by `Acme` only if a feedback row or usage record
+held the same list as text. A Bloom filter of the entries in those 64 bits would match a wrong record about once in 300 at five
+entries, by arithmetic. Refusing such labels would refuse joint representation. Neither was built. The node instead appends
+the hashes of each list that it sees to one file, before the first record that needs them. Other requests write nothing.

@@ -29,8 +29,18 @@ Each row is a test in `tests/unit/client/test_reweighted_sums.py` that failed be
 | Five of six scores were inverted or moved to another scale. Only common ratios were checked. | Lines with an intercept are checked too. |
 | A factor covered 11 of a merged cell's 21 costs. That leaves one if 10 of them were ever sent as a sum of their own. | A rule must cover the whole cell. |
 
-Cutting cells at every price change would be simpler, but strands up to 4 rows per cluster and model each time. With bands,
-factors from 0.25 to 4 strand none. Accepting only common factors would retire every regraded cell. Neither was built.
+Cutting cells at every price change would be simpler, but strands up to 4 rows per cluster and model each time.
+Accepting only common factors would retire every regraded cell. Neither was built.
+
+A second check, which also chose the pool and the tables, found four more. The tests are `test_crafted_prices.py` and
+`test_renamed_models.py`.
+
+| Leak | Fix |
+|---|---|
+| Bands used the typical request's factor, but a row's own factor came from its token counts and had no bound. With a registered price of 1e-9, one upload gave a row's exact `input_tokens`. | A row's factor stays within 2 times the typical one, and bands are 4 times wide, so factors from 0.5 to 2 strand no row. |
+| A cell was frozen under five different factors, which the operator then withdrew. The correction passed, and gave one cost within 1%. | A cell that has ever spanned a price change is marked. |
+| The median ratio is one row's ratio, and showed that row's share of output tokens to 0.00003. | It is rounded to three digits, unless all ratios are equal. Whether a correction is accepted still shows one bit per round. |
+| Rows that an alias or a new model credited to another model were cut anew, with a waiting row. Two uploads gave that row's exact score. This needs no malice. | A cell moves whole, with its frozen values. Withholding all moved rows would be simpler, but a corrected alias would then lose the model's evidence. Withholding every new evaluation of a query with an absent one would lose a firm's test set whenever it is run on new models. |
 
 ## Rows that return with another embedding
 

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import CurrentValues
-from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.state import NO_INDEX, Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE
 from fedrouter.numerics.arrays import Array
 
@@ -15,10 +15,26 @@ _QUALITY_TOLERANCE = 0.006
 _RELATIVE_COST_TOLERANCE = 0.02
 _ABSOLUTE_COST_TOLERANCE = 1e-6
 _RATIO_TOLERANCE = 1e-3
+_FLOAT32_TOLERANCE = 3e-7
+# The median of ratios that differ is rounded, because it is the ratio of one row.
+_RATIO_DIGIT_COUNT = 3
 _QUALITY_FIELD, _COST_FIELD = 1, 2
+ALL_FIELDS = _QUALITY_FIELD | _COST_FIELD
 
 
-def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Array, min_size: int) -> NDArray[np.bool_]:
+def mark_reweighted_cells(ledger: Ledger, change_counts: Array) -> None:
+    """Allow only a common ratio, from now on, for the costs of each cell that spans a price change."""
+    if not change_counts.any():
+        return
+    member_cells, cells = ledger.evaluations.values["cell"], ledger.cells.values
+    # The spare last entry is for NO_INDEX.
+    cell_change_counts = np.zeros(len(cells) + 1, change_counts.dtype)
+    cell_change_counts[member_cells] = change_counts
+    is_different = (cell_change_counts[member_cells] != change_counts) & (member_cells != NO_INDEX)
+    cells["corrected_fields"][member_cells[is_different]] |= _COST_FIELD
+
+
+def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> NDArray[np.bool_]:
     """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log."""
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     # A mean over another number of rows is the effect of repeats or rotation, and is no edit.
@@ -42,7 +58,6 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Arra
         sizes = cells["size"][candidates]
         old_values = evaluations[name][members]
         new_values = np.where(is_edited[members], getattr(values, name)[members], old_values)
-        starts = np.cumsum(sizes) - sizes
         ratios = _find_common_ratios(old_values, new_values, sizes)
         is_proportional = ratios > 0
         # With the exact new values, new sum - ratio * old sum would hold only those that deviate from the ratio.
@@ -50,9 +65,6 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Arra
         new_values[is_scaled] = (old_values * ratios.repeat(sizes))[is_scaled]
         is_safe = ~is_proportional
         is_safe[is_safe.copy()] = ~_has_partial_rule(old_values[~is_scaled], new_values[~is_scaled], sizes[is_safe])
-        if field == _COST_FIELD:
-            factors = price_factors[members]
-            is_safe &= np.minimum.reduceat(factors, starts) == np.maximum.reduceat(factors, starts)
         # A second correction could revert all but one value of the first. A common factor reveals nothing new.
         is_first = (cells["corrected_fields"][candidates] & field) == 0
         is_accepted = is_proportional | (is_safe & is_first)
@@ -70,8 +82,13 @@ def _find_common_ratios(old_values: Array, new_values: Array, sizes: Array) -> A
     ratios = new_values / np.where(old_values > 0, old_values.astype(np.float64), np.nan)
     middles = starts + np.bincount(member_cells[old_values > 0], minlength=len(sizes)) // 2
     medians = np.nan_to_num(ratios[np.lexsort((ratios, member_cells))[middles]])
-    is_other = np.abs(new_values - medians[member_cells] * old_values) > _RATIO_TOLERANCE * new_values
-    return np.where(np.bincount(member_cells, is_other) > 0, 0, medians)
+    deviations = np.abs(new_values - medians[member_cells] * old_values)
+    is_inexact, is_different = (
+        np.bincount(member_cells, deviations > tolerance * new_values) > 0
+        for tolerance in (_FLOAT32_TOLERANCE, _RATIO_TOLERANCE)
+    )
+    steps = 10.0 ** (np.floor(np.log10(np.where(medians > 0, medians, 1))) + 1 - _RATIO_DIGIT_COUNT)
+    return np.select([is_different, is_inexact], [0, np.rint(medians / steps) * steps], medians)
 
 
 def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDArray[np.bool_]:

@@ -5,6 +5,7 @@ minute would make that sum the cost of one row. See journal/privacy-check.md.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,8 +13,16 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.numerics.arrays import Array
 
-# Costs of one model differ by about this much anyway.
-_MAX_FACTOR_RATIO = 16
+# Together, these let the weights in a cell differ 16 times. Costs of one model differ by about that much anyway.
+_BAND_RATIO, _MAX_TOKEN_RATIO = 4, 2
+_MAX_REPEAT_RATIO = 16
+
+
+class EvaluationPrices(NamedTuple):
+    """At the time of each evaluation: the number of earlier price changes, and the factor for a typical request."""
+
+    change_counts: Array
+    factors: Array
 
 
 def compute_row_factors(model: ModelSpec, times_ms: Array, first_times_ms: Array, tokens: Array) -> Array:
@@ -24,23 +33,25 @@ def compute_row_factors(model: ModelSpec, times_ms: Array, first_times_ms: Array
     change_counts, factors = _look_up_factors(model, times_ms)
     prices = np.array([model.get_list_prices(change) for change in (None, *model.price_changes)], np.float64)
     list_costs, registered_costs = (tokens * prices[change_counts]).sum(axis=1), tokens @ prices[0]
-    np.divide(list_costs, registered_costs, factors, where=list_costs * registered_costs > 0)
-    return np.asarray(np.maximum(factors, _look_up_factors(model, first_times_ms)[1] / _MAX_FACTOR_RATIO))
+    ratios = np.divide(list_costs, registered_costs, factors.copy(), where=list_costs * registered_costs > 0)
+    factors = np.clip(ratios, factors / _MAX_TOKEN_RATIO, factors * _MAX_TOKEN_RATIO)
+    return np.asarray(np.maximum(factors, _look_up_factors(model, first_times_ms)[1] / _MAX_REPEAT_RATIO))
 
 
-def compute_evaluation_factors(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
-    """Return the factor for a typical request at the time of each evaluation."""
-    evaluations, factors = ledger.evaluations.values, np.ones(ledger.evaluations.count, np.float32)
+def look_up_prices(ledger: Ledger, pool: Sequence[ModelSpec]) -> EvaluationPrices:
+    evaluations = ledger.evaluations.values
+    change_counts, factors = np.zeros(len(evaluations), np.int32), np.ones(len(evaluations), np.float32)
     for model in pool:
         if model.price_changes:
             is_selected = evaluations["model"] == ledger.header.models.index(model.name)
-            factors[is_selected] = _look_up_factors(model, evaluations["time_ms"][is_selected])[1]
-    return factors
+            times_ms = evaluations["time_ms"][is_selected]
+            change_counts[is_selected], factors[is_selected] = _look_up_factors(model, times_ms)
+    return EvaluationPrices(change_counts, factors)
 
 
 def compute_price_bands(factors: Array) -> Array:
     """Return equal labels for the factors that are close enough to share a cell."""
-    return np.asarray(np.rint(np.log2(factors) / np.log2(_MAX_FACTOR_RATIO)), np.int8)
+    return np.asarray(np.rint(np.log2(factors) / np.log2(_BAND_RATIO)), np.int8)
 
 
 def _look_up_factors(model: ModelSpec, times_ms: Array) -> tuple[Array, Array]:

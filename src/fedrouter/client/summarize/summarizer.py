@@ -12,10 +12,11 @@ import numpy as np
 from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
 from fedrouter.client.identity.relocated_rows import find_relocated_queries, record_waiting_values
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
-from fedrouter.client.ledger.corrections import apply_corrections
+from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
-from fedrouter.client.ledger.price_factors import compute_evaluation_factors
+from fedrouter.client.ledger.price_factors import look_up_prices
+from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
     Liveness,
     LogCoverage,
@@ -201,10 +202,11 @@ def create_summary(
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
     record_waiting_values(ledger)
-    old_query_count = ledger.queries.count
+    old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
         withhold_queries(ledger, relocated_queries)
+    move_renamed_cells(ledger, old_evaluation_count)
     coverage, groups, cells = _freeze_evidence(ledger, pool, settings, settings.get_min_time_ms(now_ms), predictor)
     changes = table.header.model_changes if table else ()
     summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
@@ -268,8 +270,9 @@ def _freeze_evidence(
     ledger: Ledger, pool: Sequence[ModelSpec], settings: ReleaseSettings, min_time_ms: int, predictor: Predictor | None
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
-    values, price_factors = compute_current_values(ledger), compute_evaluation_factors(ledger, pool)
-    is_edited = apply_corrections(ledger, values, price_factors, settings.min_cell_size)
+    values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
+    mark_reweighted_cells(ledger, prices.change_counts)
+    is_edited = apply_corrections(ledger, values, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count)
     groups = coverage.classify_groups()
@@ -280,7 +283,9 @@ def _freeze_evidence(
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
-    cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, price_factors)
+    cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
+    # The operator may withdraw a price change before the next pass.
+    mark_reweighted_cells(ledger, prices.change_counts)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
         groups, cells = coverage.classify_groups(), coverage.classify_cells()

@@ -1,0 +1,62 @@
+"""No pool that the operator has crafted exposes a single row."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedrouter import summarize_log
+from fedrouter.coordinator.prices import change_price
+from fedrouter.formats.admin_messages import NewPrice
+from fedrouter.formats.federation import ModelSpec
+from tests.support.client_logs import create_rows
+
+START_MS = 1_700_000_000_000
+ROWS = create_rows(20, topics=[0], models=["small"]).replace_columns(timestamp=START_MS + 1000 * np.arange(20))
+TOKENS = np.random.default_rng(0).integers(200, 3000, (20, 2))
+COSTS = TOKENS @ [1e-6, 4e-6]
+MODEL = ModelSpec("small", input_price=1.0, output_price=4.0)
+
+
+def change_prices(model, *changes):
+    """Apply the coordinator's own rule. Each change is a row index, and a factor or two list prices."""
+    for row_index, *values in changes:
+        fields = dict(zip(["factor"] if len(values) == 1 else ["input_price", "output_price"], values, strict=True))
+        model = change_price(
+            model, NewPrice(name=model.name, effective_time_ms=START_MS + 1000 * row_index, **fields), 2 * START_MS
+        )
+    return model
+
+
+@pytest.fixture
+def release_cost(tmp_path):
+    """Only the first five rows are of `small`, so the released sum is one cell."""
+    columns = {"embedding": list(ROWS.embedding), "model": ["small"] * 5 + ["large"] * 15, "quality": ROWS.quality}
+    columns |= {"cost": COSTS, "timestamp": pa.array(ROWS.timestamp, pa.timestamp("ms", "UTC"))}
+    pq.write_table(
+        pa.table(columns | {"input_tokens": TOKENS[:, 0], "output_tokens": TOKENS[:, 1]}),
+        path := tmp_path / "log.parquet",
+    )
+    return lambda model: (
+        summarize_log(path, firm_id="firm", models=[model, "large"], state_directory=tmp_path / "state")
+        .cost_sums[:, 0]
+        .sum()
+    )
+
+
+def test_list_prices_beyond_the_factor_limit_do_not_isolate_a_token_count(release_cost):
+    model = ModelSpec("small", input_price=1e-9, output_price=0.0)
+    cost_sum = release_cost(change_prices(model, (0, 2e5, 8e5), (2, 1.0, 4.0), (3, 2e5, 8e5)))
+    assert round(cost_sum * 1e15) != TOKENS[2, 0]
+
+
+def test_withdrawn_price_factors_do_not_isolate_a_cost(release_cost):
+    model = change_prices(MODEL, (0, 3.90), (1, 3.98), (2, 0.26), (3, 3.94), (4, 3.86))
+    first_sum, second_sum = release_cost(model), release_cost(change_prices(model, (0, 1.0)))
+    assert (first_sum - second_sum / 3.92) / (1 / 0.26 - 1 / 3.92) != pytest.approx(COSTS[2], rel=0.01)
+
+
+def test_median_ratio_does_not_expose_the_token_ratio_of_a_row(release_cost):
+    first_sum, second_sum = release_cost(MODEL), release_cost(change_prices(MODEL, (0, 2.0, 8.008)))
+    output_share = (first_sum / second_sum - 2) / 0.002
+    assert np.abs(output_share - 4e-6 * TOKENS[:5, 1] / COSTS[:5]).min() > 2e-4

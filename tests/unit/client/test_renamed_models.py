@@ -1,0 +1,44 @@
+"""Rows that are credited to another model are never cut into cells again."""
+
+import numpy as np
+import pytest
+
+from fedrouter import summarize_log
+from fedrouter.client.ledger.state import Ledger
+from tests.support.client_logs import create_rows, summarize_rows
+
+POOL = ("small", "large", "huge")
+ROWS = create_rows(21, topics=[0], models=["small"])
+
+
+def rename_models(rows, *names):
+    return rows.replace_columns(model=np.resize(np.array(names), len(rows.cost)))
+
+
+def test_model_that_the_operator_adds_does_not_isolate_a_waiting_row(tmp_path):
+    rows, path = rename_models(ROWS, "Small"), tmp_path / "log.parquet"
+    for count, pool in ((20, ["small"]), (21, ["small"]), (21, ["small", "Small"])):
+        summary = summarize_log(
+            rows[:count].write_parquet(path), firm_id="firm", models=pool, state_directory=tmp_path / "state"
+        )
+    assert summary.quality_sums.sum(axis=0) == pytest.approx([0, rows.quality[:20].sum()])
+
+
+def test_cells_follow_repeated_renamings_whole():
+    summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
+    for model in ("large", "huge", "small"):
+        summary = summarize_rows(rename_models(ROWS, model), ledger, POOL)
+        expected_sums = [ROWS.cost[:20].sum() * (name == model) for name in POOL]
+        assert summary.cost_sums.sum(axis=0) == pytest.approx(expected_sums)
+
+
+def test_parts_of_cells_are_withheld():
+    summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
+    summary = summarize_rows(rename_models(ROWS, "small", "small", "large"), ledger, POOL)
+    assert summary.counts.sum(axis=0).tolist() == [20, 0, 0]
+
+
+def test_new_evaluations_of_the_same_queries_are_released():
+    summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
+    rows = rename_models(ROWS, "large").replace_columns(quality=ROWS.quality / 2)
+    assert summarize_rows(rows, ledger, POOL).quality_sums.sum(axis=0) == pytest.approx([0, rows.quality.sum(), 0])
