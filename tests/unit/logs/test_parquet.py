@@ -1,4 +1,5 @@
 import itertools
+import threading
 
 import numpy as np
 import pyarrow as pa
@@ -138,3 +139,14 @@ def test_fingerprint_changes_only_for_a_changed_row_group(tmp_path):
     assert {index for index, _ in batches} == {2}
     np.testing.assert_array_equal(np.concatenate([batch.cost for _, batch in batches]), frame.cost[600:])
     assert list(log.list_segments(MODELS[:2], space))[1] != new[1]
+
+
+def test_closing_an_abandoned_pass_joins_no_thread(tmp_path, monkeypatch):
+    """The garbage collector may close it in a starting thread, which holds a lock that `Thread.join` needs."""
+    frame, joined_threads = create_frame(500), []
+    space = EmbeddingSpace(dimension=len(frame.embedding[0]))
+    batches = open_log(write_frame(frame, tmp_path / "log.parquet")).read_batches(MODELS, space)
+    next(batches)
+    monkeypatch.setattr(threading.Thread, "join", lambda thread, timeout=None: joined_threads.append(thread.name))
+    batches.close()
+    assert not [name for name in joined_threads if name.startswith("log-")]

@@ -7,6 +7,7 @@ import threading
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -105,14 +106,24 @@ def compute_fingerprints(segments: Sequence[FileSegment], *, in_background: bool
         return digest.digest()
 
     piece_counts = Counter(index for index, _ in pieces)
-    executor = ThreadPoolExecutor(max(_get_thread_count() // (4 if in_background else 1), 1), "log-hasher")
-    try:
+    with _open_executor(max(_get_thread_count() // (4 if in_background else 1), 1), "log-hasher") as executor:
         piece_digests = executor.map(hash_piece, pieces)
         for index, digest in enumerate(digests):
             digest.update(b"".join(itertools.islice(piece_digests, piece_counts[index])))
             yield digest.digest()
+
+
+@contextmanager
+def _open_executor(thread_count: int, name: str) -> Iterator[ThreadPoolExecutor]:
+    """Yield an executor for use in a generator. Its threads are not joined at the end.
+
+    The garbage collector can close an abandoned generator in a thread that is starting, where a join deadlocks.
+    """
+    executor = ThreadPoolExecutor(thread_count, name)
+    try:
+        yield executor
     finally:
-        executor.shutdown(cancel_futures=True)
+        executor.shutdown(wait=False, cancel_futures=True)
 
 
 def _get_thread_count() -> int:
@@ -139,11 +150,8 @@ def map_batches(
                     yield partial(run_task, path, read_batch)
 
     thread_count, tasks = _get_thread_count(), create_tasks()
-    executor = ThreadPoolExecutor(thread_count, "log-reader")
-    try:
+    with _open_executor(thread_count, "log-reader") as executor:
         pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count)))
         while pending:
             pending.extend(map(executor.submit, itertools.islice(tasks, 1)))
             yield pending.popleft().result()
-    finally:
-        executor.shutdown(cancel_futures=True)
