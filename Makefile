@@ -20,6 +20,10 @@ lint: install
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# Each test process would otherwise keep one spinning thread per core.
+test test-lowest test-replicated: export OPENBLAS_NUM_THREADS := 1
+test test-lowest test-replicated: export OMP_WAIT_POLICY := passive
+
 test: lint
 	$(PYTEST) --numprocesses $(CORE_COUNT) -m "not replicated"
 
