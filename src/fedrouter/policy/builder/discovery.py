@@ -25,19 +25,16 @@ def find_missed_centers(
 
     `distances` [N] are squared, from each point to its region. Each group has `min_firm_count` distinct `firms` [N].
     """
-    rows = np.flatnonzero(distances > settings.min_outlier_ratio * np.median(distances))
-    rows = rows[np.argsort(-distances[rows], kind="stable")[: settings.max_outlier_count]]
-    points, distances, firms = points[rows], distances[rows], firms[rows]
     min_products = 1 - settings.neighbor_distance * distances / 2
-    is_neighbor, gains = np.empty((len(rows), len(rows)), bool), np.empty(len(rows), np.float32)
+    is_neighbor, gains = np.empty((len(points), len(points)), bool), np.empty(len(points), np.float32)
 
     def find_neighbors(start: int) -> None:
         chunk = slice(start, start + _CHUNK_ROW_COUNT)
         np.greater(points[chunk] @ points.T, min_products, out=is_neighbor[chunk])
         gains[chunk] = is_neighbor[chunk] @ distances
 
-    list(executor.map(find_neighbors, range(0, len(rows), _CHUNK_ROW_COUNT)))
-    is_unassigned, centers = np.ones(len(rows), bool), [points[:0]]
+    list(executor.map(find_neighbors, range(0, len(points), _CHUNK_ROW_COUNT)))
+    is_unassigned, centers = np.ones(len(points), bool), [points[:0]]
     for row in np.argsort(-gains, kind="stable"):
         if is_unassigned[row] and gains[row] > distances[row]:
             members = np.flatnonzero(is_neighbor[row] & is_unassigned)

@@ -1,6 +1,8 @@
 """Regions: weighted k-means over the centroids, in a metric that discounts variation within a region."""
 
+from collections.abc import Callable
 from concurrent.futures import Executor
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,10 +10,8 @@ from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import (
     Clustering,
-    assign_clusters,
     compute_cluster_means,
     compute_squared_norms,
-    find_nearest_centers,
     fit_clusters,
     run_on_chunks,
 )
@@ -24,6 +24,8 @@ MIN_REGION_FIRM_COUNT = 3
 _MAX_FIT_ROW_COUNT = 131072
 _MAX_COVARIANCE_ROW_COUNT = 16384
 _MIN_SEED_COUNT = 32
+# Smaller squared distances are rounding errors.
+_MIN_DISTANCE = 1e-6
 _MAX_WHITENED_COUNT = 64
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
 _MIN_CENTROIDS_PER_DIMENSION = 8
@@ -51,13 +53,21 @@ class Regions(NamedTuple):
     metric: Metric
 
 
+class _Assignment(NamedTuple):
+    unit_centers: NDArray[np.float32]  # [K, D]
+    labels: NDArray[np.intp]  # [N]
+    distances: NDArray[np.float32]  # [N]; squared, between unit points.
+
+
 def normalize_rows(vectors: NDArray[np.float32]) -> NDArray[np.float32]:
     return np.asarray(vectors / np.sqrt(np.maximum(compute_squared_norms(vectors), 1e-30))[:, None])
 
 
 def count_firms(labels: NDArray[np.intp], firms: NDArray[np.intp], label_count: int) -> NDArray[np.intp]:
     """Return the number of distinct `firms` with each label."""
-    return np.bincount(np.unique(firms * label_count + labels) % label_count, minlength=label_count)
+    # `np.unique` uses a hash table, which is over ten times slower than this sort.
+    pairs = np.sort(firms * label_count + labels)
+    return np.bincount(pairs[np.diff(pairs, prepend=-1) > 0] % label_count, minlength=label_count)
 
 
 def compute_merge_distances(centers: NDArray[np.float32], settings: PolicySettings) -> NDArray[np.float32]:
@@ -97,14 +107,14 @@ def fit_regions(
     if len(weights) > _MAX_FIT_ROW_COUNT:
         rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
-    points = np.empty_like(evidence.centroids)
+    unit_centers = metric.compute_unit_points(initial_centers[:region_count])
+    sample_centroids, sample_weights = evidence.centroids[rows], weights[rows]
+    sample = np.empty_like(sample_centroids)
     run_on_chunks(
-        lambda chunk: np.copyto(points[chunk], metric.compute_unit_points(evidence.centroids[chunk])),
-        len(points),
+        lambda chunk: np.copyto(sample[chunk], metric.compute_unit_points(sample_centroids[chunk])),
+        len(sample),
         executor,
     )
-    unit_centers = metric.compute_unit_points(initial_centers[:region_count])
-    sample, sample_centroids, sample_weights = points[rows], evidence.centroids[rows], weights[rows]
     # k-means spends most centers on busy topics. Merging frees them, and the next pass seeds them elsewhere.
     for iteration_count in settings.clustering_passes:
         clustering = fit_clusters(
@@ -122,18 +132,21 @@ def fit_regions(
         parents = _merge_regions(clustering.centers, totals, compute_merge_distances(centers, settings))
         unit_centers = normalize_rows(compute_cluster_means(clustering.centers, parents, totals).centers)
     min_firm_count = min(MIN_REGION_FIRM_COUNT, len(evidence.firm_ids))
-    assignment = Clustering(unit_centers, assign_clusters(points, unit_centers, executor))
-    assignment = _dissolve_regions(points, assignment, evidence.firms, min_firm_count, executor)
-    distances = _compute_distances(points, assignment, executor)
-    new_centers = find_missed_centers(points, distances, evidence.firms, min_firm_count, settings, executor)
-    new_centers = normalize_rows(new_centers[: settings.max_region_count - len(assignment.centers)])
+    search = partial(_find_nearest_regions, metric=metric, executor=executor)
+    assignment = _dissolve_regions(search(evidence.centroids, unit_centers), evidence, min_firm_count, search)
+    unit_centers, labels, distances = assignment
+    rows = np.flatnonzero(distances > settings.min_outlier_ratio * np.median(distances))
+    rows = rows[np.argsort(-distances[rows], kind="stable")[: settings.max_outlier_count]]
+    outliers = metric.compute_unit_points(evidence.centroids[rows])
+    new_centers = find_missed_centers(
+        outliers, distances[rows], evidence.firms[rows], min_firm_count, settings, executor
+    )
+    new_centers = normalize_rows(new_centers[: settings.max_region_count - len(unit_centers)])
     if len(new_centers) > 0:
-        new_labels, new_distances = find_nearest_centers(points, new_centers, executor)
-        labels = np.where(new_distances < distances, len(assignment.centers) + new_labels, assignment.labels)
-        assignment = Clustering(np.concatenate([assignment.centers, new_centers]), labels)
-        assignment = _dissolve_regions(points, assignment, evidence.firms, min_firm_count, executor)
-        distances = _compute_distances(points, assignment, executor)
-    labels = assignment.labels
+        _, new_labels, new_distances = search(evidence.centroids, new_centers)
+        labels = np.where(new_distances < distances, len(unit_centers) + new_labels, labels)
+        assignment = _Assignment(np.vstack([unit_centers, new_centers]), labels, np.minimum(distances, new_distances))
+        _, labels, distances = _dissolve_regions(assignment, evidence, min_firm_count, search)
 
     # A centroid that fits no region still has a label, but should barely move that region's center.
     typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
@@ -193,33 +206,37 @@ def _merge_regions(
     return parents
 
 
-def _compute_distances(points: NDArray[np.float32], assignment: Clustering, executor: Executor) -> NDArray[np.float32]:
-    """Return the squared distance from each point to its center."""
-    distances = np.empty(len(points), np.float32)
+def _find_nearest_regions(
+    centroids: NDArray[np.float32], unit_centers: NDArray[np.float32], metric: Metric, executor: Executor
+) -> _Assignment:
+    """Assign the unit points of `centroids`. The metric is symmetric, so it is applied to the few centers instead."""
+    labels, distances = np.empty(len(centroids), np.intp), np.empty(len(centroids), np.float32)
+    vectors, removed_shares = metric.transform(unit_centers).T, 1 - (1 - metric.reductions) ** 2
 
-    def fill_distances(chunk: slice) -> None:
-        distances[chunk] = compute_squared_norms(points[chunk] - assignment.centers[assignment.labels[chunk]])
+    def assign_chunk(rows: slice) -> None:
+        scores = centroids[rows] @ vectors
+        labels[rows] = scores.argmax(axis=1)
+        squares = compute_squared_norms(centroids[rows]) - (centroids[rows] @ metric.directions.T) ** 2 @ removed_shares
+        cosines = scores[np.arange(len(scores)), labels[rows]] / np.sqrt(np.maximum(squares, 1e-30))
+        distances[rows] = np.maximum(2 - 2 * cosines, _MIN_DISTANCE)
 
-    run_on_chunks(fill_distances, len(points), executor)
-    return distances
+    run_on_chunks(assign_chunk, len(centroids), executor)
+    return _Assignment(unit_centers, labels, distances)
 
 
 def _dissolve_regions(
-    points: NDArray[np.float32],
-    assignment: Clustering,
-    firms: NDArray[np.intp],
-    min_firm_count: int,
-    executor: Executor,
-) -> Clustering:
-    """Remove the regions with fewer than `min_firm_count` firms, and assign their points to the nearest other."""
-    unit_centers, labels = assignment.centers, assignment.labels.copy()
+    assignment: _Assignment, evidence: Evidence, min_firm_count: int, search: Callable[[Any, Any], _Assignment]
+) -> _Assignment:
+    """Remove the regions with fewer than `min_firm_count` firms, and assign their centroids to the nearest other."""
+    unit_centers, labels, distances = assignment
     is_kept = np.ones(len(unit_centers), bool)
     while True:
-        firm_counts = count_firms(labels, firms, len(unit_centers))
+        firm_counts = count_firms(labels, evidence.firms, len(unit_centers))
         deficient = np.flatnonzero(is_kept & (firm_counts < min_firm_count))
         if len(deficient) == 0:
-            return Clustering(unit_centers[is_kept], (np.cumsum(is_kept) - 1)[labels])
+            return _Assignment(unit_centers[is_kept], (np.cumsum(is_kept) - 1)[labels], distances)
         # Only the smaller half is dissolved per pass, because its centroids may complete the other half.
         is_kept[deficient[np.argsort(firm_counts[deficient], kind="stable")[: (len(deficient) + 1) // 2]]] = False
-        is_orphan = ~is_kept[labels]
-        labels[is_orphan] = np.flatnonzero(is_kept)[assign_clusters(points[is_orphan], unit_centers[is_kept], executor)]
+        orphans = np.flatnonzero(~is_kept[labels])
+        _, nearest, distances[orphans] = search(evidence.centroids[orphans], unit_centers[is_kept])
+        labels[orphans] = np.flatnonzero(is_kept)[nearest]
