@@ -20,6 +20,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -33,7 +34,7 @@ from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import CoordinatorConnection, decode_reply
+from fedrouter.http.transport import CoordinatorConnection, decode_poll_reply
 from fedrouter.router.in_process import Router
 
 CHECK_INTERVAL_SECONDS = 0.02
@@ -51,29 +52,28 @@ _DECODE_LOCK = threading.Lock()
 def simulate_node(credentials, name, proofs, record_version):
     """Poll until STOP_MODEL arrives. `proofs` lets the nodes of a process decode each table once."""
     connection, proof, log, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), None, ChangeLog(), 0.0
-    spare_connection = CoordinatorConnection(credentials, retry_seconds=0)
     while True:
         has_table, digest = proof is not None, log.compute_prefix_digests()[-1]
         node = NodeState(node_id=name, change_digest=digest, is_starting=not has_table, has_table=has_table)
         try:
             poll = TablePoll(name, proof, wait_seconds, node)
             response = connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=wait_seconds + 10)
+            reply = decode_poll_reply(response)
         except RetryLaterError:
             wait_seconds = 0.0
             time.sleep(np.random.uniform(0.25, 1))
             continue
-        old_proof, wait_seconds, content = proof, 10.0, response.content
-        if response.headers.get("content-type") == "application/json":
-            reply = decode_reply(response, PollReply)
+        old_proof, wait_seconds = proof, 10.0
+        if isinstance(reply, PollReply):
             log, proof = log.extend(reply.changes), proof if reply.delta is None else reply.delta.proof
             if reply.delta is not None and reply.delta.models[-1].name == STOP_MODEL:
                 return
             if reply.delta is not None and reply.delta.models[-1].name == RECONNECT_MODEL:
                 connection.close()
-                connection, wait_seconds = spare_connection, 0.0
-        elif content:
+                connection, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), 0.0
+        elif reply:
             with _DECODE_LOCK:
-                proof = proofs.get(content[-64:]) or proofs.setdefault(content[-64:], decode_table(content)[1])
+                proof = proofs.get(reply[-64:]) or proofs.setdefault(reply[-64:], decode_table(reply)[1])
         if old_proof not in (None, proof):
             record_version(proof.version)
 
@@ -135,19 +135,31 @@ def wait_until_current(admin, node_count):
             raise TimeoutError(f"fewer than node_count={node_count} nodes have the latest table")
 
 
-def measure_reconnection(admin):
+def measure_reconnection(admin, upload_url):
     """Print the latency of repeated uploads, before and after all simulated nodes open a new connection."""
     summary = dataclasses.replace(workload.load_summaries(2)[0], firm_id=f"probe-{os.urandom(4).hex()}")
     firm, round_id = admin.add_firm(summary.firm_id, 1), admin.open_round().round_id
     content = workload.encode_upload(summary, round_id)
-    with CoordinatorConnection(firm) as connection:
+
+    def connect_and_upload(urls):
+        with CoordinatorConnection(msgspec.structs.replace(firm, coordinator_urls=urls)) as new_connection:
+            workload.send_upload(new_connection, round_id, content)
+
+    with CoordinatorConnection(firm) as connection, ThreadPoolExecutor() as executor:
+        probes = {
+            "open connection": partial(workload.send_upload, connection, round_id, content),
+            "new connection": partial(connect_and_upload, firm.coordinator_urls),
+        }
+        if upload_url:
+            probes["new connection to --upload-url"] = partial(connect_and_upload, (upload_url,))
         for phase in ("warm-up", "idle", "reconnecting"):
             if phase == "reconnecting":
                 admin.add_model(RECONNECT_MODEL)
             stop_event = threading.Event()
             threading.Timer(PAUSE_SECONDS, stop_event.set).start()
-            latencies = probe_until(stop_event, lambda: workload.send_upload(connection, round_id, content), 10)
-            print(f"uploads, {phase}: {workload.format_latencies(latencies)}", file=sys.stderr)
+            results = executor.map(partial(probe_until, stop_event, rate=7), probes.values())
+            for name, latencies in zip(probes, results, strict=True):
+                print(f"uploads, {phase}, {name}: {workload.format_latencies(latencies)}", file=sys.stderr)
     admin.cancel_round()
     admin.retire_model(RECONNECT_MODEL)
 
@@ -169,18 +181,23 @@ def publish_tables(admin, arguments, paused_pid):
         source = next(record for record in earlier if record.cause == "round" and record.round_id != latest.round_id)
         return admin.republish_table(source.version).version
 
-    try:
-        for _ in range(arguments.versions):
-            publish_table("new table", republish_other_round)
-            publish_table("price change", change_price)
+    def publish_during_pause(scenario, publish):
         if paused_pid:
             publish_table(
-                "price change, one coordinator paused", lambda: os.kill(paused_pid, signal.SIGSTOP) or change_price()
+                f"{scenario}, one coordinator paused", lambda: os.kill(paused_pid, signal.SIGSTOP) or publish()
             )
             wait_until_current(admin, arguments.nodes)
             os.kill(paused_pid, signal.SIGCONT)
         wait_until_current(admin, arguments.nodes)
-        measure_reconnection(admin)
+
+    try:
+        for _ in range(arguments.versions):
+            publish_table("new table", republish_other_round)
+            publish_table("price change", change_price)
+            publish_during_pause("price change", change_price)
+            # This also spreads the nodes over all coordinators again.
+            measure_reconnection(admin, arguments.upload_url)
+        publish_during_pause("new table", republish_other_round)
     finally:
         if paused_pid:
             os.kill(paused_pid, signal.SIGCONT)
@@ -226,7 +243,8 @@ def main():
     parser.add_argument("--nodes", type=int, default=1000, help="on this machine for `follow`, else in all")
     parser.add_argument("--real-nodes", type=int, default=2, help="on this machine")
     parser.add_argument("--versions", type=int, default=3)
-    parser.add_argument("--pause-pid", type=int, help="for `publish`: a coordinator on this machine to pause once")
+    parser.add_argument("--pause-pid", type=int, help="for `publish`: a coordinator on this machine to pause")
+    parser.add_argument("--upload-url", help="for `publish`: a coordinator that no node uses")
     arguments = parser.parse_args()
     if arguments.subcommand is None:
         measure_locally(arguments)

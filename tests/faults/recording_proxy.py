@@ -14,7 +14,7 @@ from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEX
 from fedrouter.formats.messages import PollReply
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import decode_error_reply
+from fedrouter.http.transport import decode_error_reply, decode_poll_reply
 from tests.faults.history import Anomaly, PoolChange, TableRead, Upload
 from tests.faults.json_server import QuietHandler, ThreadedServer
 from tests.faults.node_requests import create_tls_context
@@ -114,16 +114,16 @@ class RecordingProxy(ThreadedServer):
 
     def _record_table(self, response, headers, times):
         """Record the table that a poll returned. For a delta, that is the table which the coordinator holds."""
-        if response.headers["content-type"] == "application/json":
-            if (delta := msgspec.json.decode(response.content, type=PollReply).delta) is None:
+        if isinstance(content := decode_poll_reply(response), PollReply):
+            if (delta := content.delta) is None:
                 return
             try:
                 response = self._client.get(f"/v1/tables/{delta.proof.version}", headers=headers).raise_for_status()
             except httpx.HTTPError:
                 return
-            if decode_table(response.content)[1] != delta.proof:
+            if decode_table(content := response.content)[1] != delta.proof:
                 self._record_anomaly(f"the delta of table version={delta.proof.version} has another digest")
-        version, digest = decode_table(response.content)[1].version, self._writer.record_content(response.content)
+        version, digest = decode_table(content)[1].version, self._writer.record_content(content)
         self._writer.record_event(TableRead(version=version, digest=digest, **times))
 
     def _record_upload(self, round_id, body, response, times):

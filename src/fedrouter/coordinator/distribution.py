@@ -3,15 +3,17 @@
 import asyncio
 import gzip
 import logging
+import lzma
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Hashable
 from contextlib import suppress
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
+from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store import recovery
 from fedrouter.coordinator.store.database import StoreUnavailableError
@@ -54,14 +56,12 @@ TABLE_REQUEST_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
+_compress_gzip = partial(gzip.compress, compresslevel=6)
+# `lc` and `lp` suit arrays of 4-byte values. A larger dictionary saves 1% and doubles the time.
+_compress_xz = partial(lzma.compress, filters=[{"id": lzma.FILTER_LZMA2, "dict_size": 4096, "lc": 2, "lp": 2}])
 
-class TableContent(NamedTuple):
-    content: bytes
-    gzip_content: bytes
-
-
-# A table, the confirmation that no newer one exists, a reply, or the heartbeats and then the JSON of a reply.
-PollAnswer = TableContent | None | PollReply | AsyncIterator[bytes]
+# A table, the confirmation that no newer one exists, a reply, or a stream of POLL_STREAM_MEDIA_TYPE.
+PollAnswer = bytes | None | PollReply | AsyncIterator[bytes]
 
 
 class _TableMissingError(Exception):
@@ -86,13 +86,12 @@ class _CallCache:
 
 
 class TableDistributor:
-    def __init__(self, follower: StoreFollower, bytes_per_second: float) -> None:
+    def __init__(self, follower: StoreFollower, pacer: DownloadPacer) -> None:
         self._follower = follower
-        self._bytes_per_second = bytes_per_second
-        self._next_download_time = 0.0
+        self._pacer = pacer
         self._store = follower.store
         self._public_key = derive_public_key(follower.store.private_key)
-        self._contents = _CallCache(follower, capacity=2)
+        self._contents = _CallCache(follower, capacity=4)
         self._files = _CallCache(follower, capacity=4)
         self._deltas = _CallCache(follower, CHECKED_PROOF_COUNT)
         self._checked_proofs = _CallCache(follower, CHECKED_PROOF_COUNT)
@@ -103,7 +102,7 @@ class TableDistributor:
         self._table_suppliers: set[Caller] = set()
         self.waiting_poll_count = 0
 
-    async def poll_table(self, caller: Caller, poll: TablePoll) -> PollAnswer:
+    async def poll_table(self, caller: Caller, poll: TablePoll, accepts_gzip: bool) -> PollAnswer:
         """Take from the node what the store lacks, and only then give the node what it lacks."""
         if not 0 <= poll.wait_seconds < math.inf:
             raise InvalidInputError(f"wait_seconds={poll.wait_seconds}, expected 0 or more")
@@ -123,12 +122,17 @@ class TableDistributor:
         if node is not None and node.is_starting:
             snapshot = await self._renew_unconfirmed_table(snapshot)
         answer = await self._create_answer(snapshot, caller, poll, blocks)
-        if answer is not None or poll.wait_seconds == 0:
+        if answer is None and poll.wait_seconds > 0:
+            if node is not None:
+                return self._stream_reply(snapshot, caller, poll)
+            await self._wait_for_change(snapshot, min(poll.wait_seconds, MAX_WAIT_SECONDS))
+            answer = await self._create_answer(await follower.get_recent_snapshot(), caller, poll, {})
+        if not isinstance(answer, TableRecord):
             return answer
-        if node is not None:
-            return self._stream_reply(snapshot, caller, poll)
-        await self._wait_for_change(snapshot, min(poll.wait_seconds, MAX_WAIT_SECONDS))
-        return await self._create_answer(await follower.get_recent_snapshot(), caller, poll, {})
+        if node is None:
+            return await self._get_content(answer, _compress_gzip if accepts_gzip else bytes)
+        await self._get_content(answer, _compress_xz)  # A stream cannot report an error.
+        return self._stream_table(answer)
 
     async def exchange_changes(self, caller: Caller, offered: ChangeLog) -> ChangeLog:
         """Adopt the changes that the store has lost, and return those that `caller` may read."""
@@ -158,7 +162,7 @@ class TableDistributor:
     async def download_table(self, version: int) -> bytes:
         latest = (await self._follower.get_recent_snapshot()).latest_table
         if latest is not None and latest.version == version:
-            return (await self._get_content(latest)).content
+            return await self._get_content(latest, bytes)
         return await self._follower.run_procedure(read_table_content, version)
 
     async def download_file(self, digest: str) -> bytes:
@@ -238,7 +242,7 @@ class TableDistributor:
 
     async def _create_answer(
         self, snapshot: Snapshot, caller: Caller, poll: TablePoll, blocks: Blocks
-    ) -> TableContent | PollReply | None:
+    ) -> TableRecord | PollReply | None:
         if caller.token_digest not in snapshot.callers:
             raise AuthenticationError("the token is revoked")
         snapshot.state.check_alarm()
@@ -253,7 +257,7 @@ class TableDistributor:
                 return PollReply(needs_changes=True)
             if (changes := snapshot.change_log.changes[change_count:]) or blocks or delta:
                 return PollReply(changes=changes, blocks=blocks, delta=delta)
-        return None if table is None else await self._get_content(table)
+        return table
 
     def _create_delta(self, source_version: int, version: int) -> TableDelta | None:
         try:
@@ -271,17 +275,29 @@ class TableDistributor:
             if time.monotonic() >= deadline:
                 break
             yield b"\n"
-        # The node's next poll gets the error, or the whole table.
+        # The node's next poll gets the error.
         with suppress(FedRouterError):
             answer = await self._create_answer(await self._follower.get_recent_snapshot(), caller, poll, {})
-        if isinstance(answer, TableContent):
-            # Thousands of downloads at once overflow the uplink's queue, and then wait for retransmission timeouts.
-            start_time = max(self._next_download_time, time.monotonic())
-            self._next_download_time = start_time + len(answer.gzip_content) / self._bytes_per_second
-            while (delay_seconds := start_time - time.monotonic()) > 0:
-                yield b"\n"
-                await asyncio.sleep(min(delay_seconds, HEARTBEAT_SECONDS))
-        yield msgspec.json.encode(answer if isinstance(answer, PollReply) else PollReply())
+        if isinstance(answer, TableRecord):
+            async for chunk in self._stream_table(answer):
+                yield chunk
+        else:
+            yield msgspec.json.encode(answer or PollReply())
+
+    async def _stream_table(self, table: TableRecord) -> AsyncIterator[bytes]:
+        async def wait_for_content() -> bytes:
+            try:
+                content = await self._get_content(table, _compress_xz)
+            except FedRouterError:
+                return msgspec.json.encode(PollReply())
+            await self._pacer.wait_for_capacity(len(content))
+            return content
+
+        task = asyncio.create_task(wait_for_content())
+        while not task.done():
+            yield b"\n"
+            await asyncio.wait([task], timeout=HEARTBEAT_SECONDS)
+        yield task.result()
 
     async def _wait_for_change(self, snapshot: Snapshot, timeout_seconds: float) -> bool:
         self.waiting_poll_count += 1
@@ -290,10 +306,8 @@ class TableDistributor:
         finally:
             self.waiting_poll_count -= 1
 
-    async def _get_content(self, table: TableRecord) -> TableContent:
-        def read_content() -> TableContent:
-            content = self._store.run(read_table_content, table.version)
-            return TableContent(content, gzip.compress(content, compresslevel=6))
-
-        result: TableContent = await self._contents.get_result(table.digest, read_content)
-        return result
+    async def _get_content(self, table: TableRecord, encode: Callable[[bytes], bytes]) -> bytes:
+        content: bytes = await self._contents.get_result(
+            (table.digest, encode), lambda: encode(self._store.run(read_table_content, table.version))
+        )
+        return content

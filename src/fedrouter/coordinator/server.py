@@ -15,6 +15,7 @@ import uvloop
 from fedrouter.coordinator.api.application import create_application
 from fedrouter.coordinator.api.protocol import LimitedHttpProtocol
 from fedrouter.coordinator.distribution import TableDistributor
+from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler, enforce_retention
@@ -67,22 +68,14 @@ def serve_coordinator(
         port = listeners[0].getsockname()[1]
     logger.info("coordinator_listening", extra={"host": host, "port": port})
     report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
-    bytes_per_second = 1e6 / 8 * table_mbit_s / worker_count
+    pacer = DownloadPacer(1e6 / 8 * table_mbit_s)
     gc.set_threshold(GC_THRESHOLD)
 
     def run_worker(index: int, heartbeat: Heartbeat | None = None) -> None:
         if heartbeat is not None:
             heartbeat.start_in_thread()
         uvloop.run(
-            _serve(
-                directory,
-                settings,
-                listeners[index],
-                tls_certificate,
-                tls_key,
-                index if heartbeat else None,
-                bytes_per_second,
-            )
+            _serve(directory, settings, listeners[index], tls_certificate, tls_key, index if heartbeat else None, pacer)
         )
 
     if worker_count == 1:
@@ -98,10 +91,10 @@ async def _serve(
     tls_certificate: Path | None,
     tls_key: Path | None,
     worker_index: int | None,
-    bytes_per_second: float,
+    pacer: DownloadPacer,
 ) -> None:
     follower = StoreFollower(directory, settings)
-    distributor, committer = TableDistributor(follower, bytes_per_second), UploadCommitter(follower)
+    distributor, committer = TableDistributor(follower, pacer), UploadCommitter(follower)
 
     class HttpProtocol(LimitedHttpProtocol):
         header_timeout_seconds = settings.header_timeout_seconds

@@ -21,6 +21,8 @@ from fedrouter.formats.proofs import Receipt, TableProof
 
 MAX_BLOCK_COUNT = 256
 HEARTBEAT_SECONDS = 1.0
+# A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a table in the xz format.
+POLL_STREAM_MEDIA_TYPE = "application/x-fedrouter-poll"
 
 
 class ErrorDetail(msgspec.Struct, frozen=True):
@@ -111,7 +113,8 @@ class TablePoll(msgspec.Struct, frozen=True):
     """Body of `POST /v1/tables/poll`.
 
     The reply is 200 with the bytes of the latest table if its version exceeds that of `served_table`, or 204, which
-    confirms that no newer table was published before the request arrived. With `node`, it may also be a PollReply.
+    confirms that no newer table was published before the request arrived. With `node`, it may also be a PollReply
+    or a stream of POLL_STREAM_MEDIA_TYPE.
     """
 
     node_name: Name
@@ -129,7 +132,7 @@ class TableDelta(msgspec.Struct, frozen=True):
 
 
 class PollReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """What the node lacks, and what the store lacks. During a wait, a newline precedes it every HEARTBEAT_SECONDS.
+    """What the node lacks, and what the store lacks.
 
     `changes` continue the node's change log. `needs_changes` and `needs_table` ask for `POST /v1/changes` and
     `POST /v1/tables`. Unlike a 204, an empty reply confirms nothing.

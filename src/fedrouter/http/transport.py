@@ -8,6 +8,7 @@ keep a busy coordinator from ever catching up. See journal/coordinator-failover.
 
 import functools
 import ipaddress
+import lzma
 import queue
 import random
 import ssl
@@ -15,6 +16,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from types import TracebackType
 from typing import Self, TypeVar
@@ -25,7 +27,8 @@ import msgspec
 from fedrouter.errors import FedRouterError, InvalidInputError, NotFoundError, RetryLaterError, create_remote_error
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.messages import HEARTBEAT_SECONDS, ErrorReply, TablePoll
+from fedrouter.formats.federation import MAX_TABLE_SIZE
+from fedrouter.formats.messages import HEARTBEAT_SECONDS, POLL_STREAM_MEDIA_TYPE, ErrorReply, PollReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
 
@@ -39,6 +42,9 @@ PROBE_TIMEOUT_SECONDS = 0.7
 # Without any byte for this long, a poll also goes to the next URL. Each such event doubles the timeout for a while.
 SILENCE_TIMEOUT_SECONDS = HEARTBEAT_SECONDS + 0.8
 SILENCE_BACKOFF_SECONDS = 60.0
+# After one to two times this, a connection tries its first URL again, so that a restarted coordinator gets its share.
+FAILBACK_SECONDS = 120.0
+_XZ_MAGIC = b"\xfd7zXZ\0"
 
 # A 2xx response, or the reason for its absence.
 _Outcome = httpx.Response | Exception
@@ -132,6 +138,20 @@ def decode_reply(response: httpx.Response, reply_type: type[ReplyT]) -> ReplyT:
         raise RetryLaterError(f"{response.url.path} returned an unexpected reply: {error}") from error
 
 
+def decode_poll_reply(response: httpx.Response) -> PollReply | bytes:
+    """Return the message, or the bytes of a table, which are empty for a 204."""
+    if not response.headers.get("content-type", "").startswith(("application/json", POLL_STREAM_MEDIA_TYPE)):
+        return response.content
+    if not (content := response.content.lstrip(b"\n")).startswith(_XZ_MAGIC):
+        return decode_reply(response, PollReply)
+    decompressor = lzma.LZMADecompressor(memlimit=MAX_TABLE_SIZE)
+    with suppress(lzma.LZMAError):
+        content = decompressor.decompress(content, MAX_TABLE_SIZE + 1)
+    if not decompressor.eof:
+        raise RetryLaterError(f"{response.url.path} returned a table that is damaged or above {MAX_TABLE_SIZE} bytes")
+    return content
+
+
 class _Attempts:
     """The attempts of one request, at most one per URL at a time. A reply is (URL, final outcome)."""
 
@@ -204,13 +224,15 @@ class _Attempts:
 
 
 class CoordinatorConnection:
-    """Sends idempotent requests to the first coordinator that answers, and stays with it until it fails."""
+    """Sends idempotent requests to the first coordinator that answers, and stays with it for FAILBACK_SECONDS."""
 
     def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
         self.credentials = credentials
         self._retry_seconds = retry_seconds
         self._urls = list(dict.fromkeys(map(parse_coordinator_url, credentials.coordinator_urls)))
-        self._current_url = random.choice(self._urls)
+        # With one order for all, the members of a failed coordinator would all move to the same other one.
+        random.shuffle(self._urls)
+        self._current_url, self._failback_time = self._urls[0], 0.0
         self._silence_seconds = self._backoff_end_time = 0.0
         is_tls = any(url.startswith("https") for url in self._urls)
         context = _get_shared_tls_context(is_tls, credentials.ca_certificate)
@@ -244,7 +266,8 @@ class CoordinatorConnection:
                     method, url + path, content=content, headers=headers, params=parameters, timeout=timeout
                 ) as response:
                     assert isinstance(response.stream, httpx.SyncByteStream)
-                    response.stream = _ObservedStream(response.stream, on_data)
+                    if response.is_success:  # An error must not end an attempt that another coordinator answers.
+                        response.stream = _ObservedStream(response.stream, on_data)
                     response.read()
             except httpx.RequestError as error:
                 return RetryLaterError(f"{url}: {type(error).__name__}: {error}")
@@ -256,6 +279,8 @@ class CoordinatorConnection:
         attempts = _Attempts(send_attempt, is_ready if len(self._urls) > 1 else None)
         deadline = time.monotonic() + (self._retry_seconds if retry_seconds is None else retry_seconds)
         backoff_seconds = 0.05
+        if time.monotonic() >= self._failback_time:
+            self._current_url = self._urls[0]
         while True:
             start_index = self._urls.index(self._current_url)
             for url in self._urls[start_index:] + self._urls[:start_index]:
@@ -269,6 +294,8 @@ class CoordinatorConnection:
                     failure = attempts.failure
                     raise RetryLaterError(f"{method} {path.partition('?')[0]} failed: {failure}", failure.code)
             if reply is not None:
+                if reply[0] != self._current_url:
+                    self._failback_time = time.monotonic() + random.uniform(1, 2) * FAILBACK_SECONDS
                 self._current_url, outcome = reply
                 if isinstance(outcome, Exception):
                     raise outcome

@@ -16,7 +16,7 @@ from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import CoordinatorConnection, decode_reply
+from fedrouter.http.transport import CoordinatorConnection, decode_poll_reply, decode_reply
 from fedrouter.policy.table_delta import apply_table_delta
 from tests.support.cluster import wait_until
 from tests.support.coordinator import run_coordinator
@@ -167,7 +167,20 @@ def test_pool_changes_reach_a_node_as_one_small_delta(coordinator):
         content = admin.download_table(admin.retire_model("d").table_version)
         assert apply_table_delta(data, decode_reply(send_poll(proof), PollReply).delta) == content
         content = admin.download_table(coordinator.run_round(firms[::-1]).table_version)
-        assert send_poll(proof).content == content
+        assert decode_poll_reply(send_poll(proof)) == content
+
+
+def test_waiting_node_gets_the_compressed_table_in_the_same_reply(coordinator):
+    firms = add_firms(coordinator, 3)
+    proof = decode_table(coordinator.admin.download_table(coordinator.run_round(firms).table_version))[1]
+    with CoordinatorConnection(firms[0]) as connection, ThreadPoolExecutor(1) as executor:
+        digest = connection.exchange_changes(ChangeLog()).compute_prefix_digests()[-1]
+        poll = TablePoll("node", proof, 55, NodeState(node_id="1", change_digest=digest))
+        future = executor.submit(connection.send_request, "POST", "/v1/tables/poll", poll, timeout_seconds=120)
+        wait_until(lambda: coordinator.get_metric("waiting_polls") == 1)
+        content = coordinator.admin.download_table(coordinator.admin.republish_table(proof.version).version)
+        assert decode_poll_reply(future.result()) == content
+        assert len(future.result().content) < len(content)
 
 
 def test_unsigned_change_is_not_adopted(coordinator):

@@ -1,15 +1,18 @@
 """Failover between coordinator URLs, against small scripted servers."""
 
 import contextlib
+import lzma
+import random
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import httpx
 import pytest
 
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.messages import NodeState, TablePoll
+from fedrouter.formats.messages import POLL_STREAM_MEDIA_TYPE, NodeState, TablePoll
 from fedrouter.http import transport
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
@@ -57,7 +60,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
 @pytest.fixture
 def start_server(monkeypatch):
-    monkeypatch.setattr(transport.random, "choice", lambda urls: urls[0])
+    monkeypatch.setattr(transport.random, "shuffle", lambda urls: None)
     with contextlib.ExitStack() as stack:
 
         def start(*replies, is_paused=False):
@@ -83,6 +86,33 @@ def test_request_skips_failed_coordinators_and_stays_with_the_one_that_answers(s
     paused, unavailable, healthy = start_server(OK, is_paused=True), start_server(UNAVAILABLE), start_server(OK)
     send_requests(f"http://127.0.0.1:{find_free_port()}", paused.url, unavailable.url, healthy.url, count=3)
     assert [len(server.paths) for server in (paused, unavailable, healthy)] == [1, 1, 3]
+
+
+def test_connection_returns_to_its_first_coordinator(start_server, monkeypatch):
+    monkeypatch.setattr(transport, "FAILBACK_SECONDS", 0)
+    monkeypatch.setattr(transport, "PROBE_TIMEOUT_SECONDS", 60)
+    restarted, other = start_server(UNAVAILABLE, OK), start_server(OK)
+    send_requests(restarted.url, other.url, count=3)
+    assert (len(restarted.paths), len(other.paths)) == (3, 1)
+
+
+def test_members_of_a_failed_coordinator_spread_over_the_others(start_server, monkeypatch):
+    monkeypatch.setattr(transport, "random", random.Random(1))
+    monkeypatch.setattr(transport, "PROBE_TIMEOUT_SECONDS", 60)
+    servers, failover_ports = [start_server(UNAVAILABLE), start_server(OK), start_server(OK)], set()
+    for _ in range(20):
+        servers[0].paths.clear()
+        (response,) = send_requests(*(server.url for server in servers))
+        if servers[0].paths:
+            failover_ports.add(response.url.port)
+    assert failover_ports == {server.server_port for server in servers[1:]}
+
+
+@pytest.mark.parametrize("content", [b"", b"\n\n", b"\n" + lzma.compress(b"table")[:-1], b"\xfd7zXZ\0" + bytes(20)])
+def test_incomplete_poll_stream_confirms_nothing(content):
+    headers, request = {"content-type": POLL_STREAM_MEDIA_TYPE}, httpx.Request("POST", "/v1/tables/poll")
+    with pytest.raises(RetryLaterError, match="/v1/tables/poll returned"):
+        transport.decode_poll_reply(httpx.Response(200, headers=headers, content=content, request=request))
 
 
 def test_slow_reply_of_a_ready_coordinator_is_not_duplicated(start_server, monkeypatch):

@@ -18,7 +18,7 @@ from fedrouter.coordinator.api.requests import (
     get_path_integer,
     read_body,
 )
-from fedrouter.coordinator.distribution import TableContent, TableDistributor
+from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.store import uploads
@@ -27,11 +27,11 @@ from fedrouter.coordinator.store.recovery import check_proof
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.messages import FederationStatus, LedgerAdvance, PollReply, TablePoll
+from fedrouter.formats.federation import MAX_TABLE_SIZE
+from fedrouter.formats.messages import POLL_STREAM_MEDIA_TYPE, FederationStatus, LedgerAdvance, PollReply, TablePoll
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
-from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
 MAX_CHANGE_LOG_SIZE = 32 << 20
@@ -112,17 +112,16 @@ class MemberApi:
     async def poll_table(self, request: Request, caller: Caller) -> Response:
         """Wait for a table that is newer than the one the node serves."""
         poll = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), TablePoll)
-        answer = await self._distributor.poll_table(caller, poll)
+        accepts_gzip = "gzip" in request.headers.get("accept-encoding", "").replace(",", " ").split()
+        answer = await self._distributor.poll_table(caller, poll, accepts_gzip)
         if answer is None:
             return Response(status_code=204)
         if isinstance(answer, PollReply):
             return create_json_response(answer)
-        if not isinstance(answer, TableContent):
-            # The header keeps nginx from holding back the heartbeats.
-            return BoundedStreamingResponse(answer, headers={"x-accel-buffering": "no"}, media_type="application/json")
-        if "gzip" in request.headers.get("accept-encoding", "").replace(",", " ").split():
-            return create_binary_response(answer.gzip_content, {"content-encoding": "gzip"})
-        return create_binary_response(answer.content)
+        if isinstance(answer, bytes):
+            return create_binary_response(answer, {"content-encoding": "gzip"} if accepts_gzip else None)
+        # The header keeps nginx from holding back the heartbeats.
+        return BoundedStreamingResponse(answer, headers={"x-accel-buffering": "no"}, media_type=POLL_STREAM_MEDIA_TYPE)
 
     async def download_table(self, request: Request, caller: Caller) -> Response:
         """Download a signed table."""

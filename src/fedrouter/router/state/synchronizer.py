@@ -13,7 +13,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.http.transport import CoordinatorConnection, decode_reply
+from fedrouter.http.transport import CoordinatorConnection, decode_poll_reply
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
 from fedrouter.router.settings import NodeSettings
@@ -84,11 +84,11 @@ class Synchronizer:
         elif self._table is not None:
             wait_seconds = 0.0  # Only an immediate reply confirms a table.
         held = None if self._table is None else self._table.proof
-        response = self._send_poll(held, self._read_blocks(), wait_seconds)
-        if response.headers.get("content-type", "").startswith("application/json"):
-            self._apply_reply(decode_reply(response, PollReply))
+        reply = decode_poll_reply(self._send_poll(held, self._read_blocks(), wait_seconds))
+        if isinstance(reply, PollReply):
+            self._apply_reply(reply)
         else:
-            self._accept_table(self.store.verify_table(response.content) if response.content else self._table)
+            self._accept_table(self.store.verify_table(reply) if reply else self._table)
         with self._lock_changes():
             self._state.set_word(LAST_CONTACT_MS, get_time_ms())
 
