@@ -1,6 +1,5 @@
 """One request through its attempts."""
 
-import asyncio
 import time
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
@@ -110,9 +109,6 @@ class RoutedRequest:
             if table.embedding_space != self._space:
                 embedder = owner.get_embedder(table)
                 self._embedding, self._space = await owner.embed_messages(embedder, messages), embedder.embedding_space
-            # Yielding here and below makes concurrent requests pass each step together, while its code and data are in
-            # the CPU's caches. See journal/gateway.md.
-            await asyncio.sleep(0)
             result = self._decide(now := time.monotonic())
         decision, preference = result
         model, reasons = decision.model, preference.reasons
@@ -126,7 +122,6 @@ class RoutedRequest:
             self._cost_weight, self.profile.input_tokens, self._embedding is not None,
         )  # fmt: skip
         self.refusals_by_model[model] = False
-        await asyncio.sleep(0)
         return Attempt(report, owner.stalls.start_call(model, "stream" in self.profile.features, now), probed_scopes)
 
     def record_failure(self, attempt: Attempt, status: int, retry_after_seconds: float = 0.0) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 import time
 from collections.abc import Collection, Mapping
 from typing import Any
@@ -43,6 +44,11 @@ _EMBEDDER_NAME = "embedder"
 _logger = logging.getLogger(__name__)
 
 
+class _TextBatch(msgspec.Struct):
+    texts: list[str] = []
+    embeddings: NDArray[np.float32] | None = None
+
+
 class TextRouter:
     """`embedder` is needed only if the federation names none. `models` are those that the firm can call."""
 
@@ -55,6 +61,7 @@ class TextRouter:
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
         self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
+        self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
 
     def get_embedder(self, table: RoutingTable) -> Embedder:
         """Raise RetryLaterError unless there is an embedder for the space of `table`."""
@@ -114,7 +121,7 @@ class TextRouter:
     async def embed_messages(self, embedder: Embedder, messages: object) -> NDArray[np.float32] | None:
         """Return None if the embedder fails, or while its circuit is open."""
         if embedder.is_inline:
-            return await embedder.embed_request(messages)
+            return await self._embed_in_batch(embedder, embedder.extract_text(messages))
         now = time.monotonic()
         probe_time = self.circuits.get_open_circuits(EMBEDDER_SCOPE).get(_EMBEDDER_NAME)
         if probe_time is not None:
@@ -128,3 +135,14 @@ class TextRouter:
             return None
         self.circuits.record_success(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic(), probe_time is not None)
         return embedding
+
+    async def _embed_in_batch(self, embedder: Embedder, text: str) -> NDArray[np.float32]:
+        """The requests of one event loop iteration share a call of `embedder`, which the first to resume makes."""
+        batch = self._open_batches.setdefault(key := (threading.get_ident(), embedder), _TextBatch())
+        index = len(batch.texts)
+        batch.texts.append(text)
+        await asyncio.sleep(0)
+        if batch.embeddings is None:
+            self._open_batches.pop(key, None)
+            batch.embeddings = embedder.embed_texts(batch.texts)
+        return np.asarray(batch.embeddings[index])

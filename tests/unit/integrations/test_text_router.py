@@ -85,3 +85,22 @@ def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, mod
             call = {"role": "assistant", "tool_calls": [{"id": "call-1"}]}
             decision = start_attempt([*MESSAGES, call, {"role": "tool", "tool_call_id": "call-1"}]).decision
     assert (decision.model, decision.reasons) == (model, ("held_for_tool_exchange",))
+
+
+def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(tmp_path):
+    texts = ["Draft a lease", "What is a tort?", "Summarize this contract", "Translate the notice"]
+
+    async def embed_concurrently():
+        tasks = [asyncio.create_task(text_router.embed_messages(router.embedder, text)) for text in texts]
+        await asyncio.sleep(0)
+        tasks[0].cancel()
+        return [embedding.tolist() for embedding in await asyncio.gather(*tasks[1:])]
+
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a"], embedder=get_test_spec())
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            assert router.embedder.is_inline
+            for _ in range(2):
+                assert asyncio.run(embed_concurrently()) == router.embedder.embed_texts(texts[1:]).tolist()
+                texts.reverse()

@@ -64,6 +64,9 @@ class ClientConnection(asyncio.Protocol):
         self._on_reply, self._on_close = on_reply, on_close
         self._transport: asyncio.Transport | None = None
         self._connect_task: asyncio.Task[None] | None = None
+        # The parser calls `on_body` for each chunk. A built-in method spares a Python call per event of a stream.
+        self._new_parts: list[bytes] = []
+        self.on_body = self._new_parts.append
         self._parser = httptools.HttpResponseParser(self)
         self._complete_replies: list[PendingReply] = []
         self._is_keep_alive, self._is_paused = True, False
@@ -127,6 +130,7 @@ class ClientConnection(asyncio.Protocol):
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             error, self.has_invalid_input = TransferError("the reply is not valid HTTP"), True
+        self._move_new_parts()
         complete_replies, self._complete_replies = self._complete_replies, []
         for reply in complete_replies:
             reply.finish(None)
@@ -155,15 +159,18 @@ class ClientConnection(asyncio.Protocol):
         if (status := self._parser.get_status_code()) >= 200:
             self.replies[0].status = status
 
-    def on_body(self, content: bytes) -> None:
-        reply = self.replies[0]
-        reply.parts.append(content)
-        reply.buffered_size += len(content)
-
     def on_message_complete(self) -> None:
+        self._move_new_parts()
         if self.replies[0].status:
             self._complete_replies.append(self.replies.popleft())
             self._is_keep_alive, self.is_reused = self._parser.should_keep_alive(), True
+
+    def _move_new_parts(self) -> None:
+        if self._new_parts and self.replies:
+            reply = self.replies[0]
+            reply.parts.append(content := b"".join(self._new_parts))
+            reply.buffered_size += len(content)
+        self._new_parts.clear()
 
     async def _connect_and_send(self, connect: Connect, parts: Iterable[bytes]) -> None:
         try:

@@ -8,6 +8,7 @@ from fedrouter.integrations.rules.answers import DONE_DATA
 MAX_EVENT_SIZE = 64 << 20
 EVENT_END = b"\n\n"
 
+_LINE_FEED = ord("\n")
 _DATA_FIELD = re.compile(rb"^data: ?(.*)", re.MULTILINE)
 
 
@@ -39,7 +40,7 @@ class EventBuffer:
 
 def get_event_data(event: bytes) -> bytes:
     """A comment has no data."""
-    if event.startswith(b"data: ") and event.find(b"\n") < 0:
+    if event[:6] == b"data: " and _LINE_FEED not in event:
         return event[6:]
     return b"\n".join(_DATA_FIELD.findall(event))
 
