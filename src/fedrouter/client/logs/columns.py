@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import DESCRIPTIONS, Problem
 from fedrouter.errors import InvalidLogError
 
+_STRING_TYPES = pa.string(), pa.large_string()
 _MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 
 
@@ -123,6 +124,11 @@ _REMEDIES = {
 } | dict.fromkeys(["model", "cost", "query", "client", "matter"], "name it in [columns] of the log config")
 
 
+def list_values(cells: pa.Array) -> list[Any]:
+    """Return the cells as Python objects, with maps as dicts. That option makes a column of strings 5 times slower."""
+    return list(cells.to_pylist(maps_as_pydicts=None if cells.type in _STRING_TYPES else "lossy"))
+
+
 def decode_json_cell(value: Any) -> Any:
     """Return the object or array that a cell holds as JSON text, or else the cell itself."""
     if isinstance(value, str) and value.lstrip()[:1] in ("{", "["):
@@ -136,7 +142,7 @@ def decode_json_cell(value: Any) -> Any:
 def _get_nested_values(column: pa.Array, keys: tuple[str, ...], members_by_keys: _MembersByKeys) -> list[Any]:
     """Return each row's value at `keys`. `members_by_keys` caches the decoded objects, with normalized keys."""
     if not keys:
-        return list(column.to_pylist(maps_as_pydicts="lossy"))
+        return list_values(column)
     if keys[:-1] not in members_by_keys:
         members_by_keys[keys[:-1]] = [
             {normalize_name(str(key)): member for key, member in value.items()} if isinstance(value, dict) else {}
@@ -154,7 +160,7 @@ def _encode_values(values: Iterable[Any]) -> pa.Array:
 def _fill_missing_cells(cells: pa.Array, other_cells: pa.Array) -> pa.Array:
     if cells.null_count == len(cells):
         return other_cells
-    if not cells.null_count and cells.type not in (pa.string(), pa.large_string()):
+    if not cells.null_count and cells.type not in _STRING_TYPES:
         return cells
     pairs = zip(cells.to_pylist(), other_cells.to_pylist(), strict=True)
     return _encode_values(other if value in (None, "", "{}") else value for value, other in pairs)

@@ -1,9 +1,8 @@
 """Reads JSON Lines in batches, and files that hold one JSON array of rows."""
 
-import io
 import itertools
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -41,12 +40,15 @@ def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Ite
             if is_first_block and block.lstrip().startswith("["):
                 yield from _read_array(path, request, block + file.read(MAX_ARRAY_LENGTH))
                 return
-            lines = list(enumerate(io.StringIO(block), line_count + 1))
-            line_count, is_first_block = line_count + len(lines), is_first_block and block.isspace()
-            if len(lines[-1][1]) >= MAX_LINE_LENGTH:
-                raise InvalidLogError(f"{path}:{line_count} is longer than {MAX_LINE_LENGTH >> 20} MiB")
+            *lines, incomplete_line = block.split("\n")
+            incomplete_number = line_count + len(lines) + 1
+            lines += [incomplete_line] if incomplete_line else []
+            if len(lines[-1]) >= MAX_LINE_LENGTH:
+                raise InvalidLogError(f"{path}:{line_count + len(lines)} is longer than {MAX_LINE_LENGTH >> 20} MiB")
             for start in range(0, len(lines), _MAX_BATCH_ROW_COUNT):
-                yield partial(_decode_lines, path, request, lines[start : start + _MAX_BATCH_ROW_COUNT])
+                numbered_lines = enumerate(lines[start : start + _MAX_BATCH_ROW_COUNT], line_count + start + 1)
+                yield partial(_decode_lines, path, request, numbered_lines, incomplete_number)
+            line_count, is_first_block = line_count + len(lines), is_first_block and block.isspace()
 
 
 def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Callable[[], RawBatch]]:
@@ -63,15 +65,18 @@ def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Cal
         yield partial(_create_batch, path, request, numbered_rows, {})
 
 
-def _decode_lines(path: Path, request: FieldRequest, lines: list[tuple[int, str]]) -> RawBatch:
+def _decode_lines(
+    path: Path, request: FieldRequest, lines: Iterable[tuple[int, str]], incomplete_number: int
+) -> RawBatch:
+    """The line with `incomplete_number`, if there is one, ends the file without a line break."""
     rows, unreadable_rows = {}, {}
     for number, line in lines:
-        if line.isspace():
+        if not line or line.isspace():
             continue
         try:
             rows[number] = _decode_json(_ROW_DECODER, line)
         except _DECODING_ERRORS:
-            unreadable_rows[number] = Problem.MALFORMED_ROW if line.endswith("\n") else Problem.INCOMPLETE_LINE
+            unreadable_rows[number] = Problem.INCOMPLETE_LINE if number == incomplete_number else Problem.MALFORMED_ROW
     return _create_batch(path, request, rows, unreadable_rows)
 
 

@@ -26,6 +26,7 @@ _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s
 # 1,234 is 1.234 in one locale and 1234 in another.
 _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2},\d{3}")
 _GROUPED_PATTERN = r"^[1-9]\d{0,2}([.,'\p{Zs}]\d{3})+$"
+_FIXED_DECIMALS_PATTERN = r"^\d+[.,]000$"
 # Unix times from 1973 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
 _MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
 # A spreadsheet stores a date as days since 1899-12-30. These are the years 1970, 2000 and 2100.
@@ -76,8 +77,8 @@ def parse_integers(cells: pa.Array) -> NDArray[np.float64]:
     """Return `parse_numbers` of a column of integers, in which `1,500` and `1.500` are not ambiguous."""
     if pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type):
         text = convert_to_text(cells)
-        has_fixed_decimals = pc.all(pc.match_substring_regex(text, r"^\d+[.,]000$")).as_py()
-        if not has_fixed_decimals and pc.any(is_grouped := pc.match_substring_regex(text, _GROUPED_PATTERN)).as_py():
+        is_grouped = pc.match_substring_regex(text, _GROUPED_PATTERN)
+        if pc.any(is_grouped).as_py() and not pc.all(pc.match_substring_regex(text, _FIXED_DECIMALS_PATTERN)).as_py():
             cells = pc.if_else(is_grouped, pc.replace_substring_regex(text, r"\D", ""), text)
     return parse_numbers(cells)
 
@@ -163,8 +164,11 @@ def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.ui
 
 def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
     """Return a nonzero hash of each cell, or 0 for a missing value. 7.0 counts as 7."""
-    hashes = np.zeros(len(cells), np.uint64)
-    text = _convert_identifiers(cells)
+    return _hash_texts(_convert_identifiers(cells))
+
+
+def _hash_texts(text: pa.Array) -> NDArray[np.uint64]:
+    hashes = np.zeros(len(text), np.uint64)
     present_values = text.drop_null().cast(pa.binary()).to_numpy(zero_copy_only=False)
     present_hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, present_values), np.uint64, len(present_values))
     hashes[text.is_valid().to_numpy(zero_copy_only=False)] = np.maximum(present_hashes, 1)
@@ -176,7 +180,7 @@ def hash_query_ids(cells: pa.Array) -> NDArray[np.uint64]:
     text = _convert_identifiers(cells)
     if pc.any(pc.or_(pc.match_substring(text, "."), pc.starts_with(text, HASH_PREFIX))).as_py():
         return np.array([hash_identifier("query_id", value) if value else 0 for value in text.to_pylist()], np.uint64)
-    return hash_identifiers(text)
+    return _hash_texts(text)
 
 
 def encode_labels(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import decode_json_cell
+from fedrouter.client.logs.columns import decode_json_cell, list_values
 from fedrouter.client.logs.report import Problem
 from fedrouter.embedders import Embedder
 
@@ -15,7 +15,7 @@ def extract_texts(
     """Return the text to embed for each of `rows` that has one, and replace their entries in `problems`."""
     texts = {}
     problems[rows] = Problem.NONE
-    for row, cell in zip(rows.tolist(), cells.take(rows).to_pylist(maps_as_pydicts="lossy"), strict=True):
+    for row, cell in zip(rows.tolist(), list_values(cells.take(rows)), strict=True):
         value = decode_json_cell(cell)
         is_request = isinstance(value, dict) or (
             isinstance(value, list) and all(isinstance(entry, dict | str) for entry in value)
