@@ -84,11 +84,12 @@ def erase_copies(
     counts = {
         "blend_row_count": sum(erasure.erase_blend_rows(path, request, dry_run) for path in blend_paths),
         "served_blend_count": sum(erasure.erase_served_blends(path, request, dry_run) for path in data_directories),
-        "usage_record_count": sum(erase_usage(path, is_usage_erased, dry_run) for path in data_directories),
     }
-    # Last, because only these records link a query that the ledger has not read to its identifiers.
+    # After the blends, because only these records link a query that the ledger has not read to its identifiers.
     node_fields = msgspec.structs.asdict(erasure.erase_node_records(data_directories, request, dry_run))
     matched_hashes |= node_fields.pop("matched_hashes")
+    # The nodes now know the erased hashes, so no later usage record can bring a label back.
+    counts["usage_record_count"] = sum(erase_usage(path, is_usage_erased, dry_run) for path in data_directories)
     return msgspec.convert(node_fields | counts, CopyReport), len(
         find_unmatched_identifiers(ledger, identifiers, matched_hashes)
     )

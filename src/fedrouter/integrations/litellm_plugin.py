@@ -9,7 +9,8 @@ import asyncio
 import contextlib
 import time
 import uuid
-from collections.abc import Collection, Iterator, Mapping
+import weakref
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import litellm
@@ -173,6 +174,10 @@ class RoutingPlugin(CustomLogger):
                     raise NoEligibleModelError(
                         f"the table did not choose model={model}, so restrictions such as allowed_models cannot hold"
                     )
+        elif pending is not None and kwargs.get("stream") and (call_log := kwargs.get("litellm_logging_obj")):
+            # No hook reports a stream that its caller abandons, but LiteLLM then releases this object.
+            loop, decision_id = asyncio.get_running_loop(), pending.attempt.decision.decision_id
+            weakref.finalize(call_log, _schedule_call, loop, self._record_abandoned_stream, decision_id)
         metadata_field = _get_metadata_field(kwargs)
         return remove_options(kwargs) | ({metadata_field: kwargs[metadata_field]} if call else {})
 
@@ -194,6 +199,10 @@ class RoutingPlugin(CustomLogger):
         status = status if isinstance(status, int) else 502
         retry_after = (getattr(error, "litellm_response_headers", None) or {}).get("retry-after", "")
         pending.routing.record_failure(pending.attempt, status, parse_retry_after(retry_after))
+        if kwargs.get("stream") and kwargs.get("completion_start_time"):
+            answer = Answer(CHAT_API)
+            answer.output_tokens = getattr(kwargs.get("combined_usage_object"), "completion_tokens", None)
+            pending.routing.record_usage(pending.attempt, answer)
         if is_refusal(status) and pending.routing.has_untried_model():
             pending.retried_refusal = error, status
             error.status_code, error.num_retries = _RETRIED_STATUS, len(self._models)
@@ -242,6 +251,11 @@ class RoutingPlugin(CustomLogger):
         self._pending_attempts.pop(attempt.decision.decision_id, None)
         self._text_router.stalls.discard_call(attempt.call)
 
+    def _record_abandoned_stream(self, decision_id: str) -> None:
+        if (pending := self._pending_attempts.get(decision_id)) is not None and not pending.has_failed:
+            pending.routing.record_usage(pending.attempt, Answer(CHAT_API))
+            self._discard_attempt(pending.attempt)
+
     def _record_answer(self, fields: Mapping[str, Any], response: Any, is_cached: bool = False) -> None:
         if (pending := self._find_attempt(fields)) is None:
             return
@@ -267,6 +281,12 @@ def get_decision(metadata: Mapping[str, Any]) -> DecisionReport | None:
         return msgspec.convert(metadata[_SIGNALS_KEY][FIELD_NAME], DecisionReport)
     except (KeyError, TypeError, msgspec.ValidationError):
         return None
+
+
+def _schedule_call(loop: asyncio.AbstractEventLoop, callback: Callable[[str], None], decision_id: str) -> None:
+    """A finalizer can run on any thread, also while that holds the lock of the usage record."""
+    with contextlib.suppress(RuntimeError):  # The loop is closed.
+        loop.call_soon_threadsafe(callback, decision_id)
 
 
 def _get_metadata_field(fields: Mapping[str, Any]) -> str:

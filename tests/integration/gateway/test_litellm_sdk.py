@@ -1,8 +1,10 @@
 """The plug-in in LiteLLM's real Router."""
 
 import asyncio
+import gc
 import json
 import os
+import threading
 
 import pytest
 
@@ -12,10 +14,12 @@ import litellm
 
 from fedrouter import Router
 from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.litellm_plugin import RoutingPlugin, get_decision
+from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.gateway import clear_shared_memory, create_model_list, read_feedback_rows
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import reply_with_answer, reply_with_error
+from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_error, reply_with_events
 
 MESSAGES = [{"role": "user", "content": "Draft a lease"}]
 pytestmark = pytest.mark.filterwarnings("ignore:.*ReadOnly.*:UserWarning")
@@ -284,3 +288,31 @@ def test_feedback_needs_only_a_grade(create_router, runner, node, services, meth
     assert runner.run(call_and_grade()).model == services.models[0]
     (row,) = [row for row in read_feedback_rows(node.data_directory) if row["matter"] == matter]
     assert (row["quality"], row["input_tokens"], row["output_tokens"]) == (0.5, 3, 2)
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_unfinished_stream_has_an_estimated_usage(create_router, runner, upstream, node, services, is_abandoned):
+    async def read_stream():
+        reply = await router.acompletion(model="auto", messages=MESSAGES, stream=True, metadata=metadata)
+        await anext(reply)
+        if is_abandoned:
+            await reply.aclose()
+        else:
+            abort_event.set()
+            with pytest.raises(litellm.APIConnectionError):
+                await anext(reply)
+
+    async def wait_for_usage(decision_id):
+        while (record := find_usage_record(node.data_directory, decision_id)) is None:
+            gc.collect()
+            await asyncio.sleep(0.1)
+        return record
+
+    model, abort_event, metadata = services.models[0], threading.Event(), {"fedrouter": {"client": "Acme"}}
+    upstream.handlers[model] = reply_with_events(encode_chunk(model, "one"), abort_event, "abort")
+    router, _ = create_router()
+    runner.run(read_stream())
+    abort_event.set()
+    decision_id = get_short_decision_id(get_decision(metadata).decision_id)
+    record = runner.run(asyncio.wait_for(wait_for_usage(decision_id), 60))
+    assert (record.model, record.client, record.is_estimate) == (model, "Acme", True) and record.cost > 0

@@ -10,11 +10,13 @@ import pytest
 
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.integrations.usage.store import Prices, UsageRecord, erase_usage, find_usage_record
 from fedrouter.policy.decision import MAX_COST_WEIGHT
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 
 FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
 RECORDS = [
@@ -78,6 +80,14 @@ def test_erasure_leaves_no_label_and_keeps_the_total(directory):
     assert {row.client: row.cost for row in create_report(directory, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
     content = b"".join(path.read_bytes() for path in directory.glob("usage/*"))
     assert b"Beta" in content and b"Acme" not in content and b"lease" not in content
+
+
+def test_answer_that_ends_after_an_erasure_loses_its_labels(tmp_path):
+    ErasedIdentifiers(tmp_path).add_hashes([hash_identifier("client", "ACME")])
+    write_records(tmp_path, RECORDS)
+    assert {row.client: row.cost for row in create_report(tmp_path, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
+    content = b"".join(path.read_bytes() for path in tmp_path.glob("usage/*"))
+    assert b"Acme" not in content and b"lease" not in content
 
 
 def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):

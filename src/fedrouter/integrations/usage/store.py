@@ -11,10 +11,13 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.identifiers import hash_label_entries
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.locks import try_lock_file
 
 FORMAT_VERSION = 1
@@ -102,8 +105,8 @@ _INSERT_RECORDS = "INSERT OR IGNORE INTO requests SELECT {} FROM json_each(?)".f
 class UsageStore:
     """One transaction, in which the database holds every spooled record."""
 
-    def __init__(self, connection: sqlite3.Connection) -> None:
-        self._execute = connection.execute
+    def __init__(self, connection: sqlite3.Connection, erased_hashes: frozenset[int]) -> None:
+        self._execute, self._erased_hashes = connection.execute, erased_hashes
 
     def list_totals(self, month: str) -> list[UsageTotal]:
         return [UsageTotal(*row[1:]) for row in self._execute("SELECT * FROM totals WHERE month = ?", (month,))]
@@ -141,11 +144,18 @@ class UsageStore:
 
     def insert_records(self, records: list[UsageRecord]) -> None:
         """Also delete expired requests, at a higher rate than new ones arrive."""
+        if self._erased_hashes:
+            records = list(map(self._remove_erased_labels, records))
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
         self._execute(
             "DELETE FROM requests WHERE rowid < (SELECT min(rowid) FROM requests) + ? AND time < ?",
             (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, records[0].time - RETENTION_SECONDS),
         )
+
+    def _remove_erased_labels(self, record: UsageRecord) -> UsageRecord:
+        """An answer can end after the erasure of its client or matter."""
+        hashes = hash_label_entries("client", record.client) + hash_label_entries("matter", record.matter)
+        return record if self._erased_hashes.isdisjoint(hashes) else replace(record, client="", matter="")
 
     def _get_document(self, name: str) -> str:
         row = self._execute("SELECT content FROM documents WHERE name = ?", (name,)).fetchone()
@@ -161,7 +171,7 @@ def open_usage_store(data_directory: PathLike) -> Iterator[UsageStore]:
     """Move the spooled records into the database, run the block, and commit durably."""
     with _connect_database(data_directory) as connection:
         connection.execute("BEGIN IMMEDIATE")
-        store, closed_paths = UsageStore(connection), []
+        store, closed_paths = UsageStore(connection, ErasedIdentifiers(Path(data_directory)).get_hashes()), []
         for path, is_closed, content in _read_spools(data_directory):
             closed_paths += [path] * is_closed
             if records := list(_decode_lines(content.splitlines())):
