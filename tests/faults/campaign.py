@@ -1,11 +1,12 @@
 """Injects seeded faults into a new local cluster under load, and checks the history.
 
-Usage: python -m tests.faults.campaign --directory DIR --seed N --faults N [--text] [--replicated] [--packet-filter]
+Usage: python -m tests.faults.campaign --directory DIR --seed N --faults N [OPTION ...]
 
 The seed fixes the order, targets and durations of the faults, but not the interleaving of processes.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
@@ -25,7 +26,9 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.checker import print_report
 from tests.faults.client_faults import ClientFaults
-from tests.faults.firms import ALL_MODELS, BASE_MODELS, LARGE_POOL, MARKER
+from tests.faults.closed_loop import run_closed_loop
+from tests.faults.closed_loop_traffic import FIRM_NAME
+from tests.faults.firms import ALL_MODELS, BASE_MODELS, LARGE_POOL, MARKER, find_marker
 from tests.faults.history import load_history
 from tests.faults.node_faults import RouterFaults
 from tests.faults.node_files import create_initial_blend
@@ -40,12 +43,6 @@ from tests.support.embedder import get_test_model_directory, get_test_spec
 
 DIMENSION = 32
 EXPLORATION_RATE = 0.02
-
-
-def find_marker(marker, paths):
-    """Return the files among or below `paths` that contain `marker`."""
-    files = (file for path in paths for file in (path, *path.rglob("*")) if file.is_file())
-    return [file for file in files if marker.encode() in file.read_bytes()]
 
 
 def configure_nodes(cluster, embedder_spec=None):
@@ -125,7 +122,7 @@ def run_campaign(arguments):
     directory = arguments.directory.resolve()
     os.environ.update(create_trigger_environment(directory / "triggers"))
     os.environ["XDG_STATE_HOME"] = str(directory / "operator")
-    embedders = [get_test_spec(seed=seed) for seed in range(2)] if arguments.text else []
+    embedders = [get_test_spec(seed=seed) for seed in range(2)] if arguments.text or arguments.extended else []
     settings = {"router_count": 2, "worker_count": 2, "replicated": arguments.replicated}
     settings |= {"coordinator_count": 3 if arguments.replicated else 2}
     if embedders:
@@ -137,7 +134,10 @@ def run_campaign(arguments):
     with run_cluster(directory / "cluster", LARGE_POOL if embedders else BASE_MODELS, **settings) as cluster:
         nodes, control = configure_nodes(cluster, *embedders[:1]), ProcessControl(cluster.directory)
         admin_credentials = load_credentials(cluster.admin_credentials)
-        workload = Workload(admin_credentials, nodes, directory / "history", arguments.seed, embedders=embedders)
+        workload = Workload(
+            admin_credentials, nodes, directory / "history", arguments.seed, [FIRM_NAME] * arguments.extended,
+            embedders, is_extended=arguments.extended,
+        )  # fmt: skip
         config_path = control.directory / "gateway.toml"
         options = {"floor_directory": str(floor_directory), "exploration_rate": EXPLORATION_RATE}
         provider = create_provider(workload.queries, 0, config_path, **options)
@@ -149,7 +149,11 @@ def run_campaign(arguments):
         try:
             workload.start()
             rate = arguments.requests_per_second
-            with RoutingLoad(RoutingLoadSettings(directory / "history", nodes, ALL_MODELS, rate, marker=MARKER)):
+            with contextlib.ExitStack() as stack:
+                for credentials in map(workload.route_through_proxies, workload.remote_credentials):
+                    stack.enter_context(run_closed_loop(credentials, admin_credentials, directory, workload.writer))
+                load_settings = RoutingLoadSettings(directory / "history", nodes, ALL_MODELS, rate, marker=MARKER)
+                stack.enter_context(RoutingLoad(load_settings))
                 inject_faults(cluster, workload, arguments)
                 workload.wait_for_recovery()
             workload.finish()
@@ -173,6 +177,7 @@ def main():
     parser.add_argument("--faults", type=int, default=30, help="faults on coordinators and the store")
     parser.add_argument("--only", nargs="+", default=[], metavar="ROLE:KIND[:NODE]", help="in place of a random choice")
     parser.add_argument("--text", action="store_true", help="texts, 14 models and an embedder that changes")
+    parser.add_argument("--extended", action="store_true", help="--text, and a firm with a judge, budgets and erasures")
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--requests-per-second", type=float, default=1000, help="upper limit per routing node")
     parser.add_argument("--packet-filter", action="store_true", help="also partition the store; needs `unshare --net`")

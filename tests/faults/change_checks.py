@@ -4,7 +4,7 @@ import itertools
 
 from fedrouter.formats.signatures import get_signer_chain
 from tests.faults.decision_checks import decode_tables
-from tests.faults.history import PermanentChange, StoreRestore, TableRead, Upload
+from tests.faults.history import PermanentChange, StoreRestore, TableRead, TokenProbe, Upload
 from tests.faults.timeline import group_by
 
 # A revocation reaches every coordinator within this time.
@@ -51,4 +51,16 @@ def check_superseded_keys_sign_no_table(history):
             yield f"table version={version} is signed by a key that an earlier table has superseded"
 
 
-CHECKS = (check_retirements_and_prices_last, check_revoked_firms_cannot_upload, check_superseded_keys_sign_no_table)
+def check_old_tokens_lose_their_access(history):
+    """A replaced token only reads, and only in its grace period. The nodes of a removed firm have no access."""
+    for probe in history.get_events(TokenProbe):
+        if probe.access != probe.expected_access:
+            yield f"{probe} has another access than expected"
+
+
+CHECKS = (
+    check_retirements_and_prices_last,
+    check_revoked_firms_cannot_upload,
+    check_superseded_keys_sign_no_table,
+    check_old_tokens_lose_their_access,
+)

@@ -12,6 +12,7 @@ import numpy as np
 from tests.faults import (
     audit_checks,
     change_checks,
+    closed_loop_checks,
     completion_checks,
     decision_checks,
     erasure_checks,
@@ -106,12 +107,14 @@ def count_activity(history):
         "erased_audit_records": sum(
             int((r["query_index"] == ERASED_QUERY_INDEX).sum()) for r in history.audit_records.values()
         ),
+        **closed_loop_checks.count_activity(history),
     }
 
 
 def check_activity(history):
     activity = count_activity(history)
-    for name, minimum in (MIN_ACTIVITY | (MIN_TEXT_ACTIVITY if has_texts(history.queries) else {})).items():
+    minima = MIN_ACTIVITY | dict.fromkeys(closed_loop_checks.count_activity(history), 1)
+    for name, minimum in (minima | (MIN_TEXT_ACTIVITY if has_texts(history.queries) else {})).items():
         if activity[name] < minimum:
             yield f"{name}={activity[name]}, expected >= {minimum}"
     for name, records in decision_checks.get_answered_decisions(history).items():
@@ -128,7 +131,7 @@ def check_anomalies(history):
 
 CHECKS = (*round_checks.CHECKS, *decision_checks.CHECKS, *audit_checks.CHECKS, *privacy_checks.CHECKS)
 CHECKS += (*replay_checks.CHECKS, *completion_checks.CHECKS, *erasure_checks.CHECKS, *change_checks.CHECKS)
-CHECKS += (check_activity, check_anomalies)
+CHECKS += (*closed_loop_checks.CHECKS, check_activity, check_anomalies)
 
 
 def check_history(history, checks=CHECKS):

@@ -43,6 +43,10 @@ class _Chunk(msgspec.Struct):
 _decode_chunk = msgspec.json.Decoder(_Chunk).decode
 
 
+def encode_event(fields):
+    return b"data: %b\n\n" % msgspec.json.encode(fields)
+
+
 def is_streamed(query_index):
     return query_index % 2 == 1
 
@@ -84,7 +88,7 @@ def _generate_events(model, query_index):
     """Each part ends inside an event. An interrupted stream ends there too, in an orderly way or by a closed socket."""
     rest = b""
     for content in get_contents(model, query_index):
-        event = b"data: %b\n\n" % msgspec.json.encode({"model": model, "choices": [{"delta": {"content": content}}]})
+        event = encode_event({"model": model, "choices": [{"delta": {"content": content}}]})
         yield rest + event[:20]
         rest = event[20:]
         time.sleep(_CHUNK_INTERVAL_SECONDS)

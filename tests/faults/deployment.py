@@ -3,9 +3,10 @@
 Usage: python -m tests.faults.deployment --cluster-file FILE --history-directory DIR COMMAND ...
 
 FILE has the keys `admin_credentials` and `routers` of cluster.json; node_requests.py has a node's further keys. The
-federation must have no firms, the models of `firms.LARGE_POOL`, and the first of --embedders. `rounds`, `routing` and
-`clients` run until SIGTERM; stop `rounds` last. On SIGUSR1, `rounds` revokes a firm, retires a model and lowers a
-price. Send it SIGUSR2 before a restore of the store and again after the recovery. docs/guarantees.md has the procedure.
+federation must have no firms, the models of `firms.LARGE_POOL`, and the first of --embedders. `rounds`, `routing`,
+`clients` and `closed-loop` run until SIGTERM; stop `rounds` last. On SIGUSR1, `rounds` removes a firm, replaces a
+token, retires a model and lowers a price. Send it SIGUSR2 before a restore of the store and again after the recovery.
+docs/guarantees.md has the procedure.
 """
 
 import argparse
@@ -24,6 +25,7 @@ import numpy as np
 
 from fedrouter.embedders import resolve_embedder
 from fedrouter.formats.credentials import load_credentials
+from tests.faults.closed_loop import run_closed_loop
 from tests.faults.firms import ALL_MODELS, MARKER, QUERY_COUNT, ClientFirm, create_texts, wait_for_uploads
 from tests.faults.history import HistoryWriter, load_history
 from tests.faults.node_files import create_initial_blend
@@ -48,7 +50,9 @@ def wait_for_sigterm():
 def run_rounds(arguments, nodes, admin_credentials):
     """Run the operator, the raw firms and two clients. Write DIR/NAME.json for each remote firm and node."""
     options = arguments.remote_firms, list(map(resolve_embedder, arguments.embedders)), arguments.raw_firms
-    workload = Workload(admin_credentials, nodes, arguments.history_directory, arguments.seed, *options)
+    workload = Workload(
+        admin_credentials, nodes, arguments.history_directory, arguments.seed, *options, is_extended=True
+    )
     signal.signal(signal.SIGUSR1, lambda *arguments: workload.make_permanent_change())
     signal.signal(signal.SIGUSR2, lambda *arguments: workload.set_store_restored(not workload.is_store_restored))
     context, ports = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), itertools.count(arguments.first_port)
@@ -107,6 +111,13 @@ def run_clients(arguments, nodes, admin_credentials):
         list(results)
 
 
+def run_firm(arguments, nodes, admin_credentials):
+    """Run the remote firm `closed-loop`. Start it again after a power loss; DIR must not lose writes."""
+    credentials, writer = load_credentials(arguments.credentials), HistoryWriter(arguments.history_directory)
+    with run_closed_loop(credentials, admin_credentials, arguments.state_directory, writer):
+        wait_for_sigterm()
+
+
 def write_blend(arguments, nodes, admin_credentials):
     """Write the blend of every node that has a `blend_path`. Do this on its machine and on that of `rounds`."""
     spec = resolve_embedder(arguments.embedders[0])
@@ -150,6 +161,9 @@ def main():
     add_argument = add_command("clients", run_clients)
     add_argument("--credentials", nargs="+", required=True, help="files that `rounds` has written")
     add_argument("--confirm-ledgers", action="store_true", help="for a run in which the store is restored")
+    add_argument("--state-directory", type=Path, required=True)
+    add_argument = add_command("closed-loop", run_firm)
+    add_argument("--credentials", required=True, help="the file that `rounds` has written")
     add_argument("--state-directory", type=Path, required=True)
     add_argument = add_command("node-state", read_node_state)
     add_argument("--name", required=True)

@@ -148,6 +148,12 @@ def create_texts(count, marker, seed=1):
     return np.array([f"{' '.join([marker, *entry])[:size]} {index:4}" for index, entry in enumerate(word_lists)])
 
 
+def find_marker(marker, paths):
+    """Return the files among or below `paths` that contain `marker`."""
+    files = (file for path in paths for file in (path, *path.rglob("*")) if file.is_file())
+    return [file for file in files if marker.encode() in file.read_bytes()]
+
+
 def _run_command_line(name, arguments, output_pipe, file_size_limit):
     from fedrouter.cli.main import main
 

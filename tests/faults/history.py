@@ -21,6 +21,8 @@ from fedrouter.embedders import load_embedder
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
+from fedrouter.integrations.messages import DecisionReport
+from fedrouter.integrations.usage.store import UsageRecord
 
 STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.
@@ -324,9 +326,69 @@ class Anomaly(Event):
     description: str
 
 
+class TokenProbe(Event):
+    """The access that a replaced, revoked or removed token still gives: "none", "read" or "upload"."""
+
+    member_name: str
+    expected_access: str
+    access: str
+
+
+class ModelCall(Event):
+    """A request in the closed loop. `previous_model` answered a turn that began `previous_age_seconds` earlier."""
+
+    node_name: str
+    request_id: str
+    path: str
+    is_stream: bool
+    options: dict
+    status: int
+    text: str = ""
+    is_complete: bool = False
+    decision: DecisionReport | None = None
+    previous_model: str = ""
+    previous_age_seconds: float = 0.0
+    acknowledged_quality: float | None = None
+
+
+class ProviderCall(Event):
+    """A request that a provider of the closed loop received. `outcome` is "answer", or the kind of its failure."""
+
+    request_id: str
+    model: str
+    outcome: str
+    has_routing_options: bool = False
+
+
+class BudgetChange(Event):
+    """The node was started with this budget at `start_time`."""
+
+    node_name: str
+    monthly_budget: float
+    when_budget_spent: str
+
+
+class LabelErasure(Event):
+    """The first attempt of `client erase --client`, or, with `is_complete`, the one that succeeded."""
+
+    client: str
+    is_complete: bool
+
+
+class FirmNodeState(Event):
+    """A node of the closed loop after the run. `has_query_by_id` tells which audit records still hold their query."""
+
+    node_name: str
+    usage_records: tuple[UsageRecord, ...]
+    feedback_rows: tuple[dict, ...]
+    has_query_by_id: dict[str, bool]
+    blend_count: int = 0
+
+
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
 EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState | PoolChange | LedgerErasure | Completion
 EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure | PermanentChange | FeedbackRefusal | ToolExchange
+EVENT_TYPE |= TokenProbe | ModelCall | ProviderCall | BudgetChange | LabelErasure | FirmNodeState
 
 
 @dataclass

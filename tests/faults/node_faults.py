@@ -35,8 +35,8 @@ class RouterFaults(FaultInjector):
     def list_faults(self):
         kinds = ("restart", "kill_child", "pause_child", "kill_supervisor", "reboot", "corrupt_disk", "full_disk_kill")
         kinds += ("old_disk_while_running", "corrupt_disk_while_running", "full_disk_kill_child", "kill_beside_lag")
-        # An erasure finds records without labels by their embedding, which a change of the embedder makes useless.
-        kinds += ("block_model",) if self.workload.embedders else ("erase_queries", "block_model")
+        has_erasures = self.workload.is_extended or not self.workload.embedders
+        kinds += ("erase_queries", "block_model") if has_erasures else ("block_model",)
         return [("router", kind) for kind in (*FIRM_FAULT_KINDS, *kinds)]
 
     def choose_names(self, role):
@@ -149,11 +149,14 @@ class RouterFaults(FaultInjector):
 
     def inject_erase_queries(self, names, seconds):
         """The node keeps serving. The first `client erase` is killed, and a node with a blend is restarted."""
+        # With texts, this server would get the erased queries back with its next blend.
+        if self.workload.embedders and names[0] == "router-1":
+            names[0] = "router-0"
         node, start_time = self._get_node(names[0]), time.monotonic()
         query_indices = self.rng.sample(range(len(self.workload.queries)), _ERASED_QUERY_COUNT)
         state_directory = self.workload.writer.directory.parent / f"{names[0]}-ledger"
         if not state_directory.exists():
-            create_query_ledger(self.workload.queries, state_directory)
+            create_query_ledger(self.workload.queries, state_directory, self.workload.embedders)
         arguments = ["client", "erase", "--state-directory", state_directory, "--unattributed=erase"]
         arguments += [f"--query-id=query-{index}" for index in query_indices]
         arguments += [f"--data-directory={path}" for path in self.control.list_disks(names[0])]

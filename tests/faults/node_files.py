@@ -5,11 +5,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import fedrouter
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.embedders import load_embedder
 from fedrouter.policy.table.blend import Blend, BlendHeader
 from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.faults.firms import BASE_MODELS, MARKER, QUERY_COUNT, create_queries, create_texts
 from tests.faults.provider import create_embedding_space
+from tests.support.samples import change_table, create_table_data
 
 # Per model. The tables expect about 0.55 of each, so the blend changes many decisions.
 _QUALITIES = np.array([0.35, 0.75, 0.55], np.float32)
@@ -32,15 +35,21 @@ def create_initial_blend(dimension, embedder_spec=None):
     return create_query_blend(embeddings, embedder_spec.embedding_space)
 
 
-def create_query_ledger(queries, state_directory):
-    """Query i has the ID `query-i`."""
+def create_query_ledger(queries, state_directory, embedder_specs):
+    """Query i has the ID `query-i`. A ledger of texts passes through the space of each of `embedder_specs`."""
     indices, log_path = _get_model_indices(queries), state_directory.with_suffix(".parquet")
     columns = {
-        "embedding": pa.FixedSizeListArray.from_arrays(queries.ravel(), queries.shape[1]),
+        "query" if embedder_specs else "embedding": queries.tolist(),
         "model": np.array(BASE_MODELS)[indices],
         "quality": _QUALITIES[indices],
         "cost": _COSTS[indices],
         "query_id": [f"query-{index}" for index in range(len(queries))],
     }
     pq.write_table(pa.table(columns), log_path)
-    fedrouter.summarize_log(log_path, firm_id="firm", models=BASE_MODELS, state_directory=state_directory)
+    options = {"firm_id": "firm", "models": BASE_MODELS, "state_directory": state_directory}
+    if not embedder_specs:
+        fedrouter.summarize_log(log_path, **options)
+    for spec in embedder_specs:
+        table = change_table(create_table_data(), embedder=spec, embedding_space=spec.embedding_space)
+        settings = ReleaseSettings(accepted_embedding_space=spec.embedding_space.name)
+        fedrouter.summarize_log(log_path, table=RoutingTable(table), settings=settings, **options)

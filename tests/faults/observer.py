@@ -3,9 +3,28 @@
 import time
 
 from fedrouter.coordinator.admin_client import AdminClient
-from tests.faults.history import LatestVersionRead, ManifestEntry, RoundRead, TableRead
+from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.http.transport import CoordinatorConnection
+from tests.faults.history import LatestVersionRead, ManifestEntry, RoundRead, TableRead, TokenProbe
 
 _MAX_PAGE_SIZE = 10_000
+
+
+def probe_token(credentials, expected_access, writer):
+    """Record a TokenProbe. Its upload is empty, so a token that may upload gets another error than 401 or 403."""
+    access, start_time = "none", time.monotonic()
+    with CoordinatorConnection(credentials) as connection:
+        for name, request in {"read": ("GET", "/v1/federation"), "upload": ("PUT", "/v1/rounds/1/upload", b"")}.items():
+            try:
+                connection.send_request(*request)
+            except RetryLaterError:
+                raise
+            except FedRouterError as error:
+                if error.http_status in (401, 403):
+                    continue
+            access = name
+    fields = {"expected_access": expected_access, "access": access, "start_time": start_time}
+    writer.record_event(TokenProbe(member_name=credentials.name, **fields, end_time=time.monotonic()))
 
 
 class Observer:

@@ -13,6 +13,7 @@ import numpy as np
 import safetensors.numpy
 
 from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE
+from tests.faults.closed_loop_traffic import FIRM_NAME
 from tests.faults.history import ClientRun, ClientState, LedgerErasure, LedgerReset, TableRead, Upload
 from tests.faults.timeline import group_by
 
@@ -28,7 +29,7 @@ def read_arrays(history, digest):
 
 def get_client_uploads(history):
     """Return {firm ID: [(first Upload of each content, its arrays)]} for the firms that run the real client."""
-    firm_ids = {run.firm_id for run in history.get_events(ClientRun)}
+    firm_ids = {run.firm_id for run in history.get_events(ClientRun)} | {FIRM_NAME}
     uploads = sorted(history.get_events(Upload), key=lambda upload: upload.start_time)
     uploads_by_firm = {}
     for (firm_id, digest), repeats in group_by(uploads, "firm_id", "digest").items():
@@ -55,6 +56,8 @@ def check_upload_differences_meet_the_floors(history):
     resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
     runs_by_firm = group_by(history.get_events(ClientRun), "firm_id")
     for firm_id, uploads in get_client_uploads(history).items():
+        if firm_id == FIRM_NAME:  # Each change of the embedder retires its feedback rows, as an erasure would.
+            continue
         reset_times = sorted(reset.end_time for reset in resets_by_firm.get(firm_id, ()))
         erasure_times = sorted(erasure.start_time for erasure in erasures_by_firm.get(firm_id, ()))
         max_sizes_by_ledger, sizes_by_period, counts_by_period = {}, {}, {}

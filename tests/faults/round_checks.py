@@ -3,7 +3,9 @@
 import numpy as np
 
 from fedrouter.errors import FedRouterError
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import get_signer_chain
+from tests.faults.closed_loop_traffic import FIRM_NAME
 from tests.faults.decision_checks import decode_tables
 from tests.faults.history import ManifestEntry, PermanentChange, RoundRead, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_adopted_versions, get_surviving_events, group_by
@@ -81,6 +83,7 @@ def check_refused_uploads_are_not_counted(history):
                 is_revoked = upload.refusal_code == "unauthorized" and upload.firm_id in _list_revoked_firms(
                     changes, upload
                 )
+                is_revoked |= upload.refusal_code in ("unauthorized", "token_replaced") and upload.firm_id == FIRM_NAME
                 if is_permanent or (
                     upload.refusal_code and upload.start_time > acknowledgement_time and not is_revoked
                 ):
@@ -158,7 +161,9 @@ def check_tables_come_from_published_rounds(history):
         for entry in reads[0].manifest:
             if entry.upload_digest in history.contents:
                 summary = history.decode_summary(entry.upload_digest)
-                for model, count in zip(summary.models, summary.counts.sum(axis=0).tolist(), strict=True):
+                pooled = summary.period_sums[has_flag(summary.period_sums, SumFlag.POOLED)]
+                totals = summary.counts.sum(axis=0) + np.bincount(pooled["model"], pooled["count"], len(summary.models))
+                for model, count in zip(summary.models, totals.astype(int).tolist(), strict=True):
                     expected_counts[model] = expected_counts.get(model, 0) + count
         counts = {model.name: int(table.arrays.sample_counts[-1, i]) for i, model in enumerate(table.header.models)}
         is_count_equal = all(

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE
 from fedrouter.formats.signatures import generate_private_key, generate_successor_key
+from tests.faults import example_closed_loop
 from tests.faults.checker import CHECKS, check_activity, check_history
 from tests.faults.completions import create_answer, get_contents, parse_completion
 from tests.faults.example_history import MODELS, PRIVATE_KEY, STREAM, ExampleHistory, during
@@ -39,7 +40,7 @@ def sign_with_successor_key(history, upload):
 
 
 OPEN_AND_EMPTY = {"state": "open", "manifest": (), "acknowledged_weight": 0, "table_version": None}
-VALID_CHANGES = {
+VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "none": lambda h: None,
     "repeated receipt": lambda h: h.add_upload(1, "large", 50),
     "receipt from a rotated key": lambda h: sign_with_successor_key(h, h.add_upload(1, "large", 50)),
@@ -127,7 +128,7 @@ VALID_CHANGES = {
     ),
 }
 # Check name -> changes that it must reject.
-VIOLATIONS = {
+VIOLATIONS = example_closed_loop.VIOLATIONS | {
     "check_receipts_match_requests": [
         lambda h: h.change_event(h.uploads[0], receipt=h.uploads[1].receipt),
         lambda h: h.change_event(h.uploads[0], receipt=h.uploads[0].receipt.sign(generate_private_key())),

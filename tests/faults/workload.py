@@ -3,6 +3,7 @@
 Its pool is BASE_MODELS, or LARGE_POOL if it names an embedder.
 """
 
+import contextlib
 import random
 import sys
 import threading
@@ -21,6 +22,7 @@ from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
 from fedrouter.formats.admin_messages import NewEmbeddingSpace
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
+from tests.faults.closed_loop_traffic import FIRM_NAME, LIST_PRICES
 from tests.faults.completions import STABLE_MODELS
 from tests.faults.firms import (
     ALL_MODELS,
@@ -38,7 +40,7 @@ from tests.faults.firms import (
 from tests.faults.history import Anomaly, BlendChange, HistoryWriter, PermanentChange, Setup
 from tests.faults.node_files import create_query_blend
 from tests.faults.node_requests import create_query, fetch_decision, get_node_kind, get_served_version, send_request
-from tests.faults.observer import Observer
+from tests.faults.observer import Observer, probe_token
 from tests.faults.recording_proxy import RecordingProxy
 from tests.support.cluster import wait_until
 
@@ -70,11 +72,12 @@ class Workload:
         remote_firm_names=(),
         embedders=(),
         raw_firm_count=RAW_FIRM_COUNT,
+        is_extended=False,
     ):
         """`remote_credentials` gets one entry for each of `remote_firm_names`, whose clients run elsewhere.
 
         With `embedders`, queries and logs are texts, and the operator takes these specs in turn. The federation must
-        have the first.
+        have the first. `is_extended` adds list prices, removals of firms and replacements of tokens.
         """
         self.writer = HistoryWriter(directory)
         self.nodes = nodes
@@ -108,10 +111,16 @@ class Workload:
         raw_weights |= {f"revocable-{model}": 3000 for model in RETIRABLE_MODELS if embedders}
         weights = raw_weights | client_weights
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
-        remote_weights = dict.fromkeys(remote_firm_names, 1000)
+        remote_weights = {name: 3000 if name == FIRM_NAME else 1000 for name in remote_firm_names}
         self.remote_credentials = list(self.admin.add_firms(remote_weights).values()) if remote_weights else []
         self.raw_firms = [RawFirm(credentials[name], self.writer) for name in raw_weights]
         self._revocable_firms = [firm for firm in self.raw_firms if firm.name.startswith("revocable")]
+        self.is_extended, self._invalid_credentials, self._node_credentials = is_extended, [], {}
+        if is_extended:
+            for model, (input_price, output_price) in LIST_PRICES.items():
+                self.admin.set_model_price(model, input_price=input_price, output_price=output_price)
+            for name in (firm.name for firm in self._revocable_firms):
+                self._node_credentials[name] = self.admin.add_node(f"{name}-0", name), self.admin.add_node(f"{name}-1")
         log_space = None if embedders else space
         self.client_firms = [
             ClientFirm(credentials[name], directory / name, log_space, MARKER, self.writer, self._rng.getrandbits(32))
@@ -160,7 +169,12 @@ class Workload:
         retired_model, repriced_model, price_factor = RETIRABLE_MODELS[index], STABLE_MODELS[0], 1 - (index + 1) / 16
         firm.may_be_revoked = True
         admin.revoke_member(firm.name)
-        admin.set_model_price(repriced_model, price_factor)
+        if self.is_extended:
+            self._invalidate_nodes(firm.name)
+            admin.set_model_price(repriced_model, input_price=price_factor * LIST_PRICES[repriced_model][0])
+            price_factor = next(model.price_factor for model in admin.list_models() if model.name == repriced_model)
+        else:
+            admin.set_model_price(repriced_model, price_factor)
         change = PermanentChange(
             revoked_firm_id=firm.name,
             retired_model=retired_model,
@@ -171,6 +185,18 @@ class Workload:
             end_time=time.monotonic(),
         )
         self.writer.record_event(change)
+
+    def _invalidate_nodes(self, firm_name):
+        """Remove a firm together with its node, and replace another node's token without a grace period."""
+        admin, credentials = self._progress_admin, self._node_credentials[firm_name]
+
+        def remove_firm():
+            with contextlib.suppress(ConflictError):  # The firm has an upload in the unfinished round.
+                return admin.remove_member(firm_name)
+
+        wait_until(remove_firm, RECOVERY_TIMEOUT_SECONDS, 0.5)
+        admin.replace_token(admin.create_credentials("node", credentials[1].name), grace_seconds=0)
+        self._invalid_credentials += credentials
 
     def route_through_proxies(self, credentials, create_listener=lambda: None):
         """Return credentials whose every link to a coordinator is recorded and can fail."""
@@ -233,6 +259,8 @@ class Workload:
         wait_until(lambda: not any(proxy.pending_upload_count for proxy in self.proxies), RECOVERY_TIMEOUT_SECONDS)
         self.admin.close_round(timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
         Observer(self.admin.credentials, self.writer, retry_seconds=60).read_final_state()
+        for credentials in self._invalid_credentials:
+            probe_token(credentials, "none", self.writer)
 
     def stop(self):
         self._stop_event.set()
