@@ -7,15 +7,17 @@ import sys
 
 from benchmarks.routing import failover, failover_local
 from fedrouter.router.client import async_connections, dispatcher, nodes
+from fedrouter.router.client.async_connections import LIMITS_BY_CLASS
 
 BENCHMARKS = {"failover": failover, "failover_local": failover_local}
 VARIANTS = {
-    "no-pipelining": (dispatcher, "PIPELINED_LIMITS", async_connections.EXCLUSIVE_LIMITS),
+    "no-pipelining": (dispatcher, "LIMITS_BY_CLASS", dict.fromkeys(LIMITS_BY_CLASS, LIMITS_BY_CLASS["large"])),
     "no-runs": (dispatcher, "_MAX_RUN_LENGTH", 1),
     "no-coalescing": (dispatcher, "_COALESCING_FACTOR", 1 << 20),
     "equal-turns": (nodes, "_TURN_SHARE_EXPONENT", 0),
     "long-suspension": (nodes, "_MIN_SUSPENSION_SECONDS", 0.5),
     "unlimited-growth": (async_connections, "GROWTH_INTERVAL_SECONDS", 0),
+    "highest-version-only": (nodes, "_ROLLOUT_SECONDS", 0),
 }
 
 if __name__ == "__main__":

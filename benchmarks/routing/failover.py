@@ -32,7 +32,8 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.table.blend import load_blend
 from fedrouter.simulation.world import create_world
 
-# A histogram has one row per second. Its columns are these upper limits, 1% apart, then the failed and wrong calls.
+# A histogram's rows are intervals of time. Its columns are these upper limits, 1% apart, then failed and wrong calls.
+ROWS_PER_SECOND = 10
 BIN_SECONDS = np.geomspace(1e-5, 100, 1620)
 FAILED, WRONG = -2, -1
 _CLOCK_REALTIME, _TFD_TIMER_ABSTIME = 0, 1
@@ -148,9 +149,9 @@ def get_start_delay(start_time):
 
 
 def create_histogram(offsets, latencies, seconds):
-    histogram = np.zeros((seconds, len(BIN_SECONDS) + 2), np.int32)
+    histogram = np.zeros((seconds * ROWS_PER_SECOND, len(BIN_SECONDS) + 2), np.int32)
     columns = np.where(latencies < 0, latencies, np.searchsorted(BIN_SECONDS, latencies))
-    np.add.at(histogram, (offsets.astype(int), columns.astype(int)), 1)
+    np.add.at(histogram, ((offsets * ROWS_PER_SECOND).astype(int), columns.astype(int)), 1)
     return histogram
 
 
@@ -194,12 +195,12 @@ def print_stored_grades(feedback_paths, graded_ids):
     print(f"all {len(graded_ids)} acknowledged grades are among {row_count} stored rows")
 
 
-def print_interval(name, histogram, batch_size):
-    counts = histogram.sum(axis=0)
+def print_interval(name, histogram, start_seconds, end_seconds, batch_size):
+    counts = histogram[round(start_seconds * ROWS_PER_SECOND) : round(end_seconds * ROWS_PER_SECOND)].sum(axis=0)
     cumulative_counts = counts[:FAILED].cumsum()
     indices = np.searchsorted(cumulative_counts, cumulative_counts[-1] * np.array([0.5, 0.99, 0.999, 1]))
     print(
-        f"{name:10} {batch_size * cumulative_counts[-1] / len(histogram):7.0f}/s",
+        f"{name:10} {batch_size * cumulative_counts[-1] / (end_seconds - start_seconds):7.0f}/s",
         "p50 {:.2f} p99 {:.2f} p99.9 {:.1f} max {:.1f} ms,".format(*1000 * BIN_SECONDS[indices]),
         f"{counts[FAILED]} failed, {counts[WRONG]} wrong",
     )
@@ -225,7 +226,7 @@ def main():
     parser.add_argument("--start-time", type=float, default=time.time() + 20, help="Unix time")
     parser.add_argument("--output", type=Path, help="save the histogram to this .npy file, and the grades beside it")
     parser.add_argument("--report", nargs="+", type=Path, help="only summarize these saved files")
-    parser.add_argument("--split", nargs="+", type=int, default=[1], help="the seconds at which intervals begin")
+    parser.add_argument("--split", nargs="+", type=float, default=[1], help="the seconds at which intervals begin")
     arguments = parser.parse_args()
     if arguments.report:
         histogram = sum(map(np.load, arguments.report))
@@ -239,8 +240,8 @@ def main():
         if arguments.output:
             np.save(arguments.output, histogram)
             arguments.output.with_suffix(".ids").write_text("\n".join(graded_ids))
-    for start, end in itertools.pairwise([0, *arguments.split, len(histogram)]):
-        print_interval(f"{start} to {end} s", histogram[start:end], arguments.batch_size)
+    for start, end in itertools.pairwise([0, *arguments.split, len(histogram) / ROWS_PER_SECOND]):
+        print_interval(f"{start:g} to {end:g} s", histogram, start, end, arguments.batch_size)
 
 
 if __name__ == "__main__":

@@ -46,9 +46,10 @@ def measure_phases(federation, nodes, load, phases):
         histogram, graded_ids = merge_results(results.get())
     if graded_ids:
         print_stored_grades([path for node in nodes for path in list_feedback_files(node.data_directory)], graded_ids)
+    start_seconds = 0
     for name, seconds, _ in phases:
-        print_interval(name, histogram[:seconds], load.batch_size)
-        histogram = histogram[seconds:]
+        print_interval(name, histogram, start_seconds, start_seconds + seconds, load.batch_size)
+        start_seconds += seconds
 
 
 def main():

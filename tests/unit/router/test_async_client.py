@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import itertools
 import json
 import re
 
@@ -9,9 +11,9 @@ import msgspec
 import pytest
 
 from fedrouter.errors import InvalidInputError, RetryLaterError
-from fedrouter.http.server.messages import encode_error_reply, encode_reply
+from fedrouter.http.server.messages import encode_error_reply, encode_json_reply, encode_reply
 from fedrouter.policy.decision import Decision
-from fedrouter.router.client import AsyncRouterClient
+from fedrouter.router.client import AsyncRouterClient, async_connections, nodes
 from fedrouter.router.client.async_connections import GROWTH_INTERVAL_SECONDS
 
 INVALID_COST_WEIGHT = 13
@@ -196,6 +198,50 @@ def test_silent_connection_to_the_only_node_does_not_block_later_calls():
         return results
 
     assert run_client(route_after_stall, ignore_first_connection)[0] == [2, 3]
+
+
+@pytest.mark.parametrize(("call_count", "expected_request_count"), [(8, 4), (9, 0)])
+def test_previous_version_is_accepted_only_with_many_calls_in_flight(monkeypatch, call_count, expected_request_count):
+    """The first URL gives both versions, as a proxy can. The second gets the calls that the client repeats."""
+    monkeypatch.setattr(nodes, "_ROLLOUT_SECONDS", 3600)
+
+    def answer_with_versions(versions, connection, cost_weights):
+        for _ in cost_weights:
+            connection.transport.write(encode_json_reply(Decision("a", [], next(versions), 0, 0, 0)))
+
+    async def route_to_first_node(client):
+        client._next_index = -1
+        return await route_all(client, [1] * call_count)
+
+    sequences = iter([5] * (call_count - 5) + [6, 5, 5, 5, 5]), itertools.repeat(6)
+    _, (_, connections) = run_client(
+        route_to_first_node, *(functools.partial(answer_with_versions, versions) for versions in sequences),
+        hedge_seconds=NO_HEDGE_SECONDS,
+    )  # fmt: skip
+    assert sum(sum(connection.read_counts) for connection in connections) == expected_request_count
+
+
+@pytest.mark.parametrize(("busy_seconds", "expected_connection_count"), [(0, 2), (3600, 1)])
+def test_deep_connection_gets_a_second_one_only_if_it_stays_deep(monkeypatch, busy_seconds, expected_connection_count):
+    monkeypatch.setattr(async_connections, "GROWTH_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(async_connections, "_BUSY_SECONDS", busy_seconds)
+    request_queue = asyncio.Queue()
+
+    def ignore_requests(connection, cost_weights):
+        for cost_weight in cost_weights:
+            request_queue.put_nowait(cost_weight)
+
+    async def count_connections(client):
+        tasks = []
+        for _ in range(9):
+            tasks.append(asyncio.create_task(route_all(client, [1])))
+            await request_queue.get()
+        pool = client._dispatcher._connection_pools[client.nodes[0], "query"]
+        await asyncio.gather(*pool._connect_tasks)
+        return len(pool._connections)
+
+    result, _ = run_client(count_connections, ignore_requests, hedge_seconds=NO_HEDGE_SECONDS)
+    assert result == expected_connection_count
 
 
 def test_queries_are_not_pipelined_behind_feedback():

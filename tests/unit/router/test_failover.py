@@ -183,6 +183,29 @@ def test_lagging_node_is_used_only_when_no_other_answers():
     assert simulation.get_versions(5) == {6}
 
 
+def start_rollout(idle_seconds, *versions):
+    """Return a simulation whose client was busy at version 5, and has just seen `versions`."""
+    simulation = Simulation(*[5] * len(versions))
+    simulation.get_versions(1)
+    simulation.pool.busy_time, simulation.behaviors = simulation.now - idle_seconds, list(versions)
+    simulation.get_versions(len(versions))
+    simulation.attempt_counts = [0] * len(versions)
+    return simulation
+
+
+def test_busy_client_keeps_using_all_nodes_while_a_table_spreads():
+    simulation = start_rollout(0, 5, 6, 5)
+    assert simulation.get_versions(300) == {5, 6}
+    assert simulation.attempt_counts == [100, 100, 100]
+    simulation.now = simulation.pool.busy_time = simulation.now + 10
+    assert simulation.get_versions(20) == {6}
+
+
+def test_previous_version_is_refused_by_an_idle_client_and_an_older_one_by_a_busy_client():
+    assert start_rollout(10, 5, 6).get_versions(20) == {6}
+    assert start_rollout(0, 4, 6).get_versions(20) == {6}
+
+
 @pytest.mark.parametrize("first_index", [0, 1])
 def test_paused_current_node_delays_only_the_first_lagging_reply(first_index):
     simulation = Simulation(5, 6)

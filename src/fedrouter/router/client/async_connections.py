@@ -32,11 +32,13 @@ LIMITS_BY_CLASS: dict[RequestClass, ConnectionLimits] = {
     "feedback": _PIPELINED_LIMITS,
     "large": ConnectionLimits(max_depth=1, max_connection_count=256, max_connecting_count=2),
 }
-# If every connection is this deep, one more is opened. It may reach another worker of the node, and a proxy handles
-# the requests of one connection one at a time.
-_BUSY_DEPTH = 8
+# If every connection stays this deep for this long, one more is opened. It may reach another worker of the node, and a
+# proxy handles the requests of one connection one at a time.
+_BUSY_DEPTH, _BUSY_SECONDS = 8, 1.0
+# A connection whose oldest request has waited this many hedge intervals may be dead, and is avoided.
+_STALL_HEDGE_COUNT = 10
 # For this long after a connection was opened, busy and stalled connections are used as they are. A handshake takes
-# milliseconds of CPU time on both sides, so more of them would prolong the backlog of a cold start.
+# milliseconds of CPU time on both sides, so more of them would prolong a backlog.
 GROWTH_INTERVAL_SECONDS = 1.0
 
 
@@ -78,17 +80,16 @@ class ConnectionPool:
         node: Node,
         limits: ConnectionLimits,
         tls_context: ssl.SSLContext | None,
-        stall_seconds: float,
+        hedge_seconds: float,
         timeout_seconds: float,
     ) -> None:
-        """A connection whose oldest request has waited for `stall_seconds` may be dead, and is avoided."""
         self.node, self._limits = node, limits
         self._loop = asyncio.get_running_loop()
-        self._stall_seconds, self._timeout_seconds = stall_seconds, timeout_seconds
+        self._stall_seconds, self._timeout_seconds = _STALL_HEDGE_COUNT * hedge_seconds, timeout_seconds
         self._tls_context = tls_context if node.is_tls else None
         self._connections: list[ClientConnection] = []
         self._connect_tasks: set[asyncio.Task[None]] = set()
-        self._growth_time = 0.0
+        self._growth_time = self._busy_start_time = 0.0
         self.waiting_attempts: dict[Attempt, None] = {}
 
     def send_attempts(self) -> None:
@@ -97,7 +98,9 @@ class ConnectionPool:
             now = time.monotonic()
             may_grow = now >= self._growth_time and len(self._connections) < limits.max_connection_count
             connection, depth = self._select_connection(now - self._stall_seconds if may_grow else -math.inf)
-            if connection is None or (depth >= _BUSY_DEPTH and may_grow):
+            if connection is not None and depth < _BUSY_DEPTH:
+                self._busy_start_time = now
+            elif connection is None or (may_grow and now >= self._busy_start_time + _BUSY_SECONDS):
                 self._open_connection()
             if connection is None:
                 return

@@ -123,8 +123,8 @@ class Call(Generic[ReplyT]):
             return
         pool = self._pool
         version = getattr(reply, "table_version", pool.highest_version)
-        if version >= pool.highest_version:
-            pool.highest_version, self.reply, node.reply_time = version, reply, now
+        if version == pool.highest_version or pool.accept_version(version, now):
+            self.reply, node.reply_time = reply, now
             if (
                 node is self._first_node
                 and self.request.node_hash is None

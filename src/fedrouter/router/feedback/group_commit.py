@@ -10,8 +10,9 @@ from fedrouter.http.server.messages import convert_exception
 from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
 from fedrouter.router.messages import Feedback
 
-# A group has a fixed cost of about 0.3 ms of CPU time. So when senders overlap, the next group waits to fill.
-_FILL_SECONDS = 0.004
+# A group has a fixed cost of about 0.3 ms of CPU time. So when senders overlap, the next group waits to fill: until an
+# interval passes without new feedback, or for this many intervals.
+_FILL_INTERVAL_SECONDS, _MAX_FILL_INTERVAL_COUNT = 0.002, 12
 _FULL_GROUP_SIZE = 64
 # Bounds how long a writer thread holds the interpreter lock, and how long the replies of one group take.
 _MAX_GROUP_SIZE = 128
@@ -68,4 +69,10 @@ class FeedbackQueue:
         if len(self._entries) >= _FULL_GROUP_SIZE or (sender_count <= 1 and not self._running_groups):
             self._start_group()
         elif self._timer is None:
-            self._timer = self.loop.call_later(_FILL_SECONDS, self._start_group)
+            self._timer = self.loop.call_later(_FILL_INTERVAL_SECONDS, self._fill_group, 0, 1)
+
+    def _fill_group(self, previous_size: int, interval_count: int) -> None:
+        if (size := len(self._entries)) > previous_size and interval_count < _MAX_FILL_INTERVAL_COUNT:
+            self._timer = self.loop.call_later(_FILL_INTERVAL_SECONDS, self._fill_group, size, interval_count + 1)
+        else:
+            self._start_group()

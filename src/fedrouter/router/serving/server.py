@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.files import create_private_directory
 from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.http.server.listeners import bind_listeners, load_token
@@ -37,6 +37,7 @@ from fedrouter.router.state.table_sync import TableFollower
 _HEAP_BLOCK_SIZE = 16 << 20
 # With the default of 700, waiting requests cause frequent collections.
 _GC_THRESHOLD = 50_000
+_FIRST_TABLE_POLL_SECONDS = 0.02
 
 
 class RouterServer:
@@ -95,6 +96,7 @@ class RouterServer:
 
         async def serve() -> None:
             heartbeat.start_in_event_loop()
+            _load_first_table(engine)
             probes = ProbeEndpoints(
                 engine.get_table, lambda: {"sync_state": get_sync_state(self._state)},
                 functools.partial(render_metrics, self._counters, self._state), create_openapi_document(),
@@ -113,3 +115,12 @@ class RouterServer:
         self._lock_file.close()
         for listener in self._listeners:
             listener.close()
+
+
+def _load_first_table(engine: DecisionEngine) -> None:
+    """Otherwise a worker's first request would wait for the embedder to load, while other workers take its share of
+    the connections."""
+    try:
+        engine.get_table()
+    except RetryLaterError:
+        asyncio.get_running_loop().call_later(_FIRST_TABLE_POLL_SECONDS, _load_first_table, engine)
