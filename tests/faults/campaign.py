@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import json
 import os
+import random
 import socket
 import sys
 import threading
@@ -22,9 +23,10 @@ import msgspec
 from fedrouter.cluster.info import ProcessInfo, load_cluster_info
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
+from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
-from tests.faults.checker import print_report
+from tests.faults.checker import find_missing_activity, print_report
 from tests.faults.client_faults import ClientFaults
 from tests.faults.closed_loop import run_closed_loop
 from tests.faults.closed_loop_traffic import FIRM_NAME
@@ -37,12 +39,15 @@ from tests.faults.processes import ProcessControl, create_trigger_environment
 from tests.faults.provider import create_embedding_space, create_provider
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.faults.service_faults import ServiceFaults
-from tests.faults.workload import Workload
+from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
 from tests.support.cluster import run_cluster
 from tests.support.embedder import get_test_model_directory, get_test_spec
 
 DIMENSION = 32
 EXPLORATION_RATE = 0.02
+# These are counted from the final state.
+_FINAL_ACTIVITY_NAMES = {"published_rounds", "refused_rounds", "audit_records", "billed_answers"}
+_FINAL_ACTIVITY_NAMES |= {"judge_grades", "refreshed_blends"}
 
 
 def configure_nodes(cluster, embedder_spec=None):
@@ -118,8 +123,19 @@ def inject_faults(cluster, workload, arguments):
         run_injector(ServiceFaults(*options), arguments.faults)
 
 
+def has_enough_activity(workload):
+    """Return whether the counts of `check_activity` that depend on the machine's speed have reached their minima."""
+    try:
+        history = load_history(workload.writer.directory)
+    except msgspec.DecodeError:  # Another process is appending an event.
+        return False
+    has_refused_round = any(entry.state == "refused" for entry in workload.admin.list_rounds())
+    return has_refused_round and find_missing_activity(history).keys() <= _FINAL_ACTIVITY_NAMES
+
+
 def run_campaign(arguments):
     directory = arguments.directory.resolve()
+    random.seed(arguments.seed)
     os.environ.update(create_trigger_environment(directory / "triggers"))
     os.environ["XDG_STATE_HOME"] = str(directory / "operator")
     embedders = [get_test_spec(seed=seed) for seed in range(2)] if arguments.text or arguments.extended else []
@@ -156,6 +172,7 @@ def run_campaign(arguments):
                 stack.enter_context(RoutingLoad(load_settings))
                 inject_faults(cluster, workload, arguments)
                 workload.wait_for_recovery()
+                poll_until(lambda: has_enough_activity(workload), RECOVERY_TIMEOUT_SECONDS)
             workload.finish()
         finally:
             workload.stop()

@@ -111,17 +111,23 @@ def count_activity(history):
     }
 
 
-def check_activity(history):
-    activity = count_activity(history)
+def find_missing_activity(history):
+    """Return {name of a count or a node: description} for everything that is below its minimum."""
+    activity, descriptions = count_activity(history), {}
     minima = MIN_ACTIVITY | dict.fromkeys(closed_loop_checks.count_activity(history), 1)
     for name, minimum in (minima | (MIN_TEXT_ACTIVITY if has_texts(history.queries) else {})).items():
         if activity[name] < minimum:
-            yield f"{name}={activity[name]}, expected >= {minimum}"
+            descriptions[name] = f"{name}={activity[name]}, expected >= {minimum}"
     for name, records in decision_checks.get_answered_decisions(history).items():
         if len(np.unique(records["table_version"])) < MIN_ACTIVITY["served_versions"]:
-            yield f"{name} served fewer than {MIN_ACTIVITY['served_versions']} versions"
+            descriptions[name] = f"{name} served fewer than {MIN_ACTIVITY['served_versions']} versions"
         if (records["region"] == GATEWAY_REGION).any() and not activity["stream_variants"]:
-            yield f"{name} is a gateway, but no stream was recorded"
+            descriptions[name] = f"{name} is a gateway, but no stream was recorded"
+    return descriptions
+
+
+def check_activity(history):
+    yield from find_missing_activity(history).values()
 
 
 def check_anomalies(history):

@@ -124,6 +124,7 @@ def _run_load_process(settings, process_index, started_barrier, stop_event):
     """The process with index `process_count` runs the clients and no direct requests."""
     queries, local_stop_event = np.load(settings.history_directory / "queries.npy"), threading.Event()
     coroutines, files = [], []
+    random.seed(f"{settings.client_index} {process_index}")
     for node in settings.nodes if process_index < settings.process_count else ():
         if node["name"] in (settings.target_names or [node["name"]]):
             files.append(DecisionFile(settings.history_directory, node["name"], process_index, settings.models))

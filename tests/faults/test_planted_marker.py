@@ -10,9 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
-from tests.faults.campaign import find_marker
 from tests.faults.federation import DIMENSION, Federation
-from tests.faults.firms import BASE_MODELS, create_log_rows
+from tests.faults.firms import BASE_MODELS, create_log_rows, find_marker
 from tests.support.cluster import run_cluster, run_command
 
 MARKER = "PRIVILEGEDTEXT"

@@ -14,13 +14,14 @@ from tests.faults import decision_checks, replay_checks
 from tests.faults.checker import check_history
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.firms import ALL_MODELS, BASE_MODELS
-from tests.faults.history import Fault, HistoryWriter, Setup, load_history
+from tests.faults.history import DECISION_DTYPE, Fault, HistoryWriter, Setup, load_history
 from tests.faults.observer import Observer
 from tests.faults.processes import is_ready
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.support.cluster import run_command, wait_until
 
 ROUTING_CHECKS = (*decision_checks.CHECKS, *replay_checks.CHECKS)
+SOURCE_NAMES = ("router-0", "router-1", "failover-client-0", "failover-client-async-0", "ordered-client-0")
 
 
 @pytest.fixture
@@ -62,6 +63,20 @@ def wait_for_decisions(directory):
             wait_until(lambda path=path, size=path.stat().st_size: path.stat().st_size > size)  # noqa: B008
 
 
+def wait_for_choices(directory, version, models):
+    """Wait until each source has recorded a choice of each of `models` under `version`, without exploration."""
+    expected_indices = set(map(ALL_MODELS.index, models))
+
+    def has_choices(name):
+        path = directory / "decisions" / f"{name}.0"
+        records = np.fromfile(path, DECISION_DTYPE) if path.exists() else np.empty(0, DECISION_DTYPE)
+        is_selected = (records["table_version"] == version) & ~records["is_exploration"]
+        return expected_indices.issubset(np.unique(records["model_index"][is_selected]))
+
+    for name in SOURCE_NAMES:
+        wait_until(lambda name=name: has_choices(name))
+
+
 def test_every_decision_replays_across_an_addition_a_retirement_and_a_republish(federation, tmp_path):
     admin, directory, versions = federation.admin, tmp_path / "history", [federation.first_version]
     changes = [
@@ -71,10 +86,10 @@ def test_every_decision_replays_across_an_addition_a_retirement_and_a_republish(
         lambda: admin.republish_table(federation.first_version).version,
     ]
     with record_routing(federation, directory, requests_per_second=np.inf):
-        wait_for_decisions(directory)
-        for change_table in changes:
+        wait_for_choices(directory, versions[0], ["a"])
+        for change_table, models in zip(changes, (["a"], ["a", "d"], ["d"], ["b"]), strict=True):
             versions.append(federation.wait_until_served(change_table()))
-            wait_for_decisions(directory)
+            wait_for_choices(directory, versions[-1], models)
     history = load_history(directory)
     assert check_history(history, ROUTING_CHECKS) == {}
     for records in history.decisions.values():
