@@ -1,7 +1,7 @@
 """The closed loop, through the public Python API with default settings: summarize, build, blend, route, grade."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import lru_cache, partial
@@ -39,6 +39,10 @@ class Run:
 
     def is_upgraded(self, firm_index: int) -> bool:
         return firm_index >= self.old_firm_share * self.year.world.firm_count
+
+    def get_exploration_rate(self, firm_index: int) -> float:
+        has_feedback = self.is_upgraded(firm_index) and self.year.count_graded_requests(firm_index)
+        return self.exploration_rate if has_feedback else 0.0
 
     def get_log_path(self, firm_index: int, period: int) -> Path:
         return self.directory / f"log-{firm_index}" / f"{period:03d}.parquet"
@@ -95,24 +99,33 @@ def get_models(decisions: np.ndarray) -> np.ndarray:
 
 def run_period(run: Run, period: int, firm_index: int) -> dict:
     """Route and grade one period of a firm's traffic, and score the table that its nodes decide from."""
-    year, row_count = run.year, run.year.count_graded_requests(firm_index)
-    table = shared_table = load_table(run.get_table_path(period))
+    table = load_table(run.get_table_path(period))
     if run.has_blend and run.is_upgraded(firm_index):
         table = table.apply_blend(fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table))
-    exploration_rate = run.exploration_rate if row_count and run.is_upgraded(firm_index) else 0.0
-    if row_count:
-        requests = year.sample_requests(firm_index, period, row_count)
-        explore = np.random.default_rng([firm_index, period]).random(row_count) < exploration_rate
-        decisions = route_requests(run, table, firm_index, requests, explore)
-        columns = year.grade_answers(firm_index, period, requests, get_models(decisions))
-        marks = {
-            "table_version": np.full(row_count, table.version),
-            "is_exploration": decisions["flags"] & FLAG_EXPLORED != 0,
-            "expected_quality": decisions["quality"].astype(np.float64),
-            "expected_cost": decisions["cost"].astype(np.float64),
-        }
-        write_period(run, firm_index, period, columns | marks if run.is_upgraded(firm_index) else columns)
+    if run.year.count_graded_requests(firm_index):
+        write_period(run, firm_index, period, route_period(run, table, period, firm_index))
+    return score_period(run, table, period, firm_index)
 
+
+def route_period(run: Run, table, period: int, firm_index: int) -> dict:
+    """Return the columns that the period adds to the firm's log."""
+    year, row_count = run.year, run.year.count_graded_requests(firm_index)
+    requests = year.sample_requests(firm_index, period, row_count)
+    explore = np.random.default_rng([firm_index, period]).random(row_count) < run.get_exploration_rate(firm_index)
+    decisions = route_requests(run, table, firm_index, requests, explore)
+    columns = year.grade_answers(firm_index, period, requests, get_models(decisions))
+    marks = {
+        "table_version": np.full(row_count, table.version),
+        "is_exploration": decisions["flags"] & FLAG_EXPLORED != 0,
+        "expected_quality": decisions["quality"].astype(np.float64),
+        "expected_cost": decisions["cost"].astype(np.float64),
+    }
+    return columns | marks if run.is_upgraded(firm_index) else columns
+
+
+def score_period(run: Run, table, period: int, firm_index: int) -> dict:
+    year, shared_table = run.year, load_table(run.get_table_path(period))
+    exploration_rate = run.get_exploration_rate(firm_index)
     requests, rows = year.sample_test_requests(firm_index, period, TEST_REQUEST_COUNT), np.arange(TEST_REQUEST_COUNT)
     regrets = compute_regrets(year, firm_index, period, requests)
     decisions = route_requests(run, table, firm_index, requests, False)
@@ -129,6 +142,10 @@ def run_period(run: Run, period: int, firm_index: int) -> dict:
         "expected_cost": decisions["cost"].copy(),
         "true_cost": requests.cost[rows, get_models(decisions)],
     }
+
+
+def stack_results(firms: Sequence[dict]) -> dict:
+    return {name: np.stack([firm[name] for firm in firms]) for name in firms[0]}
 
 
 def simulate_rounds(run: Run, executor: Executor, score_baselines=None) -> Iterator[dict]:
@@ -149,4 +166,4 @@ def simulate_rounds(run: Run, executor: Executor, score_baselines=None) -> Itera
         if score_baselines:
             results |= score_baselines(run, round_number, executor)
         firms = run.map_firms(run_period, executor, round_number)
-        yield results | {name: np.stack([firm[name] for firm in firms]) for name in firms[0]}
+        yield results | stack_results(firms)

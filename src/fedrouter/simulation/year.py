@@ -106,12 +106,13 @@ class Year:
         """Return requests that are in no log. They are the same in every period, except for the event's effect."""
         return self._sample_requests(firm_index, period, count, self._create_generator(_TEST_KEY, firm_index))[1]
 
-    def create_first_log(self, firm_index: int) -> dict[str, Any]:
-        """Return the columns of period 0."""
-        rng = self._create_generator(_TRAFFIC_KEY, firm_index)
-        queries, requests = self._sample_requests(firm_index, 0, self.world.row_counts[firm_index], rng)
+    def create_first_log(self, firm_index: int, part_index: int = 0, part_count: int = 1) -> dict[str, Any]:
+        """Return the columns of period 0, or of one of `part_count` parts of it."""
+        rng = self._create_generator(_TRAFFIC_KEY, firm_index, 0, part_index)
+        row_count = len(range(part_index, self.world.row_counts[firm_index], part_count))
+        queries, requests = self._sample_requests(firm_index, 0, row_count, rng)
         models = self.world.firms[firm_index].sample_logged_models(queries, self.world.simulated_models, rng)
-        return self.grade_answers(firm_index, 0, requests, models)
+        return self.grade_answers(firm_index, 0, requests, models, part_index)
 
     def grade_answers(
         self, firm_index: int, period: int, requests: Requests, models: NDArray[np.integer], stream: int = 0
