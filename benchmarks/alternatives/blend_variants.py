@@ -19,13 +19,22 @@ from benchmarks.year import loop
 from benchmarks.year.__main__ import SIZES
 from benchmarks.year.refitted import score_own_router
 from fedrouter.policy.table import blend
-from fedrouter.policy.table.blend import quality, regression
+from fedrouter.policy.table.blend import quality, regression, risk
 from fedrouter.simulation.events import EVENTS
 from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import create_world
 from fedrouter.simulation.year import create_year
 
 compute_prior_covariance = quality._compute_prior_covariance
+
+
+def compute_untried_margins(table, firm_blend, errors: risk.PreferenceErrors, risk_aversion: float) -> np.ndarray:
+    """Ignore the traffic shares: before any feedback, 2.3 standard deviations less a lead that falls with the rows."""
+    lead, untried_shares = 0.2 + 0.8 * 3000 / (3000 + errors.row_counts.sum()), 5 / (5 + errors.row_counts)
+    margins = untried_shares * np.maximum(2.3 * errors.compute_deviations() - lead, 0)
+    return margins * (not firm_blend.details.table_versions.any())
+
+
 # Name -> (module, attribute, value).
 VARIANTS = {
     "no cost factors": (blend, "correct_costs", lambda table, *_: table),
@@ -41,7 +50,10 @@ VARIANTS = {
     "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
     "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
     "table's margins kept": (quality, "_TRUSTED_ROW_COUNT", 1e18),
-    "no margin if untried": (quality, "_UNTRIED_DEVIATIONS", 0),
+    "no risk margins": (risk, "_MAX_DEVIATIONS", 1e-9),
+    "equal margins if untried": (risk, "_solve_margins", compute_untried_margins),
+    "more risk aversion": (risk, "_MAX_RISK_AVERSION", 200.0),
+    "less risk aversion": (risk, "_MAX_RISK_AVERSION", 10.0),
 }
 
 

@@ -144,13 +144,31 @@ def test_rows_are_erased_by_label_and_an_empty_blend_changes_no_estimate(tmp_pat
         table.apply_blend(blend)
 
 
-def test_untried_model_is_avoided_only_without_feedback(blend_table):
-    data, rows = change_table(TABLE, firm_covariance=0.25 * np.eye(4), quality_margins=0), create_rows()
-    margins, feedback_margins = (
-        blend_table(log, data).data.arrays.quality_margins.mean(axis=0) for log in (rows, rows.assign(table_version=1))
+def test_uncertain_model_gets_a_limited_share_until_there_is_feedback(blend_table):
+    scores, rows = TABLE.arrays.quality_scores.copy(), create_rows(row_count=3000)
+    scores[:, 3] += 1.5
+    data = change_table(TABLE, quality_scores=scores, firm_covariance=np.eye(4), quality_margins=0)
+    tables = RoutingTable(data), blend_table(rows, data), blend_table(rows.assign(table_version=1), data)
+    shared_share, first_share, feedback_share = (
+        table.route_batch(np.stack(rows.embedding)).models.count("untried") / len(rows) for table in tables
     )
-    assert margins[3] > 0.15 and not margins[:3].any()
-    assert not feedback_margins.any()
+    assert 0.03 < first_share < 0.5 * shared_share < feedback_share < shared_share
+
+
+def test_uncertain_model_without_traffic_gets_no_margin(blend_table):
+    scores = TABLE.arrays.quality_scores - [0, 0, 0, 8]
+    data = change_table(TABLE, quality_scores=scores, firm_covariance=np.eye(4), quality_margins=0)
+    assert_allclose(blend_table(create_rows(row_count=3000), data).data.arrays.quality_margins, 0, atol=0.001)
+
+
+def test_exploration_aims_at_a_preference_only_with_enough_grades(blend_table):
+    data, rows = change_table(TABLE, firm_covariance=0.25 * np.eye(4)), create_rows(row_count=3000)
+    first, later = (
+        blend_table(log, data).data.arrays.quality_deviations.mean(axis=0)
+        for log in (rows, rows.assign(table_version=1))
+    )
+    assert not first.any()
+    assert later[3] > 0.05 > later[:3].max()
 
 
 def test_preference_in_some_topics_stays_in_those_topics(blend_table):
@@ -171,7 +189,7 @@ def test_format_version_2_gives_the_recorded_table():
     assert blend.to_bytes() == (FIXTURE_DIRECTORY / "blend-v2.blend").read_bytes()
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
-    assert compute_digest(np.array(values).tobytes())[:16] == "11d1504cf7242c7a"
+    assert compute_digest(np.array(values).tobytes())[:16] == "67357b1f2b03aff2"
 
 
 @pytest.mark.parametrize("row_count", [60, 3000])

@@ -15,6 +15,7 @@ from fedrouter.formats.table import FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.blend.quality import correct_quality
+from fedrouter.policy.table.blend.risk import add_preference_errors
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.version_1 import correct_arrays
 
@@ -42,8 +43,9 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     )
     table = TableData(header, table.arrays)
     details = blend.details.select_rows(predictions.blend_rows)
-    table = correct_costs(correct_quality(table, predictions, details), predictions, details, blend.header.prices)
-    return apply_prices(table, blend.header.prices)
+    table, errors = correct_quality(table, predictions, details)
+    table = apply_prices(correct_costs(table, predictions, details, blend.header.prices), blend.header.prices)
+    return add_preference_errors(table, blend, errors, _count_period_rows(blend.details))
 
 
 def _count_period_rows(details: RowDetails) -> int:

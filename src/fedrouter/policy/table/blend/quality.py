@@ -9,7 +9,8 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import sum_in_order
 from fedrouter.policy.table.blend.predictions import Predictions, estimate_topic_effects, find_current_rows
-from fedrouter.policy.table.blend.regression import Posterior, fit_effects
+from fedrouter.policy.table.blend.regression import Posterior, center_covariance, fit_effects
+from fedrouter.policy.table.blend.risk import PreferenceErrors
 from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
@@ -19,15 +20,8 @@ _GRADER_VARIANCES = np.array([0.5, 0.2, 0.05, 0.1]) ** 2
 # For a table that does not state how firms differ.
 _DEFAULT_PREFERENCE_VARIANCE = 0.1**2
 _MIN_PREFERENCE_VARIANCE = 0.02**2
-# With feedback, trying a model corrects its estimate. Without, a poor choice would persist, so an untried model is
-# judged by a lower bound on the firm's preference, this many standard deviations below the estimate.
-_UNTRIED_DEVIATIONS = 2.3
-# The table's lead over a firm's own router, in log-odds, covers part of that risk. It falls from the first value
-# toward the second as the log grows, and is halfway at `_LEAD_ROW_COUNT`.
-_MAX_LEAD, _MIN_LEAD, _LEAD_ROW_COUNT = 1.0, 0.2, 3000
-_TRIED_ROW_COUNT = 5
-# The table limits each firm's weight, so the firm's rows can still explain this share of its variance in a region.
-_TABLE_VARIANCE_SHARE, _MAX_REGION_VARIANCE = 0.5, 0.2
+# The table limits each firm's weight, so the firm's rows can still explain its variance in a region, up to this.
+_MAX_REGION_VARIANCE = 0.2
 # A margin beyond this many standard deviations guards against the errors of other firms. A firm trusts its own rows,
 # and this many of them halve that part.
 _TRUSTED_MARGIN_DEVIATIONS, _TRUSTED_ROW_COUNT = 0.3, 30
@@ -38,7 +32,9 @@ _MAX_STEP = 4.0
 _INVERSION_Z_SCORE = 3
 
 
-def correct_quality(table: TableData, predictions: Predictions, details: RowDetails) -> TableData:
+def correct_quality(
+    table: TableData, predictions: Predictions, details: RowDetails
+) -> tuple[TableData, PreferenceErrors]:
     arrays, is_current = table.arrays, find_current_rows(table, "quality", predictions, details)
     # Scores that are all equal, such as a placeholder, say nothing about the models.
     is_current &= len(np.unique(predictions.observed_quality)) > 1
@@ -47,29 +43,9 @@ def correct_quality(table: TableData, predictions: Predictions, details: RowDeta
     effects = posterior.effects + _fit_topic_effects(arrays, rows, residuals, slopes)
     scores = (arrays.quality_scores + effects).astype(np.float32)
 
-    # Only differences between models matter, so the uncertainty is relative to the mix that the firm has tried.
+    arrays = replace(arrays, quality_scores=scores, quality_margins=_reduce_margins(arrays, rows).astype(np.float32))
     row_counts = np.bincount(rows.models, minlength=len(table.header.models))
-    variances = _center_covariance(posterior.covariance, (row_counts + 1) / (row_counts + 1).sum()).diagonal()
-    quality, score_deviations = apply_quality_link(scores), np.sqrt(np.maximum(variances, 0))
-    deviations = quality * (1 - quality) * score_deviations
-    margins = _reduce_margins(arrays, rows)
-    if not details.table_versions.any():
-        bounds = apply_quality_link((scores - _compute_risks(score_deviations, row_counts)).astype(np.float32))
-        margins += np.maximum(quality - bounds, 0)
-    arrays = replace(
-        arrays,
-        quality_scores=scores,
-        quality_margins=margins.astype(np.float32),
-        quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(deviations)).astype(np.float32),
-    )
-    return TableData(table.header, arrays)
-
-
-def _compute_risks(score_deviations: Floats, row_counts: NDArray[np.intp]) -> Floats:
-    """Return the log-odds [M] by which an untried model could leave the firm behind its own router."""
-    lead = _MIN_LEAD + (_MAX_LEAD - _MIN_LEAD) * _LEAD_ROW_COUNT / (_LEAD_ROW_COUNT + int(row_counts.sum()))
-    untried_shares = _TRIED_ROW_COUNT / (_TRIED_ROW_COUNT + row_counts)
-    return np.asarray(untried_shares * np.maximum(_UNTRIED_DEVIATIONS * score_deviations - lead, 0))
+    return TableData(table.header, arrays), PreferenceErrors(posterior.covariance, row_counts)
 
 
 def _fit_topic_effects(arrays: TableArrays, rows: Predictions, residuals: Floats, slopes: Floats) -> Floats:
@@ -78,7 +54,7 @@ def _fit_topic_effects(arrays: TableArrays, rows: Predictions, residuals: Floats
     table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), _MIN_SLOPE))
     levels = (
         (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
-        (np.arange(len(quality)), np.minimum(_TABLE_VARIANCE_SHARE * table_variances, _MAX_REGION_VARIANCE)),
+        (np.arange(len(quality)), np.minimum(table_variances, _MAX_REGION_VARIANCE)),
     )
     effects, dispersion = np.zeros(quality.shape), _estimate_dispersion(residuals, slopes)
     for topics, min_variances in levels:
@@ -134,16 +110,10 @@ def _compute_prior_covariance(table: TableData) -> Floats:
     arrays, model_count = table.arrays, len(table.header.models)
     if not arrays.firm_covariance.any():
         return _DEFAULT_PREFERENCE_VARIANCE * np.eye(model_count)
-    covariance = _center_covariance(arrays.firm_covariance.astype(np.float64), np.full(model_count, 1 / model_count))
+    covariance = center_covariance(arrays.firm_covariance.astype(np.float64), np.full(model_count, 1 / model_count))
     # The table's level for a model is itself a mean over the firms that tried it.
     table_variances = covariance.diagonal() / np.maximum(arrays.firm_counts[-1], 1)
     return np.asarray(covariance + np.diag(table_variances + _MIN_PREFERENCE_VARIANCE))
-
-
-def _center_covariance(covariance: Floats, shares: Floats) -> Floats:
-    """Return the covariance of the variables less their mean with the weights `shares`."""
-    with_mean = sum_in_order(covariance * shares)
-    return covariance - with_mean - with_mean[:, None] + sum_in_order(with_mean * shares)
 
 
 def _reverse_inverted_scores(rows: Predictions) -> Predictions:
