@@ -101,6 +101,8 @@ class TextSuite(NodeLoad):
             figures |= select_latencies("text_in_bursts", self.load_node(node, **keywords | {"burst_size": 3}))
             for name, traffic in (("text", self.traffic), ("vector", self.vector_traffic)):
                 figures |= select_latencies(name, self.load_node(node, traffic, **keywords))
+            prompt_keywords = keywords | {"traffic": cases["long_prompts"][1], "rate": 50, "connection_count": 8}
+            figures |= select_latencies("long_prompts_alone", self.load_node(node, **prompt_keywords))
             for name, (traffic, side_traffic, rate) in cases.items():
                 side_keywords = {"traffic": side_traffic, "rate": rate, "burst_size": 1, "connection_count": 8}
                 singles, side = self.load_together(node, keywords | {"traffic": traffic}, side_keywords)

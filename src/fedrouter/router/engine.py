@@ -153,35 +153,36 @@ class DecisionEngine:
     def route_batch(
         self, table: RoutingTable, embeddings: NDArray[np.float32], options: SharedOptions,
         input_tokens: ArrayLike | None, step_row_count: int,
-    ) -> Iterator[tuple[BatchDecision, msgspec.Raw] | None]:  # fmt: skip
+    ) -> Iterator[tuple[BatchDecision, list[bytes | memoryview]] | None]:  # fmt: skip
         """Route the rows of one request in steps, between which the caller may use the engine.
 
-        Yield None after each step, and finally the result and, separately as JSON, its `decision_ids`. Nothing is
+        Yield None after each step, and finally the result and the parts of its `decision_ids` as JSON. Nothing is
         recorded if one row is invalid, which fails the batch, or if `get_table` returns another table meanwhile, which
         ends the steps without a result.
         """
         (content, context), row_count = self.pack_options(table, options), len(embeddings)
-        parameters = set_row_parameters(np.frombuffer(content, PARAMETER_DTYPE), row_count, input_tokens, np.False_)
-        contexts, (queries, *_, decisions) = _convert_context(context), table.allocate_buffers(row_count)
+        parameters = np.frombuffer(bytearray(content) * row_count, PARAMETER_DTYPE)
+        parameters, contexts = set_row_parameters(parameters, row_count, input_tokens), _convert_context(context)
+        queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
         if self._is_exploring:
             self._exploration.mark_rows(parameters, contexts, self.audit_writer.next_sequence, row_count)
         for start in range(0, row_count, step_row_count):
             step = slice(start, start + step_row_count)
-            queries[step], step_decisions = table.decide(embeddings[step], parameters[step])
-            decisions[step].view(np.uint8)[:] = step_decisions.view(np.uint8)
+            buffers = DecisionBuffers(queries[step], inverse_norms, features, decisions[step])
+            table.decide(embeddings[step], parameters[step], buffers)
             yield None
             if table is not self._table:
                 return
         batch = table.create_batch_decision(decisions)
         if not row_count:
-            yield batch, msgspec.Raw(b"[]")
+            yield batch, [b"[]"]
             return
         rows, id_parts = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
         for part in self.token_encoder.encode_ids(rows):
             id_parts.append(part)
             yield None
         first_decision_id = f"{self.audit_writer.stream_id}-{rows.first_sequence}"
-        yield msgspec.structs.replace(batch, first_decision_id=first_decision_id), msgspec.Raw(b"".join(id_parts))
+        yield msgspec.structs.replace(batch, first_decision_id=first_decision_id), id_parts
 
     def _check_files(self) -> None:
         rate = self._settings.exploration_rate

@@ -305,8 +305,8 @@ def _route_rows(
     input_tokens = estimated_token_counts if input_tokens is None else input_tokens
     *_, result = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT)
     assert result is not None  # The mutex keeps the table from changing.
-    batch, ids_json = result
-    return msgspec.structs.replace(batch, decision_ids=msgspec.json.decode(ids_json) or ())
+    batch, id_parts = result
+    return msgspec.structs.replace(batch, decision_ids=msgspec.json.decode(b"".join(id_parts)) or ())
 
 
 def _wait_for_table(member: _NodeMember, timeout_seconds: float) -> None:

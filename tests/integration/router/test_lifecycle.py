@@ -59,7 +59,8 @@ def test_versions_never_fall_across_workers_during_swaps_and_worker_kills(publis
             for version in range(2, 10):
                 publisher.publish_table(version, models=tuple("abcdefghij"[version % 3 : version + 2]))
                 wait_until(lambda: len(node.list_children()) == 4)
-                node.list_children()[0].kill()
+                (child := node.list_children()[0]).kill()
+                child.wait(60)  # Otherwise the next iteration could select the same process.
                 wait_until(lambda expected=version: expected in served_versions or any(f.done() for f in futures))
         finally:
             stop_event.set()

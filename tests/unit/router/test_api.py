@@ -45,6 +45,7 @@ def get_expected_models(router, texts):
 def router(publisher, open_router, monkeypatch):
     monkeypatch.setattr(batches, "_SLICE_SECONDS", 0)
     monkeypatch.setattr(batches, "_SLICE_SHARE", 0)
+    monkeypatch.setattr(batches, "_CREDIT_FACTOR", 0)
     publisher.publish_table(5, embedder=get_test_spec())
     return open_router()
 

@@ -164,6 +164,14 @@ def test_batch_texts_are_decoded_in_any_spelling(texts, indent, ensure_ascii):
     assert (batch.rows, batch.options.client, batch.input_tokens) == (texts, fields["client"], [5])
 
 
+@pytest.mark.parametrize("row_index", [0, 5, 16, 17, 39])
+@pytest.mark.parametrize("entry", [b'""', b"5", b'"a" "b"', b""])
+def test_invalid_text_of_a_batch_is_named_by_its_index(row_index, entry):
+    entries = [entry if index == row_index else b'"a\\\\"' for index in range(40)]
+    with pytest.raises(InvalidInputError, match=rf"queries\[{row_index}\]"):
+        decode_batch(b'{"queries":[%b]}' % b", ".join(entries))
+
+
 @pytest.mark.parametrize("step_size", range(7, 20))
 def test_escaped_base64_batch_is_decoded_at_any_step_boundary(step_size, monkeypatch):
     monkeypatch.setattr(batch_decoding, "_BASE64_STEP_SIZE", step_size)

@@ -17,8 +17,8 @@ class HttpConnection(Protocol):
     def defer_reply(self) -> None:
         """Promise one call of `finish_reply`. Later requests wait for it, unless the endpoint `is_ordered`."""
 
-    def finish_reply(self, reply: bytes) -> None:
-        """Write the oldest deferred reply. A handler must not call this before it has returned."""
+    def finish_reply(self, reply: bytes, reply_count: int = 1) -> None:
+        """Write the oldest `reply_count` deferred replies. A handler must not call this before it has returned."""
 
     def has_pipelined_input(self) -> bool:
         """Return whether the start of a later request is waiting for the deferred reply."""

@@ -111,11 +111,11 @@ class HttpProtocol(asyncio.Protocol):
         self._deferred_count += 1
         self._is_idle = False
 
-    def finish_reply(self, reply: bytes) -> None:
+    def finish_reply(self, reply: bytes, reply_count: int = 1) -> None:
         if self._transport.is_closing():  # A write could raise until `connection_lost` is called.
             return
         self.send_reply(reply)
-        self._deferred_count -= 1
+        self._deferred_count -= reply_count
         if self._deferred_count or self._is_closing or self._transport.is_closing():
             return
         if self._is_last_request:

@@ -226,11 +226,13 @@ class RoutingTable:
         check_type("blend", blend, Blend)
         return RoutingTable(apply_blend(self.data, blend))
 
-    def decide(self, embeddings: NDArray[np.float32], parameters: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+    def decide(
+        self, embeddings: NDArray[np.float32], parameters: NDArray[Any], buffers: DecisionBuffers | None = None
+    ) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return quantized queries (uint8) and DECISION_DTYPE records. `parameters` has 1 record or one per row."""
         embeddings, parameters = np.ascontiguousarray(embeddings, np.float32), np.ascontiguousarray(parameters)
         row_count = len(embeddings)
-        buffers = self.allocate_buffers(row_count)
+        buffers = buffers or self.allocate_buffers(row_count)
         if row_count < _MIN_PRODUCT_ROW_COUNT or is_compiling():
             self.decide_into(embeddings, parameters, row_count, buffers)
             return buffers.queries, buffers.decisions

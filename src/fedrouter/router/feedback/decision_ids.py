@@ -12,8 +12,8 @@ import functools
 import itertools
 import struct
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pybase64
 from cryptography.exceptions import InvalidTag
@@ -40,7 +40,7 @@ _NONCE_COUNT = 4096
 _POINT, _QUOTE = b'."'
 
 
-class DecisionRecord(NamedTuple):
+class DecisionRecord(msgspec.Struct, frozen=True, gc=False):
     """`blend_prefix` is the first 8 bytes of the blend's digest, or zeros. `query` holds the quantized values."""
 
     time_ms: int
@@ -76,7 +76,8 @@ def decrypt_token(keys: Iterable[bytes], stream_id: str, sequence: int, token: s
             continue
         *fields, dimension = _HEADER.unpack_from(content)
         fields.append(content[_HEADER_SIZE : _HEADER_SIZE + dimension])
-        return DecisionRecord._make(fields + content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n"))
+        fields += content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n")
+        return DecisionRecord(*fields)
     return None
 
 

@@ -49,6 +49,7 @@ class RouterApi:
         counters: RequestCounters, probes: ProbeEndpoints,
     ) -> None:  # fmt: skip
         self._engine, self._token, self._counters = engine, token, counters
+        self._replies_by_connection: dict[HttpConnection, list[bytes]] = {}
         self._feedback_queue, queue = FeedbackQueue(feedback_log), QueryQueue(engine, counters)
         self.flush_replies, self.count_error = queue.flush_replies, counters.count_error
         self.shed_requests = queue.shed_requests
@@ -78,10 +79,19 @@ class RouterApi:
     def _finish_feedback(self, connection: HttpConnection, outcome: FeedbackOutcome) -> None:
         if isinstance(outcome, FedRouterError):
             self.count_error(outcome.http_status)
-            connection.finish_reply(encode_error_reply(outcome))
+            reply = encode_error_reply(outcome)
         else:
             self._counters.count_feedback()
-            connection.finish_reply(encode_json_reply(outcome))
+            reply = encode_json_reply(outcome)
+        if not self._replies_by_connection:
+            self._feedback_queue.loop.call_soon(self._write_feedback_replies)
+        self._replies_by_connection.setdefault(connection, []).append(reply)
+
+    def _write_feedback_replies(self) -> None:
+        """The replies of one group to one connection share a system call."""
+        replies_by_connection, self._replies_by_connection = self._replies_by_connection, {}
+        for connection, replies in replies_by_connection.items():
+            connection.finish_reply(b"".join(replies), len(replies))
 
     def _describe_table(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         connection.send_reply(encode_json_reply(self._engine.describe_table()))

@@ -1,7 +1,7 @@
 """Decodes the bodies of batch requests. No error message quotes a body.
 
-A JSON body can have 128 MiB, so its rows are cut out and decoded one at a time. That refuses a batch at the row
-limit in bounded memory, and lets the worker answer other requests between two rows.
+A JSON body can have 128 MiB, so its rows are cut out and decoded a few at a time. That refuses a batch at the row
+limit in bounded memory, and lets the worker answer other requests between two steps.
 """
 
 import functools
@@ -22,11 +22,15 @@ from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decod
 MAX_BATCH_ROW_COUNT = 65536
 
 _BASE64_STEP_SIZE = 128 << 10
+_TEXT_STEP_SIZE = 16 << 10
 # A valid body has no nested object, so in one this can only match a key of the request itself.
 _search_rows = re.compile(rb'"(embeddings|queries)"[ \t\r\n]*+:[ \t\r\n]*+(?:(")|\[[ \t\r\n]*+(\])?)').search
 _match_separator = re.compile(rb"[ \t\r\n]*+(?:,[ \t\r\n]*+|(\]))").match
 # The first alternative is several times faster, and matches unless two backslashes precede a quote.
-_match_string = re.compile(rb'"[^"]*+(?:(?<=[^\\]\\)"[^"]*+)*(?<!\\)"|"(?:[^"\\]++|\\.)*+"', re.DOTALL).match
+_STRING = rb'"[^"]*+(?:(?<=[^\\]\\)"[^"]*+)*(?<!\\)"|"(?:[^"\\]++|\\.)*+"'
+_match_string = re.compile(_STRING, re.DOTALL).match
+# Non-empty strings, each with its comma.
+_match_strings = re.compile(rb'(?:(?!"")(?>%b),[ \t\r\n]*+(?=")){1,16}' % _STRING, re.DOTALL).match
 _match_embedding = re.compile(rb'"[^"]*+"|\[[^\]]*+\]').match
 
 
@@ -68,6 +72,9 @@ def _decode_rows(body: memoryview, position: int, dimension: int | None, rows: l
     """Add the array's embeddings to `rows`, or its texts if `dimension` is None. Return the end of the array."""
     name, match_row = ("queries", _match_string) if dimension is None else ("embeddings", _match_embedding)
     while True:
+        if dimension is None and (group := _match_strings(body, position, position + _TEXT_STEP_SIZE)):
+            rows += decode_json(b'[%b""]' % group[0], list)[:-1]
+            position = group.end()
         _check_row_count(len(rows) + 1)
         subject, limit = f"{name}[{len(rows)}]", position + MAX_ROUTE_BODY_SIZE
         row = match_row(body, position, limit)

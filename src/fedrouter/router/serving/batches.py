@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 
 from fedrouter.embedders import Embedder
 from fedrouter.http.server.connection import HttpConnection
-from fedrouter.http.server.messages import RequestHead, encode_json_reply
+from fedrouter.http.server.messages import RequestHead, get_json_head
+from fedrouter.policy.decision import BatchDecision
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch
 from fedrouter.router.serving.query_queue import QueryQueue
@@ -18,12 +19,18 @@ from fedrouter.router.state.counters import RequestCounters
 
 MAX_BATCH_BODY_SIZE = 128 << 20
 
-_SLICE_SECONDS = 50e-6
-# On a busy worker, a slice lasts this share of the iteration before it. Otherwise single queries would starve batches.
+# A slice ends with the first step that ends after this time.
+_SLICE_SECONDS = 30e-6
+_STEP_ROW_COUNT = 16
+_EMBEDDING_STEP_SIZE = 3 << 10
+# Larger slices and steps are faster, and are used while no single queries arrive.
+_LARGE_STEP_FACTOR = 32
+# Batches earn this share of the time of all other work as credit. Otherwise single queries would starve them.
 _SLICE_SHARE = 0.25
-# Large steps are faster, and are used while no single queries arrive.
-_SMALL_STEP_ROW_COUNT, _LARGE_STEP_ROW_COUNT = 32, 256
-_EMBEDDING_STEP_SIZE = 8 << 10
+# A slice follows an iteration only if the credit is this many times the iteration's excess over an idle one. So slices
+# follow the shortest iterations, and never prolong a burst of single queries.
+_CREDIT_FACTOR = 8
+_IDLE_ITERATION_SECONDS = 50e-6
 # A batch is refused if the unfinished ones, without the largest, exceed this size.
 _MAX_WAITING_SIZE = 32 << 20
 # A pipelined backlog waits in the senders' buffers, where that limit cannot count it. So this one applies to a batch
@@ -41,6 +48,7 @@ class BatchRouter:
         self._slice_lock = asyncio.Lock()
         self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
         self._burst_size = 0
+        self._credit_seconds = 0.0
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         sizes = self._sizes_by_task.values()
@@ -62,23 +70,41 @@ class BatchRouter:
         connection.reply_from_future(task)
 
     async def _run_steps(self, steps: Steps) -> bytes:
-        """All batches together get one slice per event-loop iteration, in turns."""
+        """All batches together get at most one slice per event-loop iteration, in turns."""
         start_time = time.perf_counter()
         try:
             while True:
                 async with self._slice_lock:
-                    pause_time = time.perf_counter()
-                    await asyncio.sleep(0)
-                    self._queue.flush_replies()
-                    now = time.perf_counter()
-                    end_time = now + max(_SLICE_SECONDS, _SLICE_SHARE * (now - pause_time))
-                    while (awaitable := next(steps)) is None and time.perf_counter() < end_time:
-                        pass
+                    awaitable = self._run_slice(steps, await self._wait_for_slice())
                 if awaitable is not None:
                     await awaitable
         except StopIteration as stop:
             self._counters.count_duration(time.perf_counter() - start_time, 1)
             return bytes(stop.value)
+
+    async def _wait_for_slice(self) -> float:
+        """Return the duration of the slice that may start now."""
+        while True:
+            pause_time = time.perf_counter()
+            await asyncio.sleep(0)
+            self._queue.flush_replies()
+            iteration_seconds = time.perf_counter() - pause_time
+            self._credit_seconds += _SLICE_SHARE * iteration_seconds
+            factor = self._get_step_factor()
+            if factor > 1 or self._credit_seconds >= _CREDIT_FACTOR * (iteration_seconds - _IDLE_ITERATION_SECONDS):
+                return max(factor * _SLICE_SECONDS, 2 * _SLICE_SHARE * iteration_seconds)
+
+    def _run_slice(self, steps: Steps, slice_seconds: float) -> Awaitable[None] | None:
+        start_time = time.perf_counter()
+        try:
+            while (awaitable := next(steps)) is None and time.perf_counter() < start_time + slice_seconds:
+                pass
+            return awaitable
+        finally:
+            self._credit_seconds = max(self._credit_seconds - (time.perf_counter() - start_time), 0)
+
+    def _get_step_factor(self) -> int:
+        return 1 if self._queue.has_recent_queries() else _LARGE_STEP_FACTOR
 
     def _route_batch(self, head: RequestHead, body: memoryview) -> Steps:
         engine = self._engine
@@ -90,23 +116,27 @@ class BatchRouter:
         embedder, embeddings = None, rows
         # Between two steps, a new table may come into force, and with it another embedder.
         while True:
-            table = engine.get_table()
+            table, factor = engine.get_table(), self._get_step_factor()
             if isinstance(rows, list) and embedder is not engine.get_embedder():
                 embedder = engine.get_embedder()
-                embeddings, token_counts = yield from _embed_texts(embedder, rows)
+                embeddings, token_counts = yield from _embed_texts(embedder, rows, factor * _EMBEDDING_STEP_SIZE)
                 input_tokens = token_counts if input_tokens is None else input_tokens
                 continue
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
-            step_row_count = _SMALL_STEP_ROW_COUNT if self._queue.has_recent_queries() else _LARGE_STEP_ROW_COUNT
-            for result in engine.route_batch(table, embeddings, options, input_tokens, step_row_count):
+            for result in engine.route_batch(table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT):
                 yield None
                 if result is not None:
-                    batch, ids_json = result
-                    return encode_json_reply(msgspec.structs.replace(batch, decision_ids=ids_json))
+                    return _encode_batch_reply(*result)
+
+
+def _encode_batch_reply(batch: BatchDecision, id_parts: list[bytes | memoryview]) -> bytes:
+    """The IDs are the last field and most of the reply, and are copied only once."""
+    parts = [msgspec.json.encode(batch).removesuffix(b"[]}"), *id_parts, b"}"]
+    return b"".join([get_json_head(), b"%d\r\n\r\n" % sum(map(len, parts)), *parts])
 
 
 def _embed_texts(
-    embedder: Embedder, texts: list[str]
+    embedder: Embedder, texts: list[str], min_step_size: int
 ) -> Generator[Awaitable[None] | None, None, tuple[NDArray[np.float32], list[int]]]:
     """Return the embeddings and the estimated token counts."""
     embeddings = np.empty((len(texts), embedder.embedding_space.dimension), np.float32)
@@ -118,7 +148,7 @@ def _embed_texts(
     step_size = 0
     for end, text in enumerate(texts, 1):
         step_size += len(text) + embeddings.shape[1]
-        if step_size >= _EMBEDDING_STEP_SIZE or end == len(texts):
+        if step_size >= min_step_size or end == len(texts):
             step_size = 0
             if embedder.is_inline:
                 embed_step(end)

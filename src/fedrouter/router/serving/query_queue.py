@@ -140,16 +140,20 @@ class QueryQueue:
 
     async def _answer_slow_request(self, connection: HttpConnection, body: bytes) -> None:
         """With `reply_from_future`, the reply would wait for all queries that arrive while `body` is routed."""
+        self.flush_replies()
+        start_time = time.perf_counter()
         try:
             reply = await self._route_slow_request(body)
         except Exception as error:
             reply = self._encode_error(convert_exception(error))
+        self._counters.count_duration(time.perf_counter() - start_time, 1)
         connection.finish_reply(reply)
 
     async def _route_slow_request(self, body: bytes) -> bytes:
-        self.flush_replies()
-        engine, start_time, request = self._engine, time.perf_counter(), decode_route_request(body)
-        table, embedder = engine.get_table(), None
+        engine, table = self._engine, self._engine.get_table()
+        if engine.embedder is None or engine.embedder.is_inline:
+            return self._route_requests([body])[0]
+        embedder, request = None, decode_route_request(body)
         if request.query is None:
             embeddings = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")[
                 None
@@ -162,9 +166,7 @@ class QueryQueue:
             if request.input_tokens is None:
                 request = msgspec.structs.replace(request, input_tokens=token_count)
             table = engine.get_table()
-        reply = encode_json_reply(engine.route_query(table, embeddings[0], request))
-        self._counters.count_duration(time.perf_counter() - start_time, 1)
-        return reply
+        return encode_json_reply(engine.route_query(table, embeddings[0], request))
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
         self._counters.count_error(error.http_status, request_count)

@@ -23,7 +23,7 @@ from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.serving.metrics import render_metrics
 from fedrouter.router.serving.openapi import create_openapi_document
 from fedrouter.router.serving.probes import ProbeEndpoints
-from fedrouter.router.serving.warm_up import SERVER_KERNELS, compile_missing_kernels, warm_up_kernels
+from fedrouter.router.serving.warm_up import SERVER_KERNELS, compile_missing_kernels, skip_blas_import, warm_up_kernels
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.counters import START_COUNT, RequestCounters, create_counters
 from fedrouter.router.state.locks import open_private_file, try_lock_file
@@ -65,7 +65,8 @@ class RouterServer:
         self._loader = TableLoader(settings)
         self._follower = TableFollower(settings, self._state, self._loader.prepare_table, self._loader.refresh_blend)
         self._counters = create_counters(worker_count)
-        warm_up_kernels(SERVER_KERNELS)
+        with skip_blas_import():
+            warm_up_kernels(SERVER_KERNELS)
         # The supervisor keeps the socket open, so connections wait while a killed worker is replaced.
         self._listeners = bind_listeners(host, port, worker_count)
         authority = f"[{host}]" if ":" in host else host
