@@ -224,22 +224,23 @@ def test_invalid_summaries_are_refused_with_the_cause():
         build_table([summary], ["a"], "table.bin")
 
 
-def test_smoothing_applies_to_a_continuum_of_topics_within_the_uncertainty_and_not_to_distinct_ones():
-    def measure_shift(summaries):
-        """Return the root mean square of the changes in quality, in posterior standard deviations."""
-        fitted, smoothed = (
-            build_table_data(summaries, MODELS, None, version=1, settings=settings).data.arrays
-            for settings in (PolicySettings(smoothing_scale=0.0), PolicySettings())
+def test_smoothing_lowers_the_error_for_scattered_queries_on_a_continuum_and_leaves_distinct_topics():
+    def compute_error_ratio(cooperative, summaries, noise_deviation):
+        topics = np.arange(4800) % len(cooperative.centers)
+        queries = cooperative.rng.normal(cooperative.centers[topics], noise_deviation).astype(np.float32)
+        smoothed, fitted = (
+            reference.compute_estimates(
+                build_table_data(summaries, MODELS, None, version=1, settings=entry).data, queries
+            )
+            for entry in (PolicySettings(), PolicySettings(smoothing_scale=0.0))
         )
-        assert smoothed.quality_scores.std(axis=0).sum() <= fitted.quality_scores.std(axis=0).sum() + 1e-4
-        changes = expit(smoothed.quality_scores) - expit(fitted.quality_scores)
-        return np.sqrt(np.mean((changes / fitted.quality_deviations) ** 2))
+        expected = cooperative.quality[topics]
+        return np.mean((smoothed.quality - expected) ** 2) / np.mean((fitted.quality - expected) ** 2)
 
-    assert measure_shift(create_cooperative().create_summaries(4, counts=7)) < 0.001
-    continuum = create_cooperative()
-    positions = continuum.rng.normal(size=(240, 6))
+    distinct, continuum = create_cooperative(), create_cooperative()
+    assert compute_error_ratio(distinct, distinct.create_summaries(4, counts=7), 0.05) == pytest.approx(1, abs=1e-3)
+    positions = continuum.rng.normal(size=(240, 4))
     positions /= np.linalg.norm(positions, axis=1, keepdims=True)
-    continuum.centers, continuum.quality = positions @ continuum.centers[:6], expit(positions[:, :3])
-    for count, min_shift in ((7, 0.3), (7000, 0.0)):
-        summaries = [continuum.create_summary(index, count, range(index, 240, 8)) for index in range(8)]
-        assert min_shift <= measure_shift(summaries) < 1.1
+    continuum.centers, continuum.quality = positions @ continuum.centers[:4], expit(np.cos(4 * positions[:, :3]))
+    summaries = [continuum.create_summary(index, 20, range(index, 240, 8)) for index in range(8)]
+    assert compute_error_ratio(continuum, summaries, 0.3) < 0.95

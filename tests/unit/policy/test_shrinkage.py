@@ -25,7 +25,8 @@ def test_message_passing_equals_the_dense_solution():
     prior += np.diag(outlier_variances.ravel())
     expected_covariance = np.linalg.inv(np.linalg.inv(prior) + np.diag(precisions.ravel()))
 
-    posterior = TreeSolver(tree, covariances, precisions, outlier_variances).compute_posterior(weighted_sums)
+    covariances[0] = covariances[0] + outlier_variances[:, :, None] * np.eye(3)
+    posterior = TreeSolver(tree, covariances, precisions).compute_posterior(weighted_sums)
     assert_allclose(posterior.means.ravel(), expected_covariance @ weighted_sums.ravel())
     assert_allclose(posterior.variances.ravel(), expected_covariance.diagonal())
 
@@ -39,5 +40,5 @@ def test_covariance_is_recovered_from_noisy_and_missing_observations():
     for _ in range(20):
         solver = TreeSolver([np.zeros(4000, int)], [covariance, np.eye(3)], precisions)
         posterior = solver.compute_posterior(precisions * observations)
-        covariance = update_covariance(covariance, posterior.statistics[0], 1)
+        covariance = update_covariance(covariance, posterior.deviations[0], 1)
     assert_allclose(covariance, expected, atol=0.12)

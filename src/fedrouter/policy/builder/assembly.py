@@ -136,7 +136,7 @@ def _fit_firm_covariance(quality: Regression) -> Floats:
     tree, root = [np.zeros(len(means), np.intp)], create_covariance(means.shape[1], 0, ROOT_VARIANCE)
     for _ in range(_COVARIANCE_ITERATION_COUNT):
         posterior = TreeSolver(tree, [covariance, root], precisions).compute_posterior(precisions * means)
-        covariance = update_covariance(covariance, posterior.statistics[0], _COVARIANCE_PRIOR_COUNT)
+        covariance = update_covariance(covariance, posterior.deviations[0], _COVARIANCE_PRIOR_COUNT)
     return covariance
 
 

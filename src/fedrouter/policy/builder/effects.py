@@ -12,12 +12,12 @@ from fedrouter.policy.builder.design import Design
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import (
     LEVEL_COUNT,
-    CovarianceStatistics,
+    MIN_VARIANCE,
+    Deviations,
     Floats,
     TreePosterior,
     TreeSolver,
     create_covariance,
-    limit_contrasts,
     update_covariance,
 )
 
@@ -25,38 +25,40 @@ from fedrouter.policy.builder.shrinkage import (
 Cells = NDArray[np.floating[Any]]
 
 ROOT_VARIANCE = 25.0
-_MAX_SOURCES_PER_SUSPECT, _MAX_CONTRAST_RATIO = 5, 1.5
+# Of the difficulty, the discrimination and each model's own term.
+_INITIAL_FACTOR_VARIANCES = (0.1, 0.1, 0.04)
+# The prior of a loading is 1 +/- 0.4.
+_LOADING_PRECISION = 6.0
 # With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 
 
 class RegionEffects:
-    """One score per region and model, relative to the model's initial score and shrunk along a tree of regions."""
+    """One score per region and model, relative to the model's initial score and shrunk along a tree of regions.
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
-        self._design, self._settings = design, settings
-        self.covariances = [create_covariance(design.model_count, 0.1, 0.04) for _ in range(LEVEL_COUNT)]
+    As in item response theory, a node of the tree deviates from its parent by a difficulty times each model's loading,
+    by a discrimination times each model's level, and by a term of each model's own. See journal/factor-prior.md.
+    """
+
+    def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
+        self._design, self._initial_scores, self._settings = design, initial_scores, settings
+        self._factor_variances = np.tile(_INITIAL_FACTOR_VARIANCES, (LEVEL_COUNT, 1))
+        self._set_factors(np.ones(design.model_count), np.zeros(design.model_count))
         self.scores: Floats = np.zeros((design.region_count, design.model_count))
         self.variances: Floats = np.zeros_like(self.scores)
         # Prior variances of deviations that belong to one region and model alone. They make the prior heavy-tailed.
         self.outlier_variances: Floats = np.zeros_like(self.scores)
-        # A few firms could otherwise make their model look so uneven that it explains anything that they report.
-        is_rare = design.firm_counts[-1] <= _MAX_SOURCES_PER_SUSPECT * design.suspect_count
-        self._max_contrast_ratios = np.where(is_rare, _MAX_CONTRAST_RATIO, np.inf)
         self.values: Cells = np.zeros_like(design.counts)
 
     def create_solver(self, precisions: Floats, tree_index: int = 0) -> TreeSolver:
-        covariances = [*self.covariances, create_covariance(self._design.model_count, 0, ROOT_VARIANCE)]
-        return TreeSolver(self._design.trees[tree_index], covariances, precisions, self.outlier_variances)
+        identity, (leaves, *others) = np.eye(self._design.model_count), self.covariances
+        covariances = [leaves + self.outlier_variances[:, :, None] * identity, *others, ROOT_VARIANCE * identity]
+        return TreeSolver(self._design.trees[tree_index], covariances, precisions)
 
     def update(
         self, posterior: TreePosterior, precisions: Floats, weighted_sums: Floats, is_excluded: NDArray[np.bool_]
     ) -> None:
-        prior_count = self._settings.covariance_prior_count
-        self.covariances = [
-            limit_contrasts(update_covariance(covariance, statistics, prior_count), self._max_contrast_ratios)
-            for covariance, statistics in zip(self.covariances, posterior.statistics[:-1], strict=True)
-        ]
+        self._update_prior(posterior, np.flatnonzero(precisions.any(axis=0)))
         self.scores, self.variances = posterior.means, posterior.variances
         self.values = self.scores.astype(np.float32).ravel()[self._design.region_models]
         # A well-observed score gets a wider prior if it is far from what all other evidence predicts.
@@ -67,6 +69,25 @@ class RegionEffects:
         sample_counts, firm_counts = self._design.count_evidence(is_excluded)
         is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
         self.outlier_variances = np.where(is_well_observed, excess, 0)
+
+    def _update_prior(self, posterior: TreePosterior, observed_models: NDArray[np.intp]) -> None:
+        """Take one fixed-point step toward the variances and loadings of highest marginal likelihood."""
+        scatters = np.array([entry.gradients.T @ entry.gradients for entry in posterior.deviations[:-1]])
+        informations = np.array([entry.information for entry in posterior.deviations[:-1]])
+        variances, contrasts = self._factor_variances, np.zeros_like(self.loadings)
+        squares, counts = (variances * np.einsum("lij,bij->lb", sums, self._bases) for sums in (scatters, informations))
+        self._factor_variances = np.maximum(variances * (squares + 1) / (counts + 1), MIN_VARIANCE)
+        scatter, information = (np.tensordot(variances[:, 0], sums, 1) for sums in (scatters, informations))
+        information += _LOADING_PRECISION * np.eye(len(information))
+        loadings = np.linalg.solve(information, scatter @ self.loadings + _LOADING_PRECISION)
+        levels = (self._initial_scores + posterior.root_means)[observed_models]
+        contrasts[observed_models] = levels - levels.sum() / max(len(levels), 1)
+        self._set_factors(loadings / np.sqrt(np.mean(loadings**2)), contrasts)
+
+    def _set_factors(self, loadings: Floats, levels: Floats) -> None:
+        self.loadings = loadings
+        self._bases = np.array([np.outer(loadings, loadings), np.outer(levels, levels), np.eye(len(levels))])
+        self.covariances = list(np.tensordot(self._factor_variances, self._bases, 1))
 
 
 class SlopeEffects:
@@ -97,7 +118,7 @@ class SlopeEffects:
             if block.start < block.stop:
                 weighted = features[block] * weights[block, None]
                 grams[index], moments[index] = weighted.T @ features[block], residuals[block] @ weighted
-        tree, statistics = [np.zeros(group_count, np.intp)], []
+        tree, deviations = [np.zeros(group_count, np.intp)], []
         for feature in range(feature_count):
             self.slopes[:, :, feature] = 0
             weighted_sums = moments[:, :, feature] - np.einsum("gmf,gmf->gm", grams[:, :, feature], self.slopes)
@@ -107,19 +128,17 @@ class SlopeEffects:
             posterior = solver.compute_posterior(weighted_sums)
             self.slopes[:, :, feature] = posterior.means
             self.global_slopes[:, feature] = posterior.root_means
-            statistics.append(posterior.statistics)
+            deviations.append(posterior.deviations)
         self.parameter_count = 0.0
         for level, covariance in enumerate(self._covariances):
             scales = self._scales[level]
-            scatters, informations = (
-                np.array(values) for values in zip(*(entry[level] for entry in statistics), strict=True)
-            )
-            informations *= scales[:, None, None]
+            gradients, informations = map(np.array, zip(*(entry[level] for entry in deviations), strict=True))
+            gradients, informations = (scales[:, None, None] * values for values in (gradients, informations))
             counts = np.einsum("fij,ij->f", informations, covariance)
             self.parameter_count += float(counts.sum())
-            squares = np.einsum("fij,ij->f", scatters, np.linalg.inv(covariance))
+            squares = np.einsum("fni,fni->f", gradients @ covariance, gradients)
             scales[:] = (squares + self._settings.slope_freedom) / (counts + self._settings.slope_freedom)
-            total = CovarianceStatistics((scatters / scales[:, None, None]).sum(axis=0), informations.sum(axis=0))
+            total = Deviations(np.concatenate(gradients / np.sqrt(scales)[:, None, None]), informations.sum(axis=0))
             self._covariances[level] = update_covariance(covariance, total, self._settings.covariance_prior_count)
         for slopes, block in zip(self.slopes.astype(np.float32).reshape(-1, feature_count), self._blocks, strict=True):
             self.values[block] = features[block] @ slopes

@@ -50,7 +50,7 @@ class Regression(ABC):
         settings: PolicySettings,
     ) -> None:
         self.design, self.settings, self.initial_scores = design, settings, initial_scores
-        self.regions, self.slopes = RegionEffects(design, settings), SlopeEffects(design, settings)
+        self.regions, self.slopes = RegionEffects(design, initial_scores, settings), SlopeEffects(design, settings)
         self.firms = FirmEffects(design, *self.basis_counts, settings)
         self.noise = NoiseModel(design, self.max_noise_variances)
         self._offsets, self._is_fitted = offsets + initial_scores.astype(np.float32)[design.models], is_fitted

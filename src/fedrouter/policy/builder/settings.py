@@ -31,7 +31,7 @@ class PolicySettings:
 
     # Shrinkage: the number of trees averaged, and the mean number of children of a node.
     tree_count: int = 8
-    branching: float = 5.0
+    branching: float = 4.0
     covariance_prior_count: float = 0.7
     # A well-observed score this many standard deviations from its prediction gets a prior variance of its own.
     outlier_deviations: float = 2.5

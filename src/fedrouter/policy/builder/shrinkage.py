@@ -5,7 +5,6 @@ level share a covariance across models, so evidence on one model also informs th
 """
 
 from collections.abc import Sequence
-from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,21 +17,25 @@ Floats = NDArray[np.floating[Any]]
 Tree = list[NDArray[np.intp]]
 
 LEVEL_COUNT = 3
-_MIN_VARIANCE = 1e-8
+MIN_VARIANCE = 1e-8
 
 
-class CovarianceStatistics(NamedTuple):
-    """Sums over deviations d with prior covariance S: d d', and the information that the data gave about them."""
+class Deviations(NamedTuple):
+    """What the data say about the deviations of one level, whose prior covariance is S.
 
-    scatter: Floats
-    information: Floats
+    Their posterior means are `gradients @ S`. The derivative of the log marginal likelihood with respect to S is half
+    of `gradients.T @ gradients - information`.
+    """
+
+    gradients: Floats  # [n, M]
+    information: Floats  # [M, M]
 
 
 class TreePosterior(NamedTuple):
     means: Floats  # [K, M]
     variances: Floats  # [K, M]
     root_means: Floats  # [M]
-    statistics: list[CovarianceStatistics]
+    deviations: list[Deviations]
 
 
 class _Level(NamedTuple):
@@ -40,9 +43,9 @@ class _Level(NamedTuple):
 
     parents: NDArray[np.intp]
     membership: Any
-    prior_precision: Floats
     conditionals: Floats
     gains: Floats
+    messages: Floats  # The information that a node's subtree gives about its parent.
 
 
 def create_tree(points: NDArray[np.float32], branching: float, seed: int) -> Tree:
@@ -62,91 +65,66 @@ def create_covariance(model_count: int, shared_variance: float, own_variance: fl
 class TreeSolver:
     """The posterior given observations `weighted_sums / precisions` [K, M] of the leaves' vectors.
 
-    `covariances` and the returned statistics have one entry per level, then one for the root, whose mean is 0.
-    `outlier_variances` [K, M] are the prior variances of further deviations that belong to one leaf and model alone.
+    `covariances` and the returned deviations have one entry per level, then one for the root, whose mean is 0.
+    A level's covariance is [M, M], or [n, M, M] with one for each node.
     """
 
-    def __init__(
-        self, tree: Tree, covariances: Sequence[Floats], precisions: Floats, outlier_variances: Floats | float = 0.0
-    ) -> None:
-        self._outlier_variances, self._shares = outlier_variances, 1 / (1 + precisions * outlier_variances)
-        information: Floats = (self._shares * precisions)[:, :, None] * np.eye(precisions.shape[1])
-        self._levels = []
+    def __init__(self, tree: Tree, covariances: Sequence[Floats], precisions: Floats) -> None:
+        identity, self._levels = np.eye(precisions.shape[1]), []
+        information: Floats = precisions[:, :, None] * identity
         for parents, covariance in zip([*tree, np.zeros(1, np.intp)], covariances, strict=True):
-            prior_precision = np.linalg.inv(covariance)
-            conditionals = np.linalg.inv(information + prior_precision)
-            gains = (conditionals.reshape(-1, len(covariance)) @ prior_precision).reshape(conditionals.shape)
+            gains = np.linalg.inv(identity + covariance @ information)
             membership = create_membership_matrix(parents, int(parents.max()) + 1, np.ones(len(parents)))
-            self._levels.append(_Level(parents, membership, prior_precision, conditionals, gains))
-            information = (membership @ (information @ gains).reshape(len(parents), -1)).reshape(-1, *covariance.shape)
+            messages = information @ gains
+            self._levels.append(_Level(parents, membership, gains @ covariance, gains, messages))
+            information = (membership @ messages.reshape(len(parents), -1)).reshape(-1, *identity.shape)
 
     def compute_means(self, weighted_sums: Floats) -> Floats:
-        return self._add_outliers(self._compute_node_means(weighted_sums)[-1], weighted_sums)
+        return self._pass_messages(weighted_sums)[0][-1]
 
     def compute_posterior(self, weighted_sums: Floats) -> TreePosterior:
-        node_means, statistics = self._compute_node_means(weighted_sums), []
+        (means, potentials), deviations = self._pass_messages(weighted_sums), []
         posteriors = np.zeros_like(self._levels[-1].gains)
-        for level, (parent_means, means) in zip(self._levels[::-1], pairwise(node_means), strict=True):
-            parent_posteriors = posteriors[level.parents]
-            cross = level.gains @ parent_posteriors
-            posteriors = level.conditionals + cross @ level.gains.mT
-            cross_sum = cross.sum(axis=0)
-            uncertainty = posteriors.sum(axis=0) + parent_posteriors.sum(axis=0) - cross_sum - cross_sum.T
-            deviations = means - parent_means[level.parents]
-            statistics.append(compute_statistics(deviations, uncertainty, level.prior_precision))
-        variances = self._shares * (self._shares * np.einsum("kii->ki", posteriors) + self._outlier_variances)
-        leaf_means = self._add_outliers(node_means[-1], weighted_sums)
-        return TreePosterior(leaf_means, np.maximum(variances, 0), node_means[1][0], statistics[::-1])
+        for level, parent_means, potential in zip(self._levels[::-1], means, potentials, strict=False):
+            parent_posteriors, messages = posteriors[level.parents], level.messages
+            gradients = potential - np.einsum("kij,kj->ki", messages, parent_means[level.parents])
+            deviations.append(Deviations(gradients, (messages - messages @ parent_posteriors @ messages).sum(axis=0)))
+            posteriors = level.conditionals + level.gains @ parent_posteriors @ level.gains.mT
+        return TreePosterior(means[-1], np.maximum(np.einsum("kii->ki", posteriors), 0), means[1][0], deviations[::-1])
 
-    def _add_outliers(self, leaf_means: Floats, weighted_sums: Floats) -> Floats:
-        return np.asarray(self._shares * (leaf_means + self._outlier_variances * weighted_sums))
-
-    def _compute_node_means(self, weighted_sums: Floats) -> list[Floats]:
-        """Return the root's prior mean, and then the posterior means of each level from the root down."""
-        potentials, offsets = self._shares * weighted_sums, []
+    def _pass_messages(self, weighted_sums: Floats) -> tuple[list[Floats], list[Floats]]:
+        """Return, from the root down, the posterior means after the root's prior mean, and each node's upward sums."""
+        sums, offsets, potentials = weighted_sums, [], []
         for level in self._levels:
-            offsets.append(np.einsum("kij,kj->ki", level.conditionals, potentials))
-            potentials = (level.membership @ offsets[-1]) @ level.prior_precision
-        means: list[Floats] = [np.zeros_like(potentials)]
+            offsets.append(np.einsum("kij,kj->ki", level.conditionals, sums))
+            potentials.append(np.einsum("kji,kj->ki", level.gains, sums))
+            sums = level.membership @ potentials[-1]
+        means: list[Floats] = [np.zeros_like(sums)]
         for level, offset in zip(self._levels[::-1], offsets[::-1], strict=True):
             means.append(np.einsum("kij,kj->ki", level.gains, means[-1][level.parents]) + offset)
-        return means
+        return means, potentials[::-1]
 
 
-def compute_statistics(deviations: Floats, uncertainty: Floats, prior_precision: Floats) -> CovarianceStatistics:
-    """Summarize posterior means `deviations` [n, M], whose posterior covariances sum to `uncertainty`."""
-    information = len(deviations) * prior_precision - prior_precision @ uncertainty @ prior_precision
-    return CovarianceStatistics(deviations.T @ deviations, information)
-
-
-def update_covariance(covariance: Floats, statistics: CovarianceStatistics, prior_count: float) -> Floats:
+def update_covariance(covariance: Floats, deviations: Deviations, prior_count: float) -> Floats:
     """Take one step toward the covariance of highest marginal likelihood.
 
     The step solves `S information S = scatter`, which converges much faster than EM when each deviation is weakly
     observed. `prior_count` pseudo-observations pull S toward equal variances and equal correlations.
     """
-    model_count = len(covariance)
+    model_count, means = len(covariance), deviations.gradients @ covariance
+    total_scatter, total_information = means.T @ means, deviations.information
     mean_projection = np.full(covariance.shape, 1 / model_count)
-    target = _MIN_VARIANCE * np.eye(model_count)
+    target = MIN_VARIANCE * np.eye(model_count)
     for projection in (mean_projection, np.eye(model_count) - mean_projection)[:model_count]:
         variance = np.vdot(projection, covariance) / np.trace(projection)
-        scatter = np.vdot(projection, statistics.scatter) + variance
-        information = np.vdot(projection, statistics.information) + 1 / variance
+        scatter = np.vdot(projection, total_scatter) + variance
+        information = np.vdot(projection, total_information) + 1 / variance
         target += projection * np.sqrt(scatter / information)
     precision = np.linalg.inv(covariance)
-    root = _compute_matrix_power(statistics.information + prior_count * precision, 0.5)
+    root = _compute_matrix_power(total_information + prior_count * precision, 0.5)
     inverse_root = np.linalg.inv(root)
-    scatter = statistics.scatter + prior_count * target
+    scatter = total_scatter + prior_count * target
     return np.asarray(inverse_root @ _compute_matrix_power(root @ scatter @ root, 0.5) @ inverse_root)
-
-
-def limit_contrasts(covariance: Floats, max_ratios: Floats) -> Floats:
-    """Scale each model's difference from the mean model to at most `max_ratios` times the median variance."""
-    centering = np.eye(len(covariance)) - 1 / len(covariance)
-    variances = np.maximum(np.diag(centering @ covariance @ centering), _MIN_VARIANCE)
-    transform = np.sqrt(np.minimum(max_ratios * np.median(variances) / variances, 1))[:, None] * centering
-    transform += 1 / len(covariance)
-    return np.asarray(transform @ covariance @ transform.T)
 
 
 def _compute_matrix_power(matrix: Floats, exponent: float) -> Floats:
