@@ -101,6 +101,15 @@ def test_csv_of_only_irregular_rows_is_streamed(tmp_path, monkeypatch, header_en
     assert max(len(batch.cost) for batch in batches) <= 30
 
 
+def test_csv_block_of_short_rows_is_split_in_log_order(tmp_path, monkeypatch):
+    monkeypatch.setattr(csv_reader, "MAX_TEXT_BATCH_ROW_COUNT", 7)
+    lines = [f'a,1,{index + 1},"[1,2]"{"," * (index % 3 == 0 or index > 80)}\n' for index in range(100)]
+    (path := tmp_path / "log.csv").write_text("".join(["model,quality,cost,embedding\n", *lines]))
+    batches = list(open_log(path).read_batches(MODELS, EmbeddingSpace(dimension=2)))
+    assert np.concatenate([batch.cost for batch in batches]).tolist() == list(range(1, 101))
+    assert max(len(batch.cost) for batch in batches) == 7
+
+
 def test_json_array_may_hold_nan_as_python_writes_it(tmp_path):
     row, path = {"embedding": [1] * 8, "model": "a", "quality": 0.5, "cost": 0.01}, tmp_path / "log.json"
     path.write_text(json.dumps([row, {**row, "quality": float("nan")}]))

@@ -16,6 +16,8 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import DESCRIPTIONS, Problem
 from fedrouter.errors import InvalidLogError
 
+# A row of text takes several times its size while it is embedded.
+MAX_TEXT_BATCH_ROW_COUNT = 4096
 _STRING_TYPES = pa.string(), pa.large_string()
 _MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 

@@ -13,9 +13,11 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
+
+_Block = tuple[pa.RecordBatch, NDArray[np.int64], dict[int, str]]
 
 BLOCK_SIZE = 4 << 20
 MAX_TITLE_LINE_COUNT = 20
@@ -69,12 +71,22 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
         return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows)
 
     for block in _read_blocks(path, encoding, (header_index, delimiter, names), request.select_columns(names)):
-        yield partial(create_batch, *block)
+        for part in _split_block(*block):
+            yield partial(create_batch, *part)
+
+
+def _split_block(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> Iterator[_Block]:
+    """Yield parts of at most MAX_TEXT_BATCH_ROW_COUNT consecutive rows, regular or not."""
+    bounds = [*numbers[:1], *numbers[-1:], *texts]
+    for first in range(min(bounds, default=0), max(bounds, default=0) + 1, MAX_TEXT_BATCH_ROW_COUNT):
+        number_range = range(first, first + MAX_TEXT_BATCH_ROW_COUNT)
+        rows = slice(*numbers.searchsorted([number_range.start, number_range.stop]))
+        yield batch[rows], numbers[rows], {number: texts[number] for number in sorted(texts.keys() & number_range)}
 
 
 def _read_blocks(
     path: Path, encoding: str, header: tuple[int, str, list[str]], selected_names: list[str]
-) -> Iterator[tuple[pa.RecordBatch, NDArray[np.int64], dict[int, str]]]:
+) -> Iterator[_Block]:
     """Yield, per block, the regular rows, their numbers, and the text of the other rows by number.
 
     The header is the first row. Until PyArrow has found a regular row it keeps reading, which would hold a file of

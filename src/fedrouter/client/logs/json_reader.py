@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch, normalize_name
+from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch, normalize_name
 from fedrouter.client.logs.csv_reader import open_text
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
@@ -20,7 +20,6 @@ from fedrouter.errors import InvalidLogError
 ValueT = TypeVar("ValueT")
 
 BLOCK_SIZE = 8 << 20
-_MAX_BATCH_ROW_COUNT = 4096
 MAX_LINE_LENGTH = 64 << 20
 MAX_ARRAY_LENGTH = 256 << 20
 # Values stay undecoded: most are never needed, and `vectors.py` parses embeddings without the GIL.
@@ -45,8 +44,8 @@ def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Ite
             lines += [incomplete_line] if incomplete_line else []
             if len(lines[-1]) >= MAX_LINE_LENGTH:
                 raise InvalidLogError(f"{path}:{line_count + len(lines)} is longer than {MAX_LINE_LENGTH >> 20} MiB")
-            for start in range(0, len(lines), _MAX_BATCH_ROW_COUNT):
-                numbered_lines = enumerate(lines[start : start + _MAX_BATCH_ROW_COUNT], line_count + start + 1)
+            for start in range(0, len(lines), MAX_TEXT_BATCH_ROW_COUNT):
+                numbered_lines = enumerate(lines[start : start + MAX_TEXT_BATCH_ROW_COUNT], line_count + start + 1)
                 yield partial(_decode_lines, path, request, numbered_lines, incomplete_number)
             line_count, is_first_block = line_count + len(lines), is_first_block and block.isspace()
 
@@ -60,8 +59,8 @@ def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Cal
         rows = None
     if rows is None:
         raise InvalidLogError(f"{path} starts with '[' but is not one valid JSON array of objects")
-    for start in range(0, len(rows), _MAX_BATCH_ROW_COUNT):
-        numbered_rows = dict(enumerate(rows[start : start + _MAX_BATCH_ROW_COUNT], start + 1))
+    for start in range(0, len(rows), MAX_TEXT_BATCH_ROW_COUNT):
+        numbered_rows = dict(enumerate(rows[start : start + MAX_TEXT_BATCH_ROW_COUNT], start + 1))
         yield partial(_create_batch, path, request, numbered_rows, {})
 
 

@@ -10,11 +10,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
 
 BATCH_BYTE_COUNT = 8 << 20
-# Each batch releases the GIL a fixed number of times. A row of text takes several times its size while it is embedded.
-_MAX_BATCH_ROW_COUNT, _MAX_TEXT_BATCH_ROW_COUNT = 8192, 4096
+# Each batch releases the GIL a fixed number of times.
+_MAX_BATCH_ROW_COUNT = 8192
 
 
 def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
@@ -40,7 +40,7 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
         for chunk in map(group.column, range(metadata.num_columns))
         if any(f"{chunk.path_in_schema}.".startswith(f"{name}.") for name in names)
     )
-    max_row_count = _MAX_TEXT_BATCH_ROW_COUNT if "query" in locations else _MAX_BATCH_ROW_COUNT
+    max_row_count = MAX_TEXT_BATCH_ROW_COUNT if "query" in locations else _MAX_BATCH_ROW_COUNT
     batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), max_row_count)
     row_count = 0
     with _open_file(path, metadata) as file:

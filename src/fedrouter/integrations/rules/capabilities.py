@@ -1,7 +1,7 @@
 """Which models can serve a request: by declaration, and by the status with which a provider turns it down."""
 
 import functools
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from typing import Annotated
 
 import msgspec
@@ -49,10 +49,10 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
 
 
 def select_capable_models(
-    models: Iterable[tuple[str, ModelSettings]], allowed_models: Collection[str] | None, profile: RequestProfile
+    models: Collection[tuple[str, ModelSettings]], allowed_models: Collection[str] | None, profile: RequestProfile
 ) -> list[str]:
     """Return the allowed models that support the request's features and whose context holds it."""
-    allowed = [entry for entry in models if allowed_models is None or entry[0] in allowed_models]
+    allowed = models if allowed_models is None else [entry for entry in models if entry[0] in allowed_models]
     if not allowed:
         raise NoEligibleModelError("no configured model is both in the table's pool and in allowed_models")
     features = profile.features
