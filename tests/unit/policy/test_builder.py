@@ -244,3 +244,14 @@ def test_smoothing_lowers_the_error_for_scattered_queries_on_a_continuum_and_lea
     continuum.centers, continuum.quality = positions @ continuum.centers[:4], expit(np.cos(4 * positions[:, :3]))
     summaries = [continuum.create_summary(index, 20, range(index, 240, 8)) for index in range(8)]
     assert compute_error_ratio(continuum, summaries, 0.3) < 0.95
+
+
+def test_merged_centroids_of_a_large_round_keep_all_samples_and_the_estimates(monkeypatch):
+    cooperative = create_cooperative()
+    summaries = cooperative.create_summaries(counts=500, topics=np.arange(48) % 12)
+    expected = build_table_data(summaries, MODELS, None, version=1).data.arrays
+    monkeypatch.setattr("fedrouter.policy.builder.regions._MAX_FIT_ROW_COUNT", 400)
+    settings = PolicySettings(max_region_centroid_count=10)
+    merged = build_table_data(summaries, MODELS, None, version=1, settings=settings).data
+    assert (merged.arrays.sample_counts == expected.sample_counts).all() and (merged.arrays.firm_counts == 10).all()
+    assert_allclose(estimate_topics(merged, cooperative).quality, cooperative.quality, atol=0.02)

@@ -22,7 +22,7 @@ from fedrouter.policy.builder.design import create_design
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, stack_summaries
 from fedrouter.policy.builder.flags import describe_flags
 from fedrouter.policy.builder.prices import separate_input_costs
-from fedrouter.policy.builder.regions import fit_regions
+from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
 from fedrouter.policy.builder.regression import CostRegression, QualityRegression, Regression
 from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import find_inverted_firms
@@ -103,6 +103,7 @@ def _fit_table(
     evidence = succession.evidence
     initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
     regions = fit_regions(evidence, initial_centers, settings, executor)
+    evidence, regions = coarsen_evidence(evidence, regions, settings)
     design = create_design(evidence, regions, settings, executor)
     is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)

@@ -7,17 +7,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.numerics.clustering import Clustering, compute_squared_norms, fit_clusters, run_on_chunks
+from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
-from fedrouter.policy.builder.regions import Regions, compute_residual_spectrum
+from fedrouter.policy.builder.regions import Regions, compute_spreads
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import Tree, create_tree
 
 MIN_COST = 1e-9
 _REGIONS_PER_GROUP = 10
-_MIN_FEATURE_GAIN = 0.3
-# Centroids of more queries than this weigh the same in the choice of features.
-_MAX_FEATURE_WEIGHT = 500
 
 
 @dataclass(frozen=True, eq=False)
@@ -89,10 +86,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
     group_count = int(np.clip(region_count // _REGIONS_PER_GROUP, 1, settings.max_group_count))
     region_groups = fit_clusters(points, group_count, seed=settings.seed).labels
 
-    # A centroid is a mean of unit vectors, so its norm gives the variance of its queries.
-    squared_norms = compute_squared_norms(evidence.centroids)
-    spreads = np.maximum(1 - squared_norms, 1e-3)
-    directions, deviations, gains = _select_features(evidence, regions, spreads, settings)
+    spreads, (directions, deviations, gains) = compute_spreads(evidence.centroids), regions.features
     features, distances = np.empty((len(spreads), len(directions)), np.float32), np.empty_like(spreads)
 
     def project_centroids(rows: slice) -> None:
@@ -158,20 +152,3 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         quality=evidence.cell_quality[order].astype(np.float32),
         costs=evidence.cell_costs[order].astype(np.float32),
     )
-
-
-def _select_features(
-    evidence: Evidence, regions: Regions, spreads: NDArray[np.float32], settings: PolicySettings
-) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
-    """Return the directions in which centroids vary within regions, their standard deviations and their gains.
-
-    A slope fitted where centroids barely vary would amplify the much larger noise of single queries. Validation on
-    centroids cannot detect that, so the gain falls with the ratio of centroid variance to query variance.
-    """
-    weights = np.minimum(evidence.sizes, _MAX_FEATURE_WEIGHT) * regions.typicalities
-    clustering = Clustering(regions.centers, regions.labels)
-    variances, directions = compute_residual_spectrum(evidence.centroids, clustering, weights)
-    query_variance = float(np.average(spreads, weights=weights)) / evidence.embedding_space.dimension
-    gains = variances**2 / (variances**2 + (settings.slope_floor * query_variance) ** 2 + 1e-20)
-    feature_count = min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), settings.max_feature_count)
-    return directions[:feature_count], np.sqrt(variances[:feature_count]), gains[:feature_count].astype(np.float32)

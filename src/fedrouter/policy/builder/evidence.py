@@ -13,6 +13,7 @@ from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
 from fedrouter.formats.summary import Summary
+from fedrouter.numerics.clustering import compute_cluster_means
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 # A firm counts with at most this multiple of the evaluations that the median firm sends per unit of sample weight.
@@ -139,8 +140,21 @@ def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     """Merge the cells that differ only in their periods and have equal `cell_epochs`."""
-    if not evidence.cell_periods.any():
-        return evidence
+    return _merge_cells(evidence, cell_epochs) if evidence.cell_periods.any() else evidence
+
+
+def merge_centroids(evidence: Evidence, labels: NDArray[np.intp]) -> Evidence:
+    """Merge the centroids that have equal `labels` [N], which count from 0 and never span firms."""
+    sizes, firms = np.bincount(labels, evidence.sizes).astype(np.float64), np.empty(labels.max() + 1, np.intp)
+    firms[labels] = evidence.firms
+    centroids = compute_cluster_means(evidence.centroids, labels, evidence.sizes).centers
+    merged = replace(
+        evidence, centroids=centroids, sizes=sizes, firms=firms, cell_centroids=labels[evidence.cell_centroids]
+    )
+    return _merge_cells(merged, np.zeros_like(evidence.cell_models))
+
+
+def _merge_cells(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
     keys.append(np.isnan(evidence.cell_input_tokens))
     first_cells, counts, means = average_by_keys(

@@ -16,7 +16,7 @@ from fedrouter.numerics.clustering import (
     run_on_chunks,
 )
 from fedrouter.policy.builder.discovery import find_missed_centers
-from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.evidence import Evidence, merge_centroids
 from fedrouter.policy.builder.settings import PolicySettings
 
 MIN_REGION_FIRM_COUNT = 3
@@ -27,6 +27,9 @@ _MIN_SEED_COUNT = 32
 # Smaller squared distances are rounding errors.
 _MIN_DISTANCE = 1e-6
 _MAX_WHITENED_COUNT = 64
+_MIN_FEATURE_GAIN = 0.3
+# Centroids of more queries than this weigh the same in the choice of features.
+_MAX_FEATURE_WEIGHT = 500
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
 _MIN_CENTROIDS_PER_DIMENSION = 8
 
@@ -44,12 +47,20 @@ class Metric(NamedTuple):
         return normalize_rows(self.transform(vectors))
 
 
+class Features(NamedTuple):
+    """The directions in which centroids vary within regions."""
+
+    directions: NDArray[np.float32]  # [F, D]
+    deviations: NDArray[np.float32]  # [F]; of the centroids.
+    gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
+
+
 class Regions(NamedTuple):
     """`centers` [K, D] are means of centroids, and `labels` [N] give each centroid's region."""
 
     centers: NDArray[np.float32]
     labels: NDArray[np.intp]
-    typicalities: NDArray[np.float32]  # [N]; near 1, and near 0 for a centroid far from its region.
+    features: Features
     metric: Metric
 
 
@@ -70,13 +81,18 @@ def count_firms(labels: NDArray[np.intp], firms: NDArray[np.intp], label_count: 
     return np.bincount(pairs[np.diff(pairs, prepend=-1) > 0] % label_count, minlength=label_count)
 
 
+def compute_spreads(centroids: NDArray[np.float32]) -> NDArray[np.float32]:
+    """A centroid is a mean of unit vectors, so its norm gives the variance of its queries."""
+    return np.asarray(np.maximum(1 - compute_squared_norms(centroids), 1e-3))
+
+
 def compute_merge_distances(centers: NDArray[np.float32], settings: PolicySettings) -> NDArray[np.float32]:
     """Return the squared distance between unit points below which two regions are one. It scales with their spread."""
     squared_norms = np.maximum(compute_squared_norms(centers), 1e-6)
     return np.asarray(settings.merge_distance * np.clip(1 - squared_norms, 1e-3, 0.5) / np.maximum(squared_norms, 0.5))
 
 
-def compute_residual_spectrum(
+def _compute_residual_spectrum(
     centroids: NDArray[np.float32], clustering: Clustering, weights: NDArray[Any]
 ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
     """Return the principal variances (descending) and directions [r, D] of centroids around their region's center."""
@@ -151,7 +167,38 @@ def fit_regions(
     # A centroid that fits no region still has a label, but should barely move that region's center.
     typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
     weights = _equalize_firms(weights * typicalities, labels, typicalities > 0.5, evidence)
-    return Regions(*compute_cluster_means(evidence.centroids, labels, weights), typicalities, metric)
+    clustering = compute_cluster_means(evidence.centroids, labels, weights)
+    weights = np.minimum(evidence.sizes, _MAX_FEATURE_WEIGHT) * typicalities
+    return Regions(*clustering, _select_features(evidence.centroids, clustering, weights, settings), metric)
+
+
+def coarsen_evidence(evidence: Evidence, regions: Regions, settings: PolicySettings) -> tuple[Evidence, Regions]:
+    """In each region with over `max_region_centroid_count` centroids, reduce randomly chosen firms to one centroid.
+
+    No evaluation is lost. Only slopes and curvatures need a firm's separate centroids, and the other firms supply them.
+    """
+    if len(regions.labels) <= _MAX_FIT_ROW_COUNT:
+        return evidence, regions
+    keys = evidence.firms * len(regions.centers) + regions.labels
+    _, first_rows, firm_regions = np.unique(keys, return_index=True, return_inverse=True)
+    draws = np.random.default_rng(settings.seed).random(len(first_rows))[firm_regions]
+    is_merged = draws * np.bincount(regions.labels)[regions.labels] > settings.max_region_centroid_count
+    rows, labels = np.unique(np.where(is_merged, first_rows[firm_regions], np.arange(len(keys))), return_inverse=True)
+    return merge_centroids(evidence, labels), regions._replace(labels=regions.labels[rows])
+
+
+def _select_features(
+    centroids: NDArray[np.float32], clustering: Clustering, weights: NDArray[Any], settings: PolicySettings
+) -> Features:
+    """A slope fitted where centroids barely vary would amplify the much larger noise of single queries.
+
+    Validation on centroids cannot detect that, so the gain falls with the ratio of centroid variance to query variance.
+    """
+    variances, directions = _compute_residual_spectrum(centroids, clustering, weights)
+    query_variance = float(np.average(compute_spreads(centroids), weights=weights)) / centroids.shape[1]
+    gains = variances**2 / (variances**2 + (settings.slope_floor * query_variance) ** 2 + 1e-20)
+    kept = slice(min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), settings.max_feature_count))
+    return Features(directions[kept], np.sqrt(variances[kept]), gains[kept].astype(np.float32))
 
 
 def _equalize_firms(
@@ -186,7 +233,7 @@ def _fit_metric(
     clustering = fit_clusters(
         sample, cluster_count, sample_weights, iteration_count=3, seed=settings.seed, executor=executor
     )
-    variances, directions = compute_residual_spectrum(sample, clustering, sample_weights)
+    variances, directions = _compute_residual_spectrum(sample, clustering, sample_weights)
     limit = settings.whitening_ratio * max(float(variances[min(len(variances) // 4, _MAX_WHITENED_COUNT)]), 1e-6)
     is_large = variances > limit
     return Metric(directions[is_large], 1 - np.sqrt(limit / variances[is_large]))

@@ -28,6 +28,8 @@ class PolicySettings:
     max_outlier_count: int = 4096
     min_outlier_ratio: float = 3.0
     neighbor_distance: float = 0.3
+    # In a round of over 131,072 centroids, a region keeps about this many, and one for each of its other firms.
+    max_region_centroid_count: int = 400
 
     # Shrinkage: the number of trees averaged, and the mean number of children of a node.
     tree_count: int = 8
