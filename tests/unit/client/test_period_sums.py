@@ -57,6 +57,14 @@ def test_fifth_routed_row_of_any_topic_releases_one_pooled_sum(ledger):
     assert not summary.counts[:, 2].any()
 
 
+def test_only_the_first_unrouted_rows_of_a_model_are_pooled(ledger):
+    rows = create_rows(10, seed=100, models=["large"])
+    for row_count in (5, 10):
+        (entry,) = describe_upload(summarize_rows(FIRST_ROWS + rows[:row_count], ledger).to_bytes()).period_sums
+        assert (entry.model, entry.count, entry.flags) == ("large", 5, ["pooled"])
+        assert entry.quality_sum == pytest.approx(rows.quality[:5].sum())
+
+
 def test_routed_rows_of_a_new_topic_wait_for_their_own_centroid(ledger):
     rows = create_routed_rows(60, topics=[4])
     assert len(summarize_rows(FIRST_ROWS + rows[:15], ledger, table=create_table()).period_sums) == 0

@@ -1,7 +1,8 @@
 """Cuts the evaluations of each model, in log order, into frozen cells.
 
-Routed and unrouted evaluations never share a cell. Unrouted ones wait until their cluster fills one. Routed ones
-that cannot are pooled with those of the nearest clusters, so that a change shows in the next upload.
+Routed and unrouted evaluations never share a cell. Routed ones that cannot fill one in their cluster are pooled with
+those of the nearest clusters, so that a change shows in the next upload. So are a model's first unrouted ones, because
+no more may follow. Later unrouted ones wait until their cluster fills a cell.
 """
 
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.price_factors import compute_price_bands
 from fedrouter.client.ledger.state import NO_INDEX, VALUE_FIELDS, Ledger
-from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag
+from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
 # A cell's offsets are rounded to this step. With the table, exact ones could identify the regions of its members.
@@ -40,14 +41,23 @@ def compute_current_values(ledger: Ledger) -> CurrentValues:
 class CellCutter:
     """Freezes the releasable evaluations that are in no cell.
 
-    `center_scores` are from `Predictor.compute_center_scores`. Without them, cells get no offsets and none is pooled.
+    `center_scores` are from `Predictor.compute_center_scores`. Without them, no routed cell is pooled or has offsets.
     """
 
     def __init__(
-        self, ledger: Ledger, values: CurrentValues, min_size: int, min_time_ms: int, center_scores: Array | None
+        self,
+        ledger: Ledger,
+        values: CurrentValues,
+        min_size: int,
+        min_time_ms: int,
+        center_scores: Array | None,
+        format_version: int,
     ) -> None:
         self._ledger, self._values, self._center_scores = ledger, values, center_scores
         self._min_size, self._min_time_ms = min_size, min_time_ms
+        # By model. Version 1 of the summary format cannot hold pooled cells.
+        self._is_unrouted_poolable = np.full(len(ledger.header.models), format_version > 1)
+        self._is_unrouted_poolable[ledger.cells.values["model"][~has_flag(ledger.cells.values, SumFlag.ROUTED)]] = False
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
         self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
 
@@ -60,8 +70,12 @@ class CellCutter:
     def _freeze_members(self, members: Array, is_cluster_released: NDArray[np.bool_]) -> None:
         ledger = self._ledger
         evaluations, own_clusters = ledger.evaluations.values, np.arange(len(is_cluster_released))
-        is_poolable = (evaluations["is_routed"][members] > 0) & ~np.isnan(evaluations["offsets"][members, 0])
-        if self._center_scores is None or not is_poolable.any() or not is_cluster_released.any():
+        is_poolable = np.where(
+            evaluations["is_routed"][members] > 0,
+            ~np.isnan(evaluations["offsets"][members, 0]) & (self._center_scores is not None),
+            self._is_unrouted_poolable[evaluations["model"][members]],
+        )
+        if not is_poolable.any() or not is_cluster_released.any():
             self._cut_cells(members, own_clusters, own_clusters)
             return
         proxies = find_proxy_clusters(ledger, is_cluster_released)
@@ -119,8 +133,6 @@ class CellCutter:
         cells["size"], cells["model"], cells["period"] = sizes, medians["model"], medians["period"]
         cells["flags"], cells["offsets"] = medians["is_routed"] * SumFlag.ROUTED.value, np.nan
         cells["cluster"] = ledger.queries.values["cluster"][medians["query"]]
-        if self._center_scores is None:
-            return
         clusters = ledger.get_query_clusters(evaluations["query"][members])
         cell_clusters = proxies[ledger.get_query_clusters(medians["query"])]
         is_pooled = np.bincount(member_cells, clusters != cell_clusters[member_cells]) > 0
@@ -128,6 +140,8 @@ class CellCutter:
             cell_clusters = select_central_clusters(ledger.cluster_centers.values, member_cells, proxies[clusters])
             cells["cluster"] = np.unique(ledger.cluster_indices.values, return_index=True)[1][cell_clusters]
             cells["flags"][is_pooled] |= SumFlag.POOLED.value
+        if self._center_scores is None:
+            return
         scores = self._center_scores[clusters, evaluations["model"][members]] + evaluations["offsets"][members]
         offsets = _average_scores(scores, member_cells) - self._center_scores[cell_clusters, cells["model"]]
         cells["offsets"] = np.rint(np.clip(offsets, -MAX_OFFSET, MAX_OFFSET) / OFFSET_STEP) * OFFSET_STEP

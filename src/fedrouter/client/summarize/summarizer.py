@@ -209,7 +209,9 @@ def create_summary(
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
         withhold_queries(ledger, relocated_queries)
     move_renamed_cells(ledger, old_evaluation_count)
-    coverage, groups, cells = _freeze_evidence(ledger, pool, settings, settings.get_min_time_ms(now_ms), predictor)
+    coverage, groups, cells = _freeze_evidence(
+        ledger, pool, settings, settings.get_min_time_ms(now_ms), predictor, format_version
+    )
     changes = table.header.model_changes if table else ()
     summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
     entries = summary.list_entries()
@@ -294,7 +296,12 @@ def _ingest_with_exclusions(
 
 
 def _freeze_evidence(
-    ledger: Ledger, pool: Sequence[ModelSpec], settings: ReleaseSettings, min_time_ms: int, predictor: Predictor | None
+    ledger: Ledger,
+    pool: Sequence[ModelSpec],
+    settings: ReleaseSettings,
+    min_time_ms: int,
+    predictor: Predictor | None,
+    format_version: int,
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
@@ -309,7 +316,7 @@ def _freeze_evidence(
         GroupCutter(ledger, settings.min_centroid_size).finish_pass()
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
-    cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
+    cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores, format_version)
     cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
     # The operator may withdraw a price change before the next pass.
     mark_reweighted_cells(ledger, prices.change_counts)
