@@ -365,17 +365,66 @@ to the store. Their checks and the replay's table versions were spread over 8 pr
 | A stopped, restored node can unblock only what its file knows | Fails on the safe side |
 | Identifiers have no largest step | Follows from versions that grow with the elapsed time |
 
+## A sixth review: a firm that uses everything
+
+The list under "Not covered" had grown to most of what a firm does with a gateway. Another reader, who had written none of the
+product, added a firm whose feedback returns through `client run` as uploads and blends.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the new requests go | A separate gateway and plug-in, whose callers and providers both record each request under one ID | The existing gateway. Its replay needs a fixed set of parameters and known blends, and a budget changes the weight every second. The price is that this firm's decisions are replayed only by the product's own `audit replay` |
+| When it runs | With `--extended`, and on separate machines | In CI. One hang must last 45 s, and the schedule takes about 4 minutes |
+| How long a model may stay skipped | 8 s after a failure that the provider recorded, or after the first probe that follows it, plus 3 s | From the end of the outage. A model that no request prefers is probed late, and is skipped again during that probe |
+| An erasure with texts | A ledger that has passed through both embedders, so that records of the first need its earlier signatures | Skipping the fault, as before |
+
+It found one fault. The plug-in wrote no usage record for a stream that broke off after its first content, in 23 of 23 cases,
+so the budget missed their cost. Reading for its cause showed two more: a stream that its caller abandoned was not recorded
+either, and an answer in progress during an erasure wrote the erased label into the monthly totals. All three are fixed.
+
+Ten bugs were planted together in one copy of the product, and each new check reported its own:
+
+| Planted bug | Reports |
+|---|---|
+| A removed firm's node keeps its token | 1 |
+| A broken Responses or Messages stream ends with a last event | 20 |
+| The judge ignores exclusions | 12 |
+| Probes come every 15 s | 174 |
+| Stalled calls are not hedged | 3 |
+| The prompt cache has no value | 96 |
+| A budget counts as spent at twice its amount | 81 |
+| The Messages API's cached tokens are not counted as input | 402 |
+| An erasure leaves the query in the audit record | 31 |
+| An erasure retires groups but not cells | 5 |
+
+### Mistakes
+
+- **Two uploads "held an erased grade".** Such grades are marked by not being multiples of 1/16, and neither was the mean of a
+  judge's and a caller's grade of one answer. All other grades now have means that are.
+- **The minimum of activity depended on the machine's speed.** A campaign ended after its last fault, whether or not a round
+  had been refused or a second embedder served. It now continues until the minima are reached. A routing scenario that failed
+  under load had the same flaw, and now waits for the choices that it asserts.
+
+### Tests that their authors had changed
+
+| Change | Verdict |
+|---|---|
+| The smoothing test checks that scores move, and no longer that their error falls | **Strictness was lost.** On the old test's circle of topics, the error is now unchanged. On the new test's continuum, it rises by 17% with 7 samples per cell, and falls by 17% with 7,000 |
+| A changed model's test dropped `since_version`, and another's tolerance rose from 0.03 to 0.05 | **Lost without need.** The first holds in all four cases, and the second deviates by 0.025 |
+| The learning tests allow a regret of 0.015 | 30 times the value measured without a change |
+| Routing tests use short decision IDs, and the feedback tests moved to their own file | As strict |
+| The tests of a configurable shedding ratio and of a warm-up without the compiler are gone | So are those features |
+| A block on a stopped, restored node no longer returns the later blocks | The decision is still asserted, and is right. The command's output is incomplete |
+| The changes in the fifth review's table | That review's verdicts stand |
+
 ## Not covered
 
 - Two disks of the replicated store lost at once. No promise covers that.
-- A budget that binds or is spent. The controller runs, and the spend is checked.
-- Holding a conversation for the prompt cache, provider statuses other than 503, hanging providers, the Responses and
-  Messages APIs, the judge, and LiteLLM's streams and proxy.
-- List prices, labels, replaced tokens, removed firms, raised floors, `min_quality`, `--on-audit-failure block`, and members
-  of an earlier release.
-- Uploads of feedback rows, and `client run` with its own blend refresh. The clients' logs have no routed rows.
-- A node's erasure with texts or on separate machines. The simulated power loss only shortens files, and spares SQLite's,
-  so nothing tests that an overwrite in place is synced.
+- LiteLLM's proxy, the plug-in's Responses and Messages calls, callers that abandon a stream, refusals by a model, and
+  `client calibrate`.
+- How well a budget steers over a month, and the turn of a month.
+- Raised floors, `min_quality`, `--on-audit-failure block`, and members of an earlier release.
+- Old, empty and full disks under the closed loop's firm. It gets kills, and on separate machines power losses.
+- An erasure under a power loss, except by chance. The simulated power loss only shortens files, and spares SQLite's.
 - That a blend is a good correction or an embedding is right. The checker calls the product's `apply_blend` and embedder, so
   it shows only that every process agrees.
 - Leaks are checked on totals. The search over all linear combinations runs without process faults, in
