@@ -50,6 +50,7 @@ VARIANTS = {
     "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
     "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
     "table's margins kept": (quality, "_TRUSTED_ROW_COUNT", 1e18),
+    "outliers count in full": (quality, "_EXCESS_SHARE", 1),
     "no risk margins": (risk, "_MAX_DEVIATIONS", 1e-9),
     "equal margins if untried": (risk, "_solve_margins", compute_untried_margins),
     "more risk aversion": (risk, "_MAX_RISK_AVERSION", 200.0),

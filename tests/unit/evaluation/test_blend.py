@@ -65,6 +65,13 @@ def test_firm_that_differs_is_followed_although_the_others_are_alike(blend_table
     assert_allclose(get_shifts(blend_table(create_rows([0.6, -0.6, 0]))), [0.6, -0.6, 0, 0], atol=0.12)
 
 
+@pytest.mark.parametrize(("firm_deviation", "offset", "expected"), [(0.02, 2, 1.4), (0.02, -2, -2), (0.5, 2, 2)])
+def test_preference_far_above_those_of_other_firms_counts_in_part(blend_table, firm_deviation, offset, expected):
+    data = change_table(TABLE, firm_covariance=firm_deviation**2 * np.eye(4))
+    shifts = get_shifts(blend_table(create_rows([offset, 0, 0]), data))
+    assert shifts[0] - shifts[1] == pytest.approx(expected, abs=0.2)
+
+
 @pytest.mark.parametrize(
     "rows",
     [
@@ -189,7 +196,7 @@ def test_format_version_2_gives_the_recorded_table():
     assert blend.to_bytes() == (FIXTURE_DIRECTORY / "blend-v2.blend").read_bytes()
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
-    assert compute_digest(np.array(values).tobytes())[:16] == "67357b1f2b03aff2"
+    assert compute_digest(np.array(values).tobytes())[:16] == "208139411c0505ba"
 
 
 @pytest.mark.parametrize("row_count", [60, 3000])

@@ -20,6 +20,9 @@ _GRADER_VARIANCES = np.array([0.5, 0.2, 0.05, 0.1]) ** 2
 # For a table that does not state how firms differ.
 _DEFAULT_PREFERENCE_VARIANCE = 0.1**2
 _MIN_PREFERENCE_VARIANCE = 0.02**2
+# A preference beyond these log-odds plus this many standard deviations of the firms' preferences may instead be a
+# grader's bias toward one model. The rows cannot distinguish the two, so only this share of the excess counts.
+_PLAUSIBLE_PREFERENCE, _PLAUSIBLE_DEVIATIONS, _EXCESS_SHARE = 0.35, 3, 0.5
 # The table limits each firm's weight, so the firm's rows can still explain its variance in a region, up to this.
 _MAX_REGION_VARIANCE = 0.2
 # A margin beyond this many standard deviations guards against the errors of other firms. A firm trusts its own rows,
@@ -40,12 +43,17 @@ def correct_quality(
     is_current &= len(np.unique(predictions.observed_quality)) > 1
     rows = _reverse_inverted_scores(predictions.select_rows(is_current))
     posterior, residuals, slopes = _fit_preferences(table, rows, details.table_versions[is_current] > 0)
-    effects = posterior.effects + _fit_topic_effects(arrays, rows, residuals, slopes)
+    effects = _discount_outliers(table, posterior.effects) + _fit_topic_effects(arrays, rows, residuals, slopes)
     scores = (arrays.quality_scores + effects).astype(np.float32)
 
     arrays = replace(arrays, quality_scores=scores, quality_margins=_reduce_margins(arrays, rows).astype(np.float32))
     row_counts = np.bincount(rows.models, minlength=len(table.header.models))
     return TableData(table.header, arrays), PreferenceErrors(posterior.covariance, row_counts)
+
+
+def _discount_outliers(table: TableData, preferences: Floats) -> Floats:
+    limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(_compute_prior_covariance(table).diagonal())
+    return np.asarray(preferences - (1 - _EXCESS_SHARE) * np.maximum(preferences - limits, 0))
 
 
 def _fit_topic_effects(arrays: TableArrays, rows: Predictions, residuals: Floats, slopes: Floats) -> Floats:
