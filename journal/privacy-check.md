@@ -32,7 +32,7 @@ Each row is a test in `tests/unit/client/test_reweighted_sums.py` that failed be
 Cutting cells at every price change would be simpler, but strands up to 4 rows per cluster and model each time.
 Accepting only common factors would retire every regraded cell. Neither was built.
 
-A second check, which also chose the pool and the tables, found four more. The tests are `test_crafted_prices.py` and
+A second check, which also chose the pool and the tables, found these. The tests are `test_crafted_prices.py` and
 `test_renamed_models.py`.
 
 | Leak | Fix |
@@ -41,6 +41,8 @@ A second check, which also chose the pool and the tables, found four more. The t
 | A cell was frozen under five different factors, which the operator then withdrew. The correction passed, and gave one cost within 1%. | A cell that has ever spanned a price change is marked. |
 | The median ratio is one row's ratio, and showed that row's share of output tokens to 0.00003. | It is rounded to three digits, unless all ratios are equal. Whether a correction is accepted still shows one bit per round. |
 | Rows that an alias or a new model credited to another model were cut anew, with a waiting row. Two uploads gave that row's exact score. This needs no malice. | A cell moves whole, with its frozen values. Withholding all moved rows would be simpler, but a corrected alias would then lose the model's evidence. Withholding every new evaluation of a query with an absent one would lose a firm's test set whenever it is run on new models. |
+| That fix missed waiting rows that returned to their first model, and rows that a log holds under two names at once. | Both count as renamed. Rows that are present twice must agree in score and cost for 95% of the two models' shared queries, because single equal results are common with binary scores. |
+| The tolerance for an edit was 0.000001 plus 2%. Ten backdated price changes of about 2% bisected a cell's median cost to 0.1%, by whether the cell retired. | The tolerance is the larger of the two, so this works only for costs below 0.00005. |
 
 ## Rows that return with another embedding
 

@@ -60,3 +60,14 @@ def test_median_ratio_does_not_expose_the_token_ratio_of_a_row(release_cost):
     first_sum, second_sum = release_cost(MODEL), release_cost(change_prices(MODEL, (0, 2.0, 8.008)))
     output_share = (first_sum / second_sum - 2) / 0.002
     assert np.abs(output_share - 4e-6 * TOKENS[:5, 1] / COSTS[:5]).min() > 2e-4
+
+
+def test_retirements_under_small_price_changes_do_not_bisect_a_cost(release_cost):
+    """A cell retires while most of its rows differ by more than the tolerance."""
+    release_cost(MODEL)
+    low, high = 0.002, 0.010
+    for _ in range(10):
+        threshold = (low + high) / 2
+        is_retired = release_cost(change_prices(MODEL, (0, 1 / (1.02 + 1e-6 / threshold)))) == 0
+        low, high = (threshold, high) if is_retired else (low, threshold)
+    assert low != pytest.approx(np.median(COSTS[:5]), rel=0.005)

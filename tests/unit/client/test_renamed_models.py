@@ -42,3 +42,18 @@ def test_new_evaluations_of_the_same_queries_are_released():
     summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
     rows = rename_models(ROWS, "large").replace_columns(quality=ROWS.quality / 2)
     assert summarize_rows(rows, ledger, POOL).quality_sums.sum(axis=0) == pytest.approx([0, rows.quality.sum(), 0])
+
+
+def test_waiting_rows_that_return_to_their_first_model_are_not_released_again():
+    rows, ledger, sums = create_rows(26, topics=[0], models=["small"]), Ledger(), []
+    for count, model in ((20, "small"), (24, "small"), (25, "large"), (26, "small")):
+        sums.append(summarize_rows(rows[:count].replace_columns(model=model), ledger).quality_sums.sum())
+    assert sums[3] - sums[2] != pytest.approx(rows.quality[25] - rows.quality[24], abs=1e-4)
+
+
+def test_copies_under_a_second_spelling_are_not_released_again():
+    """Two exports of one log spell the model differently, and the second spelling joins the pool."""
+    rows, ledger = create_rows(21, topics=[0], models=["small"]), Ledger()
+    summarize_rows(rows[:20], ledger)
+    sums = summarize_rows(rows + rows.replace_columns(model="large"), ledger).quality_sums.sum(axis=0)
+    assert sums[2] - sums[0] != pytest.approx(rows.quality[20], abs=1e-4)

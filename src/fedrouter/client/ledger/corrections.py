@@ -34,7 +34,7 @@ def mark_reweighted_cells(ledger: Ledger, change_counts: Array) -> None:
     cells["corrected_fields"][member_cells[is_different]] |= _COST_FIELD
 
 
-def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> NDArray[np.bool_]:
+def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Array, min_size: int) -> NDArray[np.bool_]:
     """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log."""
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     # A mean over another number of rows is the effect of repeats or rotation, and is no edit.
@@ -43,9 +43,13 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, min_size: int) -> N
     is_unset = is_comparable & np.isnan(evaluations["input_tokens"])
     evaluations["input_tokens"][is_unset] = values.input_tokens[is_unset]
     is_different = np.zeros(len(evaluations), np.bool_)
+    # With a sum of the two, a price change would retire a cell exactly if its median cost exceeded a chosen value.
+    cost_tolerances = np.maximum(
+        _ABSOLUTE_COST_TOLERANCE / price_factors, _RELATIVE_COST_TOLERANCE * evaluations["cost"]
+    )
     for field, name, tolerance in (
         (_QUALITY_FIELD, "quality", _QUALITY_TOLERANCE),
-        (_COST_FIELD, "cost", _ABSOLUTE_COST_TOLERANCE + _RELATIVE_COST_TOLERANCE * evaluations["cost"]),
+        (_COST_FIELD, "cost", cost_tolerances),
     ):
         is_edited = is_comparable & (np.abs(getattr(values, name) - evaluations[name]) > tolerance)
         if not is_edited.any():

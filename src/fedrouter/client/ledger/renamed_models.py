@@ -16,7 +16,7 @@ _MIN_AGREEMENT_SHARE = 0.95
 
 
 def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
-    """Give a cell to each evaluation from `old_evaluation_count` on that replaces a frozen one of its query."""
+    """Give a cell to each evaluation that repeats a frozen one of its query. Call this after reading the log."""
     if not old_evaluation_count:
         return
     new_indices, old_indices = _find_renamed_evaluations(ledger, old_evaluation_count)
@@ -37,30 +37,35 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
 
 
 def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int) -> tuple[Array, Array]:
-    """Return new evaluations, and for each the frozen one of the same query that had its row."""
+    """Return evaluations that this pass added or found again, and for each the frozen one that had its row."""
     evaluations = ledger.evaluations.values
-    new_indices, old_indices = _list_frozen_predecessors(evaluations, old_evaluation_count)
-    if not len(new_indices):
-        return new_indices, old_indices
+    is_new = (evaluations["absent_pass_count"] > 0) & (evaluations["cell"] == NO_INDEX)
+    is_new[old_evaluation_count:] = True
+    pairs = _list_frozen_siblings(ledger, np.flatnonzero(is_new))
+    if not pairs.size:
+        return pairs[0], pairs[1]
     values = compute_current_values(ledger)
-    is_absent = values.row_counts[old_indices] == 0
-    new_indices, old_indices = new_indices[is_absent], old_indices[is_absent]
-    new, old = evaluations[new_indices], evaluations[old_indices]
+    new_indices, old_indices = pairs[:, values.row_counts[pairs[0]] > 0]
+    new, old, is_absent = evaluations[new_indices], evaluations[old_indices], values.row_counts[old_indices] == 0
     # A near copy has no frozen values.
-    has_same_score = (values.quality[new_indices] == old["quality"]) | (old["row_count"] == 0)
-    pairs = old["model"].astype(np.intp) * len(ledger.header.models) + new["model"]
-    is_renamed = (np.bincount(pairs, has_same_score) >= _MIN_AGREEMENT_SHARE * np.bincount(pairs))[pairs]
-    is_renamed |= has_same_score & ((new["time_ms"] == old["time_ms"]) | (values.cost[new_indices] == old["cost"]))
+    has_same_score, has_same_cost = (
+        (getattr(values, name)[new_indices] == old[name]) | (old["row_count"] == 0) for name in ("quality", "cost")
+    )
+    model_pairs = 2 * (old["model"].astype(np.intp) * len(ledger.header.models) + new["model"]) + is_absent
+    agreement_counts = np.bincount(model_pairs, has_same_score & (is_absent | has_same_cost))
+    is_renamed = (agreement_counts >= _MIN_AGREEMENT_SHARE * np.bincount(model_pairs))[model_pairs]
+    is_renamed |= is_absent & has_same_score & (has_same_cost | (new["time_ms"] == old["time_ms"]))
     new_indices, positions = np.unique(new_indices[is_renamed], return_index=True)
     return new_indices, old_indices[is_renamed][positions]
 
 
-def _list_frozen_predecessors(evaluations: Array, old_evaluation_count: int) -> Array:
-    """Return all pairs [2, n] of a new evaluation and a frozen one of the same query."""
-    pairs = np.tile(np.arange(old_evaluation_count, len(evaluations)), (2, 1))
+def _list_frozen_siblings(ledger: Ledger, indices: Array) -> Array:
+    """Return all pairs [2, n] of one of the evaluation `indices` and a frozen evaluation of the same query."""
+    evaluations = ledger.evaluations.values
+    pairs = np.stack([indices, ledger.queries.values["last_evaluation"][evaluations["query"][indices]]])
     frozen_pairs = [pairs[:, :0]]
     while pairs.size:
+        frozen_pairs.append(pairs[:, evaluations["cell"][pairs[1]] != NO_INDEX])
         pairs[1] = evaluations["previous"][pairs[1]]
         pairs = pairs[:, pairs[1] != NO_INDEX]
-        frozen_pairs.append(pairs[:, evaluations["cell"][pairs[1]] != NO_INDEX])
     return np.concatenate(frozen_pairs, axis=1)

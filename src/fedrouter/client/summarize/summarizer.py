@@ -306,7 +306,7 @@ def _freeze_evidence(
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
     mark_reweighted_cells(ledger, prices.change_counts)
-    is_edited = apply_corrections(ledger, values, settings.min_cell_size)
+    is_edited = apply_corrections(ledger, values, prices.factors, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count)
     groups = coverage.classify_groups()
