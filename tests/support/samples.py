@@ -55,6 +55,7 @@ def add_input_costs(data, seed=0):
         typical_input_tokens=rng.uniform(200, 2000, shape[0]),
         has_assumed_split=np.arange(shape[1], dtype=np.uint8) % 2,
         quality_deviations=rng.uniform(0.01, 0.1, shape),
+        monitoring_bonuses=rng.uniform(0, 1.5, shape),
     )
 
 

@@ -68,9 +68,6 @@ class TableHeader(_BaseHeader, frozen=True, kw_only=True):
     model_changes: tuple[ModelChange, ...] = ()
     latest_period: NonNegativeInteger = 0  # The last table whose routed rows this one has learned from.
     is_sequential: bool = False  # It updates its parent, because the uploads have lost most unrouted evidence.
-    # A blend sets these two, so that a small firm explores few models at a time.
-    exploration_seed: Annotated[int, msgspec.Meta(ge=0, lt=2**32)] = 0
-    exploration_draw_count: Annotated[int, msgspec.Meta(ge=1, le=2**32)] = 2**32
     embedder: EmbedderSpec | None = None  # Turns text into vectors of `embedding_space`.
     key_chain: bytes = b""  # The rest of the signature, after a key rotation. Every format version can carry it.
 
@@ -133,8 +130,8 @@ class TableArrays:
     quality_deviations: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     # Of one firm's offsets from `quality_scores`, its grader's leniency included.
     firm_covariance: NDArray[np.float32] = _define_array(np.float32, "M M", is_optional=True)
-    # The evaluations of the latest period, from all firms. Exploration favors the models with few.
-    recent_sample_counts: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
+    # In logits: what exploration may pay for a grade that could show a silent improvement.
+    monitoring_bonuses: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     # The most unrouted evidence that a round has had; see `policy.builder.succession`.
     unrouted_strengths: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
 
@@ -161,7 +158,7 @@ _EXTENSION_FORMAT = ContainerFormat("table extension", b"FRTABLEX", FORMAT_VERSI
 _CURVATURE_ARRAYS = ("curvature_directions", "quality_curvatures")
 _NON_NEGATIVE_ARRAYS = (
     "quality_margins", "costs", "region_weights", "input_token_costs", "typical_input_tokens", "quality_deviations",
-    "recent_sample_counts",
+    "monitoring_bonuses",
 )  # fmt: skip
 
 

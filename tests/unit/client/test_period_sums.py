@@ -19,7 +19,7 @@ from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import ModelChange
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
+from tests.support.client_logs import MODELS, assert_same_content, create_rows, get_topic_centers, summarize_rows
 from tests.support.samples import change_table, create_table_data
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
@@ -76,6 +76,20 @@ def test_topic_that_the_table_lacks_has_no_offsets(ledger):
     entries = summarize_rows(FIRST_ROWS + create_routed_rows(100, topics=[4, 5]), ledger, table=table).period_sums
 
     assert len(entries) and not entries["quality_offset"].any() and not entries["cost_offset"].any()
+
+
+def test_offset_does_not_identify_the_member_with_an_extreme_prediction():
+    """Each of 20 candidate queries has a region with its own cost. The other four members have cost 1e-4."""
+    candidates, others = create_routed_rows(20, topics=[0]), create_routed_rows(4, 101, topics=[0])
+    vectors = np.rint(400 * np.vstack([candidates.embedding, get_topic_centers(1)]))
+    costs = 1e-4 * np.append(np.geomspace(2, 2000, 20), [1, 1])[:, None]
+    data = create_table_data(101, MODELS, region_count=21)
+    table = RoutingTable(change_table(data, region_vectors=vectors, min_region_scores=0, cost_slopes=0, costs=costs))
+    rows = create_rows(20, topics=[0], models=["small"]) + others
+    for index in (0, 10, 19):
+        (entry,) = summarize_rows(rows + candidates[index : index + 1], table=table).period_sums
+        # log((4 + exp(0.25)) / 5) = 0.055, which rounds to one step.
+        assert entry["cost_offset"] == 5 / 16
 
 
 def test_totals_are_the_same_with_and_without_a_table():

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from fedrouter import RoutingTable
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.policy.table.exploration import FOLLOW_UP_BONUS, select_firm_bonuses
 from tests.support.routing import create_embeddings
 from tests.support.samples import change_table, create_table_data
 
@@ -32,24 +33,15 @@ def test_model_without_evidence_gets_every_exploring_request_within_the_limits()
     assert compute_shares(data, allowed_models=["best", "near"]).keys() <= {"best", "near"}
 
 
-def test_well_known_models_are_monitored_only_where_an_improvement_would_make_them_win():
-    shares = compute_shares(change_table(TABLE, recent_sample_counts=[5000, 0, 0, 0]))
-    assert shares == pytest.approx({"near": 0.5, "also-near": 0.5}, abs=0.03)
-    # The gap is 0.731 - 0.690, and an improvement of 0.9 in log-odds is worth 0.193: (1 - 0.041 / 0.193) ** 2 = 0.62.
-    data = change_table(TABLE, recent_sample_counts=[5000, 346, 0, 0])  # The priority of "near" is 1.
-    assert compute_shares(data, allowed_models=["best", "near"])["near"] == pytest.approx(0.62, abs=0.03)
+def test_models_without_evidence_divide_the_regions():
+    shares = compute_shares(change_table(TABLE, quality_margins=[0, NO_EVIDENCE_MARGIN, 0, NO_EVIDENCE_MARGIN]))
+    assert shares == pytest.approx({"near": 0.5, "poor": 0.5}, abs=0.1)
 
 
-def test_model_that_got_worse_is_monitored_for_a_recovery():
-    change = ModelChange(model="poor", metric="quality", since_version=1, detected_version=1, size=-0.5, query_share=1)
-    data, options = change_table(TABLE, recent_sample_counts=[5000, 0, 0, 0]), {"allowed_models": ["best", "poor"]}
-    assert "poor" not in compute_shares(data, **options)
-    assert compute_shares(change_table(data, model_changes=(change,)), **options)["poor"] > 0.05
-
-
-def test_model_with_recent_traffic_needs_no_monitoring():
-    shares = compute_shares(change_table(TABLE, recent_sample_counts=[5000, 10_000, 0, 0]))
-    assert shares.get("near", 0) < 0.02 < 0.5 < shares["also-near"]
+@pytest.mark.parametrize(("bonus", "expected_model"), [(0.18, "best"), (0.2, "near")])
+def test_model_is_monitored_where_its_bonus_exceeds_its_utility_gap(bonus, expected_model):
+    # The gap is 0.731 - 0.690, which is 0.192 logits at a quality of 0.69.
+    assert compute_shares(change_table(TABLE, monitoring_bonuses=[0, bonus, 0, 1])) == {expected_model: 1}
 
 
 def test_uncertain_model_is_explored_despite_a_low_estimate():
@@ -57,11 +49,11 @@ def test_uncertain_model_is_explored_despite_a_low_estimate():
     assert compute_shares(data, allowed_models=["best", "poor"])["poor"] > 0.2
 
 
-def test_each_small_firm_explores_one_model_and_the_firms_together_cover_both():
-    firm_shares = [
-        compute_shares(change_table(TABLE, exploration_seed=seed, exploration_draw_count=1)) for seed in range(20)
-    ]
-    assert {tuple(shares.keys() - {"best"}) for shares in firm_shares} == {("near",), ("also-near",)}
+@pytest.mark.parametrize(("row_count", "bonus", "model_count"), [(300, 1, 1), (300, FOLLOW_UP_BONUS, 4), (600, 1, 4)])
+def test_small_firm_monitors_few_models_and_the_firms_together_cover_all(row_count, bonus, model_count):
+    bonuses = np.full((1, 4), bonus, np.float32)
+    is_monitored = np.vstack([select_firm_bonuses(bonuses, row_count, seed << 30) for seed in range(4)]) > 0
+    assert (is_monitored.sum(axis=1) == model_count).all() and is_monitored.any(axis=0).all()
 
 
 def test_only_marked_rows_explore_and_the_usual_choice_is_the_first_fallback():

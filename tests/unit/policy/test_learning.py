@@ -7,6 +7,7 @@ import pytest
 
 from fedrouter import ModelSpec
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.policy.builder.contrasts import COST, Observations, PeriodComparison
 from fedrouter.policy.builder.spatial_scan import Contrast, SpatialScan
 from tests.support.closed_loop import TOPIC_COUNT, ClosedLoop
 
@@ -45,7 +46,7 @@ def running_loop(request, loop):
 def test_routed_rows_do_not_inflate_the_chosen_models(loop):
     for _ in range(6):
         loop.run_rounds(1)
-        assert loop.measure_regret() < MAX_REGRET
+        assert loop.measure_regret() < 0.003
 
     estimates = loop.table.estimate_models(None)
     assert [entry.quality for entry in estimates.values()] == pytest.approx([0.65, 0.65, 0.58], abs=0.015)
@@ -69,7 +70,8 @@ def test_traffic_follows_a_changed_model(running_loop, model, column, change, sh
 
     assert loop.measure_share(model) == pytest.approx(share, abs=0.1)
     (reported,) = loop.table.header.model_changes
-    assert (reported.model, reported.metric) == (model, "quality") and reported.detected_version > version
+    assert (reported.model, reported.metric) == (model, "quality")
+    assert reported.since_version == version < reported.detected_version
     assert reported.size == pytest.approx(change, rel=0.4)
 
 
@@ -90,7 +92,7 @@ def test_changes_are_found_again_without_the_previous_table(loop):
     loop.logs.pop()
     loop.publish_table(has_previous=False)
 
-    assert loop.table.estimate_models(None)["first"].quality == pytest.approx(0.4, abs=0.05)
+    assert loop.table.estimate_models(None)["first"].quality == pytest.approx(0.4, abs=0.03)
     assert [change.since_version for change in loop.table.header.model_changes] == [10, 30]
 
 
@@ -157,6 +159,24 @@ def test_two_firms_cannot_invent_a_change(loop):
     assert loop.table.estimate_models(None)["unused"].quality < 0.62
 
 
+def test_model_without_traffic_gets_the_largest_monitoring_bonus(running_loop):
+    first, second, unused = running_loop.table.data.arrays.monitoring_bonuses[:-1].T
+    assert np.maximum(first, second).max() < 0.1 < unused.min()
+
+
+def test_one_extreme_cell_is_no_evidence_although_other_firms_deviate_more_elsewhere():
+    firms, topics, periods = np.indices((12, 4, 2)).reshape(3, -1)
+    observed = np.ones(len(firms))
+    observed[(firms == 0) & (topics == 0) & (periods == 1)] = 5
+    observed[(firms >= 10) & (topics == firms - 8) & (periods == 0)] = 20
+    rows = Observations(0 * firms, firms, topics, periods, np.full(len(firms), 5.0), observed, np.ones(len(firms)))
+    rows = rows.select_rows((firms == 0) | (topics > 0) | (periods == 0))
+    compute_contrast = PeriodComparison(rows, COST, 12, 4).compare_periods(0, 0, 1, np.zeros((2, 4)))
+
+    assert compute_contrast(True).precisions[0] > 0.1
+    assert compute_contrast(np.arange(4) == 0).precisions[0] < 1e-6
+
+
 def test_sequential_update_counts_a_period_once(loop):
     drop_first_logs(loop, has_fresh_ledgers=True)
     arrays = loop.table.data.arrays
@@ -170,7 +190,7 @@ def test_scan_extends_a_shift_to_the_unobserved_neighbor():
     centers = np.arange(16.0)[:, None] + 100 * (np.arange(16)[:, None] >= 4)
     differences, precisions = np.where(np.arange(16) < 4, 1.0, 0.0), np.full(16, 200.0)
     differences[1] = precisions[1] = 0
-    scan, contrast = SpatialScan(centers), Contrast(differences, precisions, np.zeros(16))
+    scan, contrast = SpatialScan(centers, np.full(16, 1 / 16)), Contrast(differences, precisions, np.zeros(16))
 
     np.testing.assert_allclose(scan.estimate_shifts(contrast), np.arange(16) < 4, atol=0.02)
     assert scan.compute_log_bayes_factor(contrast) > 100

@@ -8,7 +8,7 @@ from fedrouter.errors import InvalidTableError
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 
-FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v4.table"
+FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v5.table"
 
 
 def test_stored_file_routes_like_the_table_that_it_holds():

@@ -113,7 +113,15 @@ def _fit_table(
     arrays, is_provisional = assemble_arrays(evidence.centroids, regions, pool, input_costs, (quality, cost), executor)
     if previous and not succession.is_sequential:
         arrays = carry_over_regions(
-            arrays, previous, pool, evidence, regions.metric, (quality, cost), settings, executor
+            arrays,
+            previous,
+            pool,
+            evidence,
+            regions.metric,
+            (quality, cost),
+            succession.has_new_change,
+            settings,
+            executor,
         )
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)

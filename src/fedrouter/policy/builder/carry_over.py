@@ -24,7 +24,10 @@ from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.derivation import select_models
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
-_CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
+CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
+_SLOPE_ARRAYS = ("quality_slopes", "cost_slopes")
+# This many samples replace an estimate that had none.
+_MIN_RENEWAL_COUNT = 20
 _RETAINED_SHARE = 0.9
 # The share if no fewer firms took part. Smaller losses then come from centroids that moved to a neighboring region.
 _FULL_ROUND_RETAINED_SHARE = 0.5
@@ -42,18 +45,15 @@ def carry_over_regions(
     evidence: Evidence,
     metric: Metric,
     regressions: tuple[Regression, Regression],
+    has_new_change: NDArray[np.bool_],
     settings: PolicySettings,
     executor: Executor,
 ) -> TableArrays:
     """Return `current` with each weakened region of `previous_table` added, in place of the regions that match it.
 
-    `regressions` are this round's fits of quality and of cost.
+    `regressions` are this round's fits of quality and of cost. `has_new_change` [M] is from the change analysis.
     """
-    previous = select_models(previous_table, models)
-    # The previous costs are split into an input part and the rest as this round's are.
-    tokens = previous.typical_input_tokens * current.typical_input_tokens.any()
-    costs = np.maximum(previous.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
-    previous = replace(previous, costs=costs)
+    previous = split_costs(select_models(previous_table, models), current)
     is_carried = previous.region_ages < settings.max_region_age
     labels = _assign_centroids(previous, evidence.centroids, executor)
     # Absent small firms take few samples with them. If many are absent and little is new, every region is weakened.
@@ -73,16 +73,52 @@ def carry_over_regions(
     old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
     distances = 2 - 2 * metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
     distances /= compute_merge_distances(old_centers, settings)[:, None]
-    nearest = distances.argmin(axis=1)
-    renewed = estimate_at_centers(current, old_centers, nearest)
     # A region of this round is dropped if the previous region nearest to it is carried and covers the same queries.
     is_replaced = is_carried[distances.argmin(axis=0)] & (distances.min(axis=0) < _REPLACEMENT_DISTANCE)
-    carried, kept = np.flatnonzero(is_carried), np.flatnonzero(~is_replaced)
     # A model that has changed or has gained evidence, such as a new one, gets this round's estimates everywhere.
-    is_model_renewed = is_model_changed | (_RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1])
+    has_gained = _RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1]
+    previous = replace(project_features(previous, current.feature_vectors), region_ages=previous.region_ages + 1)
+    return join_tables(
+        current, previous, ~is_replaced, is_carried, is_model_changed | has_new_change | has_gained, metric
+    )
+
+
+def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
+    """Return `arrays` with its costs split into an input part and the rest as those of `current` are."""
+    tokens = arrays.typical_input_tokens * current.typical_input_tokens.any()
+    costs = np.maximum(arrays.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
+    return replace(arrays, costs=costs, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
+
+
+def project_features(arrays: TableArrays, feature_vectors: NDArray[np.int8]) -> TableArrays:
+    """Return `arrays` expressed in other `feature_vectors`, by least squares."""
+    projection = arrays.feature_vectors @ np.linalg.pinv(feature_vectors.astype(np.float32))
+    names, means = (
+        (*_SLOPE_ARRAYS, "curvature_directions"),
+        arrays.region_centers.astype(np.float32) @ feature_vectors.T,
+    )
+    projected = {name: projection.T @ getattr(arrays, name) for name in names}
+    means = np.vstack([means, arrays.region_weights @ means])
+    return replace(arrays, feature_vectors=feature_vectors, feature_means=means, **projected)
+
+
+def join_tables(
+    current: TableArrays,
+    previous: TableArrays,
+    is_kept: NDArray[np.bool_],
+    is_carried: NDArray[np.bool_],
+    is_model_renewed: NDArray[np.bool_],
+    metric: Metric,
+) -> TableArrays:
+    """Return the kept regions of `current` and the carried ones of `previous`, which has the same features."""
+    old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
+    nearest = (metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T).argmax(axis=1)
+    renewed = _estimate_at_centers(current, old_centers, nearest)
+    carried, kept = np.flatnonzero(is_carried), np.flatnonzero(is_kept)
     is_renewed = is_model_renewed | (
         (previous.quality_margins[carried] >= NO_EVIDENCE_MARGIN) & (current.sample_counts[-1] > 0)
     )
+    is_renewed |= (previous.sample_counts[carried] == 0) & (renewed["sample_counts"][carried] >= _MIN_RENEWAL_COUNT)
 
     def join_rows(values: NDArray[Any], carried_values: NDArray[Any]) -> NDArray[Any]:
         return np.concatenate([values[kept], carried_values.astype(values.dtype), values[len(new_centers) :]])
@@ -91,40 +127,26 @@ def carry_over_regions(
         name: join_rows(
             getattr(current, name), np.where(is_renewed, renewed[name][carried], getattr(previous, name)[carried])
         )
-        for name in _CELL_ARRAYS
+        for name in CELL_ARRAYS
     }
     old_groups, first_indices, groups = np.unique(
         previous.slope_groups[carried], return_index=True, return_inverse=True
     )
-    # Least squares expresses the previous features in this round's.
-    projection = previous.feature_vectors @ np.linalg.pinv(current.feature_vectors.astype(np.float32))
-    for name in ("quality_slopes", "cost_slopes"):
-        values = getattr(current, name)
-        old_slopes = np.einsum("of,gom->gfm", projection, getattr(previous, name)[old_groups])
+    for name in ("feature_means", "typical_input_tokens", "region_centers", "region_weights", "region_ages"):
+        arrays[name] = join_rows(getattr(current, name), getattr(previous, name)[carried])
+    for name in _SLOPE_ARRAYS:
+        values, old_slopes = getattr(current, name), getattr(previous, name)[old_groups]
         new_slopes = values[current.slope_groups[nearest[carried[first_indices]]]]
         arrays[name] = np.concatenate([values, np.where(is_model_renewed, new_slopes, old_slopes).astype(np.float32)])
     # A renewed model's curvatures belong to this round's directions, so it has none in a carried region.
     old_curvatures = np.where(is_model_renewed, 0, previous.quality_curvatures[old_groups])
-    old_directions = projection.T @ previous.curvature_directions[old_groups]
+    old_directions = previous.curvature_directions[old_groups]
     arrays["quality_curvatures"] = _join_groups(current.quality_curvatures, old_curvatures)
     arrays["curvature_directions"] = _join_groups(current.curvature_directions, old_directions)
-    centers, weights = (
-        join_rows(new_centers, old_centers[carried]),
-        join_rows(current.region_weights, previous.region_weights[carried]),
-    )
-    region_vectors, min_region_scores = quantize_regions(centers, metric)
-    return replace(
-        current,
-        **arrays,
-        region_vectors=region_vectors,
-        min_region_scores=min_region_scores,
-        feature_means=join_rows(current.feature_means, old_centers[carried] @ current.feature_vectors.T),
-        slope_groups=join_rows(current.slope_groups, len(current.quality_slopes) + groups),
-        typical_input_tokens=join_rows(current.typical_input_tokens, tokens[carried]),
-        region_centers=centers.astype(np.float16),
-        region_weights=weights / weights.sum(),
-        region_ages=join_rows(current.region_ages, previous.region_ages[carried] + 1),
-    )
+    arrays["slope_groups"] = join_rows(current.slope_groups, len(current.quality_slopes) + groups)
+    arrays["region_weights"] /= arrays["region_weights"].sum()
+    region_vectors, min_region_scores = quantize_regions(arrays["region_centers"].astype(np.float32), metric)
+    return replace(current, **arrays, region_vectors=region_vectors, min_region_scores=min_region_scores)
 
 
 def _join_groups(values: NDArray[np.float32], old_values: NDArray[Any]) -> NDArray[np.float32]:
@@ -162,11 +184,11 @@ def _find_weakened_regions(
     return np.asarray(is_weakened)
 
 
-def estimate_at_centers(
+def _estimate_at_centers(
     arrays: TableArrays, centers: NDArray[np.float32], regions: NDArray[np.intp]
 ) -> dict[str, NDArray[Any]]:
     """Return the rows of `arrays` for `regions`, moved along their slopes to `centers`."""
-    rows = {name: getattr(arrays, name)[regions] for name in _CELL_ARRAYS}
+    rows = {name: getattr(arrays, name)[regions] for name in CELL_ARRAYS}
     offsets, groups = (
         centers @ arrays.feature_vectors.T - arrays.feature_means[regions],
         arrays.slope_groups[regions],
@@ -192,7 +214,7 @@ def _find_contradictions(
     predictions = np.empty((2, len(centroid_labels), design.model_count), np.float32)
 
     def predict_chunk(rows: slice) -> None:
-        estimates = estimate_at_centers(previous, evidence.centroids[rows], centroid_labels[rows])
+        estimates = _estimate_at_centers(previous, evidence.centroids[rows], centroid_labels[rows])
         predictions[:, rows] = estimates["quality_scores"], np.log(np.maximum(estimates["costs"], MIN_COST))
 
     run_on_chunks(predict_chunk, len(centroid_labels), executor)

@@ -16,16 +16,20 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.summary import RECENT_PERIOD_COUNT
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.contrasts import COST, QUALITY, ContrastPair, PeriodComparison
+from fedrouter.policy.builder.contrasts import COST, QUALITY, ContrastFunction, PeriodComparison
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.residuals import TableResiduals
 
 # The prior odds that one model changes in one period.
 _CHANGE_LOG_ODDS = np.log(0.05)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
-_MIN_RECORDED_LOG_BAYES_FACTOR = 6.0
-# A step of this size brings an improved model the traffic that settles the question, and costs little if it is wrong.
-_MAX_UNRECORDED_STEP = 0.35
+_MIN_RECORDED_LOG_BAYES_FACTOR = 10.0
+# Its step is at most this size plus the second per unit of the log Bayes factor. That brings an improved model the
+# traffic that settles the question, and costs little if it is wrong.
+_MAX_UNRECORDED_STEP, _STEP_PER_LOG_BAYES_FACTOR = 0.2, 0.06
+# The latest improvement is applied at this many standard errors above its estimate: feedback soon corrects an overrated
+# model, but not an underrated one. A standard error counts as at most the second number times the step.
+_OPTIMISM, _MAX_RELATIVE_ERROR = 2.0, 1 / 3
 # The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.
 _MAX_TRIMMED_LOG_BAYES_FACTOR, _MAX_TRIMMED_STEP_SHARE = 3.0, 0.3
 _MAX_CHANGES_PER_MODEL = 8
@@ -37,25 +41,26 @@ class ChangeAnalysis:
     """Compares the latest periods with the earlier ones or, if `is_sequential`, with the previous table.
 
     `changes` lists every recorded change. `table_steps` [2, model_count, topic_count] are the changes of quality and
-    of cost that a sequential update must add to the previous table's scores.
+    of cost that a sequential update must add to the previous table's scores. `improvement_factors` [model_count,
+    window_count] are the Bayes factors for an improvement that is not recorded.
     """
 
     def __init__(
         self,
-        evidence: Evidence,
         residuals: TableResiduals,
         previous_pool: Sequence[ModelSpec],
         version: int,
         is_sequential: bool,
         executor: Executor,
     ) -> None:
-        self._evidence, self._residuals, topics = evidence, residuals, residuals.topics
+        evidence, self._residuals, topics = residuals.evidence, residuals, residuals.topics
         is_candidate = np.zeros((evidence.model_count, len(residuals.periods)), np.bool_)
         is_candidate[evidence.cell_models, residuals.cell_periods] = True
         is_candidate[:, 0] = False
         self._shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
         self.table_steps = np.zeros_like(self._shifts[:, :, 0])
         self.changes: list[ModelChange] = []
+        self.improvement_factors = np.zeros((evidence.model_count, len(topics.scan.priors)))
         comparisons = executor.map(residuals.compare_periods, (QUALITY, COST), [topics.region_topics] * 2)
         for index, comparison in enumerate(comparisons):
             for model in range(evidence.model_count):
@@ -67,12 +72,14 @@ class ChangeAnalysis:
                     history.compare_with_earlier_periods(candidates)
                 elif not self.table_steps[index, model].any():
                     self.table_steps[index, model] = history.compare_with_table(candidates)
+                if comparison.metric is QUALITY:
+                    self.improvement_factors[model] = history.increase_factors
                 self._shifts[index, model] = history.shifts
                 self.changes += history.changes
 
     def restate_evidence(self) -> Evidence:
         """Return the evidence at the models' present levels, with its periods merged between changes of quality."""
-        evidence, residuals = self._evidence, self._residuals
+        evidence, residuals = self._residuals.evidence, self._residuals
         names = [model.name for model in residuals.table.header.models]
         cells = evidence.cell_models, residuals.cell_periods
         epochs = np.zeros(self._shifts.shape[1:3], np.intp)
@@ -99,6 +106,7 @@ class _ModelHistory:
         self._key = self._table.header.models[model].name, comparison.metric.name
         self.changes = [entry for entry in self._table.header.model_changes if (entry.model, entry.metric) == self._key]
         self.shifts = np.zeros((len(self._periods), len(self._topics.query_shares)))
+        self.increase_factors: Array = np.zeros_like(self._topics.scan.priors)
 
     def record_price_change(self, previous_pool: Sequence[ModelSpec], candidates: list[int]) -> float:
         """Record list prices that were replaced without a PriceChange. Return the logarithm of the cost's factor."""
@@ -115,7 +123,7 @@ class _ModelHistory:
         for period in reversed(candidates):
             if self.changes and self._periods[period] < self.changes[-1].since_version:
                 break
-            levels = self._comparison.compare_with_table(self._model, range(period, period + 1)).trimmed
+            levels = self._comparison.compare_with_table(self._model, range(period, period + 1))(True)
             if not levels.precisions @ (levels.differences - step / 2) * step > 1:
                 break
             since_version = int(self._periods[period])
@@ -129,8 +137,8 @@ class _ModelHistory:
             self._estimate_changes()
             known_periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
             candidates = [period for period in candidates if period not in known_periods]
-            pairs = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
-            period, steps, is_significant = self._select_change(candidates, pairs)
+            tests = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
+            period, steps, is_significant = self._select_change(candidates, tests)
             if not is_significant:
                 self.shifts[:period] -= steps
                 return
@@ -142,8 +150,8 @@ class _ModelHistory:
         first_version = max((change.since_version for change in self.changes), default=0)
         candidates = [period for period in candidates if self._periods[period] >= first_version]
         spans = [range(period, len(self._periods)) for period in candidates]
-        pairs = [self._comparison.compare_with_table(self._model, span, has_table_error=True) for span in spans]
-        period, steps, is_significant = self._select_change(candidates, pairs)
+        tests = [self._comparison.compare_with_table(self._model, span, has_table_error=True) for span in spans]
+        period, steps, is_significant = self._select_change(candidates, tests)
         if is_significant:
             change = self._describe_change(int(self._periods[period]), self._version, steps)
             if self.changes and change.since_version <= self.changes[-1].detected_version:
@@ -157,23 +165,26 @@ class _ModelHistory:
     def _record_change(self, change: ModelChange) -> None:
         self.changes = sorted([*self.changes, change], key=lambda entry: entry.since_version)[-_MAX_CHANGES_PER_MODEL:]
 
-    def _select_change(self, candidates: list[int], pairs: list[ContrastPair]) -> tuple[int, Array, bool]:
+    def _select_change(self, candidates: list[int], tests: list[ContrastFunction]) -> tuple[int, Array, bool]:
         """Return the first period and the expected steps of the most probable change, and whether to record it."""
-        scan = self._topics.scan
-        log_factors = [
-            min(
-                scan.compute_log_bayes_factor(full),
-                scan.compute_log_bayes_factor(trimmed) + _MAX_TRIMMED_LOG_BAYES_FACTOR,
-            )
-            for full, trimmed in pairs
-        ]
+        scan, log_factors = self._topics.scan, []
+        self.increase_factors[:] = 0
+        for compute_contrast in tests:
+            contrast = compute_contrast(False)
+            self.increase_factors = np.maximum(self.increase_factors, scan.compute_increase_factors(contrast))
+            if (log_factor := scan.compute_log_bayes_factor(contrast)) > 0:
+                window = scan.find_window(contrast)
+                trimmed_log_factor = scan.compute_log_bayes_factor(compute_contrast(window), window)
+                log_factor = min(log_factor, trimmed_log_factor + _MAX_TRIMMED_LOG_BAYES_FACTOR)
+            log_factors.append(log_factor)
         if max(log_factors, default=0) <= 0:
             return 0, np.zeros(self.shifts.shape[1]), False
         best = int(np.argmax(log_factors))
-        steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * self._estimate_steps(pairs[best])
+        steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * self._estimate_steps(tests[best])
         if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
             return candidates[best], steps, True
-        return candidates[best], np.clip(steps, -_MAX_UNRECORDED_STEP, _MAX_UNRECORDED_STEP), False
+        limit = _MAX_UNRECORDED_STEP + _STEP_PER_LOG_BAYES_FACTOR * log_factors[best]
+        return candidates[best], np.clip(steps, -limit, limit), False
 
     def _estimate_changes(self) -> None:
         """Align the periods between two changes with all later ones, beginning with the latest."""
@@ -190,10 +201,14 @@ class _ModelHistory:
                 self.shifts[:period] -= steps
                 self.changes[index] = self._describe_change(change.since_version, change.detected_version, steps)
 
-    def _estimate_steps(self, pair: ContrastPair) -> Array:
-        full, trimmed = map(self._topics.scan.estimate_shifts, pair)
+    def _estimate_steps(self, compute_contrast: ContrastFunction) -> Array:
+        contrast = compute_contrast(False)
+        full, trimmed = map(self._topics.scan.estimate_shifts, (contrast, compute_contrast(True)))
         limits = _MAX_TRIMMED_STEP_SHARE * np.abs(trimmed)
-        return np.asarray(np.clip(full, trimmed - limits, trimmed + limits))
+        steps = np.clip(full, trimmed - limits, trimmed + limits)
+        relative_error = (contrast.precisions @ steps**2 + _MAX_RELATIVE_ERROR**-2) ** -0.5
+        gains = np.maximum(steps, 0) * (self._comparison.metric is QUALITY and not self.shifts.any())
+        return np.asarray(steps + _OPTIMISM * relative_error * gains)
 
     def _describe_change(
         self, since_version: int, detected_version: int, steps: Array, is_declared: bool = False

@@ -1,6 +1,7 @@
 """Compares a model's results before and after a period, net of the differences between firms and queries."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from functools import partial
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -11,7 +12,7 @@ from fedrouter.policy.builder.evidence import average_by_keys, combine_keys
 from fedrouter.policy.builder.spatial_scan import Contrast
 
 # Variances on the scale of scores that cap a firm's weight: in one topic, and in all topics together.
-_FIRM_TOPIC_VARIANCE, _FIRM_VARIANCE = 0.15**2, 0.1**2
+_FIRM_TOPIC_VARIANCE, _FIRM_VARIANCE = 0.1**2, 0.06**2
 # The firms that deviate most are left out, so that no two firms can cause or distort a change.
 _MAX_TRIMMED_FIRM_COUNT, _FIRMS_PER_TRIMMED_FIRM = 2, 4
 _TABLE_ERROR_VARIANCE = 0.25**2
@@ -24,6 +25,7 @@ class Metric(NamedTuple):
 
     `tolerance` is the standard deviation of the apparent change of an unchanged model in one topic, in quality
     points or relative cost. It arises because the table predicts the effect of routing only approximately.
+    `variance_factor` gives the contrasts of unchanged models standard scores with a variance near 1.
     """
 
     name: Literal["quality", "cost"]
@@ -33,6 +35,7 @@ class Metric(NamedTuple):
     compute_information: Callable[[Array], Array]
     compute_derivative: Callable[[Array], Array]
     tolerance: float
+    variance_factor: float
 
 
 def _compute_binomial_variances(means: Array) -> Array:
@@ -46,8 +49,9 @@ QUALITY = Metric(
     _compute_binomial_variances,
     _compute_binomial_variances,
     0.02,
+    0.7,
 )
-COST = Metric("cost", lambda means: np.log(np.maximum(means, 1e-12)), np.exp, np.ones_like, np.asarray, 0.12)
+COST = Metric("cost", lambda means: np.log(np.maximum(means, 1e-12)), np.exp, np.ones_like, np.asarray, 0.12, 1.0)
 # The share of the tolerance that all topics have in common.
 _SHARED_TOLERANCE_SHARE = 0.5
 # A topic is new if its share of the first logs is below this multiple of its share of all evidence. Its first rows
@@ -75,11 +79,8 @@ class Observations(NamedTuple):
         return self.select_rows(first_rows)._replace(counts=counts, observed=observed, predicted=predicted)
 
 
-class ContrastPair(NamedTuple):
-    """A contrast from all firms, and the same without the most deviating ones."""
-
-    full: Contrast
-    trimmed: Contrast
+# Returns a contrast without the firms that deviate most in the topics of a mask [topic_count]. False keeps all firms.
+ContrastFunction = Callable[[Array | bool], Contrast]
 
 
 class PeriodComparison:
@@ -99,7 +100,7 @@ class PeriodComparison:
 
     def compare_periods(
         self, model: int, first_period: int, period: int, shifts: Array, *, is_in_table: bool = False
-    ) -> ContrastPair:
+    ) -> ContrastFunction:
         """Compare the periods from `period` on with those from `first_period` up to it.
 
         `shifts` [period_count, topic_count] are the scores by which other changes explain a period's results.
@@ -107,42 +108,51 @@ class PeriodComparison:
         """
         rows = self._select_rows(model, range(first_period, len(shifts)))
         predicted = self.metric.inverse_link(self.metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
-        contrasts = []
-        for levels, precisions, errors in self._measure_sides(rows._replace(predicted=predicted), period):
-            if not is_in_table:
-                # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
-                weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
-                prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.sum(precisions[1] > _MIN_PRECISION) / weights.sum())
-                precisions[0] += prior_precision
-                levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
-            contrasts.append(_create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors))
-        return ContrastPair(*contrasts)
+        sides = self._merge_sides(rows._replace(predicted=predicted), period)
+        return partial(self._contrast_sides, sides, is_in_table)
 
-    def compare_with_table(self, model: int, periods: range, *, has_table_error: bool = False) -> ContrastPair:
+    def compare_with_table(self, model: int, periods: range, *, has_table_error: bool = False) -> ContrastFunction:
         """Compare `periods` with their predictions, which count as exact unless `has_table_error`."""
-        variance = _TABLE_ERROR_VARIANCE * has_table_error
-        sides = self._measure_sides(self._select_rows(model, periods), periods.start)
-        return ContrastPair(
-            *(_create_contrast(levels[1], 1 / precisions[1] + variance, errors) for levels, precisions, errors in sides)
-        )
+        sides = self._merge_sides(self._select_rows(model, periods), periods.start)
+        return partial(self._contrast_with_table, sides, _TABLE_ERROR_VARIANCE * has_table_error)
+
+    def _contrast_sides(self, sides: Observations, is_in_table: bool, trimmed_topics: Array | bool) -> Contrast:
+        levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
+        if not is_in_table:
+            # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
+            weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
+            prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.sum(precisions[1] > _MIN_PRECISION) / weights.sum())
+            precisions[0] += prior_precision
+            levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
+        return self._create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors)
+
+    def _contrast_with_table(self, sides: Observations, variance: float, trimmed_topics: Array | bool) -> Contrast:
+        levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
+        return self._create_contrast(levels[1], 1 / precisions[1] + variance, errors)
+
+    def _create_contrast(self, differences: Array, variances: Array, errors: Array) -> Contrast:
+        precisions = 1 / (self.metric.variance_factor * variances + errors**2)
+        return Contrast(differences, precisions, _SHARED_TOLERANCE_SHARE * errors)
 
     def _select_rows(self, model: int, periods: range) -> Observations:
         rows = self._rows.select_rows(slice(*self._rows.models.searchsorted([model, model + 1])))
         return rows.select_rows((rows.periods >= periods.start) & (rows.periods < periods.stop))
 
-    def _measure_sides(self, rows: Observations, period: int) -> Iterator[tuple[Array, Array, Array]]:
-        """Yield levels and precisions [2, topic_count] before and from `period`, and the tolerance per topic.
-
-        The first result is from all firms, and the second is trimmed. Below, `rows.periods` is the side.
-        """
+    def _merge_sides(self, rows: Observations, period: int) -> Observations:
+        """Return one row per firm, topic and side. Its `periods` is 0 before `period`, and 1 from then on."""
         rows = rows._replace(periods=(rows.periods >= period).astype(np.intp))
-        rows = self._cap_counts(rows.merge_rows(rows.firms, rows.topics, rows.periods))
-        for firm_rows in (rows, self._trim_firms(rows)):
-            sides = firm_rows.merge_rows(firm_rows.topics, firm_rows.periods)
-            values = np.full((3, 2, self._topic_count), _MIN_PRECISION)
-            information = self.metric.compute_information(sides.predicted)
-            values[:, sides.periods, sides.topics] = *self._compute_residuals(sides), information
-            yield values[0], values[1], self._tolerances / values[2, 1]
+        return self._cap_counts(rows.merge_rows(rows.firms, rows.topics, rows.periods))
+
+    def _measure_sides(self, sides: Observations, trimmed_topics: Array | bool) -> tuple[Array, Array, Array]:
+        """Return the levels and precisions [2, topic_count] of both sides, and the tolerance per topic."""
+        if np.any(trimmed_topics):
+            is_examined = np.broadcast_to(trimmed_topics, self._topic_count)[sides.topics]
+            sides = sides.select_rows(~np.isin(sides.firms, self._find_deviating_firms(sides.select_rows(is_examined))))
+        sides = sides.merge_rows(sides.topics, sides.periods)
+        values = np.full((3, 2, self._topic_count), _MIN_PRECISION)
+        information = self.metric.compute_information(sides.predicted)
+        values[:, sides.periods, sides.topics] = *self._compute_residuals(sides), information
+        return values[0], values[1], self._tolerances / values[2, 1]
 
     def _cap_counts(self, rows: Observations) -> Observations:
         """Reduce the counts to effective ones, given the errors that a firm's evaluations share."""
@@ -154,14 +164,14 @@ class PeriodComparison:
         variances = _FIRM_VARIANCE + 1 / (1 / self._firm_model_variance + totals[firm_sides ^ 1])
         return rows._replace(counts=counts / (1 + variances * totals[firm_sides]))
 
-    def _trim_firms(self, rows: Observations) -> Observations:
-        """Drop the firms whose squared residuals, by topic and overall, most exceed their expectation."""
+    def _find_deviating_firms(self, rows: Observations) -> Array:
+        """Return the firms whose squared residuals, by topic and overall, most exceed their expectation."""
         excesses = np.zeros(self._firm_count)
         for parts in (rows, rows.merge_rows(rows.firms, rows.periods)):
             residuals, precisions = self._compute_residuals(parts)
             excesses += np.bincount(parts.firms, precisions * residuals**2 - 1, self._firm_count)
         trimmed_count = min(_MAX_TRIMMED_FIRM_COUNT, self._firm_count // _FIRMS_PER_TRIMMED_FIRM)
-        return rows.select_rows(~np.isin(rows.firms, np.argsort(-excesses)[:trimmed_count]))
+        return np.argsort(-excesses)[:trimmed_count]
 
     def _compute_residuals(self, rows: Observations) -> tuple[Array, Array]:
         """Return observed minus predicted scores, and precisions under which their weighted sum is unbiased."""
@@ -204,7 +214,3 @@ class PeriodComparison:
         firm_effects = sum(effects[term][labels[term]] for term in range(first_firm_term, len(labels)))
         self._rows = rows._replace(predicted=metric.inverse_link(metric.link(rows.predicted) + firm_effects))
         self._firm_model_variance = variances[first_firm_term + 1]
-
-
-def _create_contrast(differences: Array, variances: Array, errors: Array) -> Contrast:
-    return Contrast(differences, 1 / (variances + errors**2), _SHARED_TOLERANCE_SHARE * errors)

@@ -10,7 +10,7 @@ from scipy.special import expit
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import TableArrays, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import fit_clusters
 from fedrouter.policy.builder.contrasts import QUALITY, Metric, Observations, PeriodComparison
@@ -45,7 +45,7 @@ class TableResiduals:
         # A period that few firms report joins the one before it.
         self.periods = np.append(INITIAL_PERIOD, list_common_periods(evidence))
         self.cell_periods = self.periods.searchsorted(evidence.cell_periods, "right") - 1
-        self.topics, self._evidence, arrays = _group_regions(self.table), evidence, self.table.arrays
+        self.topics, self.evidence, arrays = _group_regions(self.table), evidence, self.table.arrays
         chunks = np.array_split(evidence.centroids, 1 + len(evidence.centroids) // _CHUNK_ROW_COUNT)
         parts = executor.map(partial(compute_center_estimates, remove_input_costs(self.table)), chunks)
         estimates = Estimates(*map(np.concatenate, zip(*parts, strict=True)))
@@ -57,11 +57,14 @@ class TableResiduals:
         self._costs = estimates.cost[cells] * np.exp(evidence.cell_cost_offsets)
         self._costs += tokens * arrays.input_token_costs[models]
         is_new_topic = find_new_topics(self.table, evidence.centroids, estimates.regions)
-        self._is_predicted = ~is_new_topic[centroids] & (arrays.sample_counts[-1, models] > 0)
+        # A model cannot have changed in a group of regions in which it was never evaluated.
+        is_evaluated = np.zeros((len(arrays.quality_slopes), len(pool)), bool)
+        np.logical_or.at(is_evaluated, arrays.slope_groups[:-1], arrays.sample_counts[:-1] > 0)
+        self._is_predicted = ~is_new_topic[centroids] & is_evaluated[arrays.slope_groups[self.cell_regions], models]
 
     def compare_periods(self, metric: Metric, region_labels: Array) -> PeriodComparison:
         """Return the comparison whose topics are the `region_labels`."""
-        evidence, is_used = self._evidence, self._is_predicted
+        evidence, is_used = self.evidence, self._is_predicted
         observed, predicted = evidence.cell_quality, self._quality
         if metric is not QUALITY:
             observed, predicted = evidence.cell_costs, self._costs
@@ -72,6 +75,10 @@ class TableResiduals:
         )
         shape = len(evidence.firm_ids), int(region_labels.max()) + 1
         return PeriodComparison(observations.select_rows(is_used), metric, *shape)
+
+
+def find_regions(arrays: TableArrays, points: Array) -> Array:
+    return np.asarray((points.astype(np.float32) @ arrays.region_vectors.T.astype(np.float32)).argmax(axis=1))
 
 
 def find_new_topics(table: TableData, points: Array, regions: Array) -> Array:
@@ -93,4 +100,4 @@ def _group_regions(table: TableData) -> Topics:
     # Directions from the mean: a center that averages several topics is short, and would be near every other.
     directions = clustering.centers - centers.mean(axis=0)
     directions /= np.linalg.norm(directions, axis=1, keepdims=True) + 1e-9
-    return Topics(clustering.labels, shares, quality, SpatialScan(directions))
+    return Topics(clustering.labels, shares, quality, SpatialScan(directions, shares))

@@ -13,9 +13,10 @@ from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.changes import ChangeAnalysis
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
+from fedrouter.policy.builder.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.residuals import TableResiduals
-from fedrouter.policy.builder.sequential import add_new_regions, adopt_models, update_scores
+from fedrouter.policy.builder.sequential import add_new_estimates, update_scores
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
 _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3
@@ -37,12 +38,8 @@ class Succession:
     ) -> None:
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
-        recent_counts = evidence.cell_counts * (
-            evidence.cell_periods > np.clip(self._latest_period - 1, INITIAL_PERIOD, self._previous_period)
-        )
-        self._recent_counts = np.bincount(evidence.cell_models, recent_counts, len(pool)).astype(np.float32)
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
-        self._analysis = None
+        self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
@@ -55,9 +52,9 @@ class Succession:
         self.is_sequential = bool(has_lost_evidence and routed_share >= _MIN_ROUTED_SHARE)
         if self.is_sequential or not has_lost_evidence:
             self._strengths = peaks
-        self._analysis = ChangeAnalysis(
-            evidence, self._residuals, previous.header.models, version, self.is_sequential, executor
-        )
+        self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, self.is_sequential, executor)
+        changed_models = [change.model for change in self._analysis.changes if change.detected_version == version]
+        self.has_new_change = np.array([model.name in changed_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
 
     def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
@@ -66,24 +63,22 @@ class Succession:
         if self._analysis and self.is_sequential:
             previous, periods = self._residuals.table, self._residuals.periods
             first_period = int(periods.searchsorted(self._previous_period, "right"))
-            arrays = update_scores(
-                self._residuals, self._analysis.table_steps, first_period, fitted.arrays.input_token_costs
-            )
+            arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
             # The fit has lost nothing of a model whose evidence is all routed and still growing.
             is_adopted = (arrays.unrouted_strengths == 0) & (
                 fitted.arrays.sample_counts[-1] >= arrays.sample_counts[-1]
             )
-            arrays = adopt_models(arrays, fitted.arrays, is_adopted)
-            arrays = add_new_regions(TableData(header, arrays), fitted.arrays, metric)
+            arrays = add_new_estimates(TableData(header, arrays), fitted.arrays, is_adopted, metric)
             provisional_models = tuple(
                 model.name
                 for model, is_new in zip(header.models, is_adopted, strict=True)
                 if model.name in (fitted if is_new else previous).header.provisional_models
             )
             header = msgspec.structs.replace(header, provisional_models=provisional_models, is_sequential=True)
-        return TableData(
-            header, replace(arrays, recent_sample_counts=self._recent_counts, unrouted_strengths=self._strengths)
-        )
+        if self._analysis:
+            factors = self._analysis.improvement_factors
+            arrays = replace(arrays, monitoring_bonuses=compute_monitoring_bonuses(arrays, self._residuals, factors))
+        return TableData(header, replace(arrays, unrouted_strengths=self._strengths))
 
 
 def _has_changes(previous: TableData, pool: Sequence[ModelSpec]) -> bool:

@@ -13,7 +13,6 @@ import numpy as np
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel
-from fedrouter.policy.table.exploration import HASH_RANGE, compute_draw_score, compute_weight, mix_bits
 from fedrouter.policy.table.packing import SLOPES_PER_PASS, PackedTable
 from fedrouter.policy.table.reference import MAX_CURVATURE_POSITION, MAX_LINK_SCORE
 
@@ -45,18 +44,15 @@ _EMPTY_RANKING = 0xFFFFFFFF
 # The link functions run over this many queries at once, which hides the latency of square roots and divisions.
 _CHUNK_ROW_COUNT = 16
 
-_mix_bits, _compute_weight = compile_inline(mix_bits), compile_inline(compute_weight)
-_compute_draw_score = compile_inline(compute_draw_score)
 
-
-def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, Array, Array, int, Array, Array], None]:
+def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, Array, int, Array, Array], None]:
     """Return the kernel for one table. It holds the GIL, so threads can share its scratch arrays."""
     scratch = allocate_arrays(
         (np.float32, (_CHUNK_ROW_COUNT, table.scores.shape[1])),
         (np.float64, (table.model_values.shape[1],)),
     )
     arrays = table.feature_means, table.slope_groups, table.scores, table.slopes, table.costs_and_margins
-    later_arrays = table.typical_input_tokens, table.model_values, table.exploration
+    later_arrays = table.typical_input_tokens, table.model_values
     return functools.partial(load_model_choice(), *arrays, *later_arrays, model_count, *scratch)
 
 
@@ -143,33 +139,21 @@ def _rank_models(
 
 
 @compile_inline
-def _draw_model(
-    outcomes: Array, values: Array, priorities: Array, settings: Array, query: Array, bounds: Array, best_model: int
-) -> int:  # fmt: skip
-    """Return the explored model, or `best_model`. `bounds` holds each eligible model's utility, and else -inf."""
-    query_hash = settings[0]
-    for column in range(len(query)):
-        query_hash += query[column] * _mix_bits(column + 1)
-    query_hash = _mix_bits(query_hash)
-    draw_hash = _mix_bits(_mix_bits(query_hash) % settings[1] + settings[0])
-    total_weight, best_score, drawn_model = 0.0, 0.0, best_model
-    for model in range(len(bounds)):
-        if model != best_model and bounds[model] > -np.inf:
-            weight = _compute_weight(
-                bounds[best_model] - bounds[model], np.float64(outcomes[0, model]), np.float64(values[1, model]),
-                np.float64(values[2, model]), np.float64(priorities[model]),
-            )  # fmt: skip
-            total_weight += weight
-            score = _compute_draw_score(weight, _mix_bits(draw_hash + model))
-            if score > best_score:
-                best_score, drawn_model = score, model
-    return drawn_model if query_hash < HASH_RANGE * total_weight else best_model
+def _find_explored_model(outcomes: Array, bonuses: Array, is_in_logits: Array, utilities: Array) -> int:
+    """`utilities` holds each eligible model's utility, and else -inf."""
+    best_value, best_model = -np.inf, NO_MODEL
+    for model in range(len(utilities)):
+        quality = np.float64(outcomes[0, model])
+        value = utilities[model] + bonuses[model] * (quality * (1 - quality) if is_in_logits[model] else 1.0)
+        if value > best_value:
+            best_value, best_model = value, model
+    return best_model
 
 
 @compile_inline
 def _choose_model(
-    outcomes: Array, values: Array, priorities: Array, settings: Array, query: Array, model_count: int, entry: Any,
-    mask: Any, bounds: Array, decision: Any,
+    outcomes: Array, values: Array, is_in_logits: Array, model_count: int, entry: Any, mask: Any, bounds: Array,
+    decision: Any,
 ) -> None:  # fmt: skip
     margins, max_margin = values[1], NO_EVIDENCE_MARGIN
     ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
@@ -178,11 +162,8 @@ def _choose_model(
         max_margin = np.inf
         ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
     if entry.explore:
-        margin_sign = 0.0 if settings[1] else 1.0
-        explored_model = _rank_models(outcomes, margins, model_count, entry, mask, np.inf, margin_sign, bounds) & 255
-        if settings[1]:
-            utilities = bounds[:model_count]
-            explored_model = _draw_model(outcomes, values, priorities, settings, query, utilities, ranking & 255)
+        _rank_models(outcomes, margins, model_count, entry, mask, np.inf, 0.0, bounds)
+        explored_model = _find_explored_model(outcomes, values[2], is_in_logits, bounds[:model_count])
         if explored_model != ranking & 255:
             mask &= ~(1 << explored_model)
             fallbacks = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
@@ -197,13 +178,13 @@ def _choose_model(
 
 @define_kernel(
     *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3)),
-    *((np.float32, 1), (np.float32, 2), (np.int64, 1), int, (np.float32, 2), (np.float64, 1)),
-    *((np.uint8, 2), (np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1), (np.float32, 2)),
+    *((np.float32, 1), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
+    *((np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1), (np.float32, 2)),
 )
 def load_model_choice(
     feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array,
-    typical_input_tokens: Array, model_values: Array, exploration: Array, model_count: int, factors: Array,
-    bounds: Array, queries: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
+    typical_input_tokens: Array, model_values: Array, model_count: int, factors: Array,
+    bounds: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
     outcomes: Array,
 ) -> None:  # fmt: skip
     """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them.
@@ -244,15 +225,4 @@ def load_model_choice(
                 region = np.uint64(len(scores) - 1 if decision.flags else decision.region)
                 values, length = costs_and_margins[region], typical_input_tokens[region]
                 mask = _compute_outcomes(factors[index], values[0], model_values, model_count, length, entry, outcomes)
-                _choose_model(
-                    outcomes,
-                    values,
-                    model_values[2],
-                    exploration,
-                    queries[np.uint64(start + index)],
-                    model_count,
-                    entry,
-                    mask,
-                    bounds,
-                    decision,
-                )
+                _choose_model(outcomes, values, model_values[2], model_count, entry, mask, bounds, decision)

@@ -9,7 +9,7 @@ from threadpoolctl import threadpool_limits
 from fedrouter.formats.table import FORMAT_VERSION, MAX_CURVATURE_COUNT, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, round_up
-from fedrouter.policy.table.exploration import compute_priorities
+from fedrouter.policy.table.exploration import compute_bonuses
 from fedrouter.policy.table.reference import get_context_sizes
 
 # The fixed-point value of a coordinate of 1. It leaves room for rounding in int16.
@@ -40,12 +40,10 @@ class PackedTable(NamedTuple):
     # The S columns are M negated quality scores, M cost scores, and the positions along the curvature directions.
     scores: NDArray[np.float32]  # [K + 1, S]
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
-    costs_and_margins: NDArray[np.float32]  # [K + 1, 3, M']: costs at current prices, margins and deviations.
+    costs_and_margins: NDArray[np.float32]  # [K + 1, 3, M']: costs at current prices, margins and bonuses.
     typical_input_tokens: NDArray[np.float32]  # [K + 1]
-    # The current cost per input token, the context size, the monitoring priority, and `has_assumed_split`.
+    # The current cost per input token, the context size, whether the bonus is in logits, and `has_assumed_split`.
     model_values: NDArray[np.float32]  # [4, M']
-    # The seed and the draw count. A count of 0 selects the rule of format version 2, the highest upper bound.
-    exploration: NDArray[np.int64]  # [2]
 
     @property
     def term_count(self) -> int:
@@ -93,16 +91,16 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     slopes = [_pad_axis(values, SLOPES_PER_PASS, axis=1) for values in (linear_slopes, -arrays.quality_curvatures)]
     padded_slopes = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1)
     costs, token_costs = table.compute_current_costs()
-    model_values = token_costs, get_context_sizes(table), compute_priorities(table), arrays.has_assumed_split
+    is_in_logits = np.full(model_count, header.format_version >= FORMAT_VERSION)
+    model_values = token_costs, get_context_sizes(table), is_in_logits, arrays.has_assumed_split
     return (
         _pad_axis(arrays.feature_means, SLOPES_PER_PASS),
         arrays.slope_groups,
         _pad_axis(-arrays.quality_scores, width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
-        _pad_axis(np.stack([costs, arrays.quality_margins, arrays.quality_deviations], axis=1), padded_model_count),
+        _pad_axis(np.stack([costs, arrays.quality_margins, compute_bonuses(table)], axis=1), padded_model_count),
         arrays.typical_input_tokens,
         _pad_axis(np.stack(model_values), padded_model_count),
-        np.array([header.exploration_seed, header.exploration_draw_count * (header.format_version >= FORMAT_VERSION)]),
     )
 
 

@@ -4,7 +4,6 @@ import numpy as np
 
 from fedrouter.formats.table import FORMAT_VERSION, TableData
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.numerics.linear_systems import sum_in_order
 from fedrouter.policy.table import exploration, kernels, reference
 
 
@@ -25,11 +24,10 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     utility = estimates.quality - parameters["cost_weight"][:, None] * estimates.cost
     bounds = np.where(is_candidate, utility - estimates.margins, -np.inf)
     best_models, rows = bounds.argmax(axis=1), np.arange(row_count)
-    if table.header.format_version < FORMAT_VERSION:
-        models = np.where(is_eligible, utility + estimates.margins, -np.inf).argmax(axis=1)
-    else:
-        weights = is_eligible * compute_exploration_weights(table, estimates, utility, best_models)
-        models = _draw_models(table, weights, queries, best_models)
+    bonuses = exploration.compute_bonuses(table)[np.where(estimates.is_unfamiliar, -1, estimates.regions)]
+    quality = estimates.quality.astype(np.float64)
+    factors = quality * (1 - quality) if table.header.format_version >= FORMAT_VERSION else 1
+    models = np.where(is_eligible, utility + bonuses * factors, -np.inf).argmax(axis=1)
     is_explored = (parameters["explore"] != 0) & (models != best_models)
     bounds[rows[is_explored], models[is_explored]] = np.inf
 
@@ -49,26 +47,3 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     decisions["quality"] = has_model * estimates.quality[rows, order[:, 0]]
     decisions["cost"] = has_model * estimates.cost[rows, order[:, 0]]
     return queries.astype(np.uint8), decisions, estimates
-
-
-def compute_exploration_weights(
-    table: TableData, estimates: reference.Estimates, utility: Array, best_models: Array
-) -> Array:
-    best_cells = np.arange(len(utility)), best_models
-    deviations = table.arrays.quality_deviations[np.where(estimates.is_unfamiliar, -1, estimates.regions)]
-    values = estimates.quality, estimates.margins, deviations, exploration.compute_priorities(table)
-    gaps = utility[best_cells][:, None] - utility
-    weights: Array = exploration.compute_weight(gaps, *(array.astype(np.float64) for array in values))
-    weights[best_cells] = 0
-    return weights
-
-
-def _draw_models(table: TableData, weights: Array, queries: Array, best_models: Array) -> Array:
-    """Return each row's explored model, or its entry of `best_models` if the row does not explore."""
-    seed = table.header.exploration_seed
-    hashes = exploration.mix_bits(queries @ exploration.mix_bits(np.arange(1, queries.shape[1] + 1)) + seed)
-    draws = exploration.mix_bits(hashes) % table.header.exploration_draw_count
-    draw_hashes = exploration.mix_bits(draws + seed)
-    model_hashes = exploration.mix_bits(draw_hashes[:, None] + np.arange(weights.shape[1]))
-    is_accepted = hashes < exploration.HASH_RANGE * sum_in_order(weights)
-    return np.where(is_accepted, exploration.compute_draw_score(weights, model_hashes).argmax(axis=1), best_models)

@@ -276,7 +276,7 @@ class RoutingTable:
         quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
         candidate_count: int = (find_regions or search_regions)(queries, inverse_norms, row_count, features, decisions)
         outcomes = self._outcomes if outcomes is None else outcomes
-        choose_models(queries, features, parameters, row_count, decisions, outcomes)
+        choose_models(features, parameters, row_count, decisions, outcomes)
         return candidate_count
 
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:

@@ -5,6 +5,8 @@ that round identically on every CPU, in a fixed order, so audit replay reproduce
 arithmetic therefore needs a new format version. See journal/local-blend.md.
 """
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import xxhash
@@ -18,11 +20,9 @@ from fedrouter.policy.table.blend.quality import correct_quality
 from fedrouter.policy.table.blend.risk import add_preference_errors
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.version_1 import correct_arrays
+from fedrouter.policy.table.exploration import select_firm_bonuses
 
 __all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
-
-# At the default exploration rate, this many graded requests yield about one cell of explored rows.
-_ROW_COUNT_PER_DRAW = 1000
 
 
 def apply_blend(table: TableData, blend: Blend) -> TableData:
@@ -35,13 +35,11 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
         predictions = predict_rows(table, blend)
     if blend.details is None:
         return TableData(header, correct_arrays(table, predictions))
-    header = msgspec.structs.replace(
-        header,
-        format_version=FORMAT_VERSION,
-        exploration_seed=xxhash.xxh32_intdigest(blend.quality.tobytes()),
-        exploration_draw_count=1 + _count_period_rows(blend.details) // _ROW_COUNT_PER_DRAW,
-    )
-    table = TableData(header, table.arrays)
+    # A minimum over the rows seldom changes, so the firm monitors the same models for several rounds.
+    seed = xxhash.xxh32_intdigest(min(map(bytes, blend.queries), default=b""))
+    bonuses = select_firm_bonuses(table.arrays.monitoring_bonuses, _count_period_rows(blend.details), seed)
+    header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
+    table = TableData(header, replace(table.arrays, monitoring_bonuses=bonuses))
     details = blend.details.select_rows(predictions.blend_rows)
     table, errors = correct_quality(table, predictions, details)
     table = apply_prices(correct_costs(table, predictions, details, blend.header.prices), blend.header.prices)
