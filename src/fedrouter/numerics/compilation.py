@@ -5,7 +5,6 @@ import functools
 import itertools
 import math
 import os
-import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -91,14 +90,6 @@ class KernelLoader:
         with contextlib.suppress(_CacheMissError), guard("numba:compile", _CompilationGuard()):
             self()
         return self._entry_point is not None
-
-    def start_compiler_process(self) -> "subprocess.Popen[bytes]":
-        """Start a process that compiles the kernel into Numba's cache. Threads cannot compile in parallel."""
-        module, name = self._function.__module__, self._function.__name__
-        command = [sys.executable, "-P", "-c", f"import {module}; {module}.{name}()"]
-        return subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        )
 
     def interpret(self, *arguments: Any) -> Any:
         """Run the kernel's Python source. Integers wrap around, as in its machine code."""

@@ -1,6 +1,5 @@
 """Cached kernels follow their imports, and a table decides while its kernels compile."""
 
-import importlib
 import subprocess
 import sys
 import threading
@@ -27,12 +26,6 @@ def compute_result():
     return scale_value(10)
 print(compute_result(), sum(compute_result.stats.cache_hits.values()))
 """
-LOADER_SOURCE = """
-from fedrouter.numerics.compilation import define_kernel
-@define_kernel(int)
-def load_doubling(value):
-    return 2 * value
-"""
 
 
 def test_cached_kernel_follows_a_constant_and_a_helper_in_other_files(tmp_path):
@@ -43,16 +36,6 @@ def test_cached_kernel_follows_a_constant_and_a_helper_in_other_files(tmp_path):
 
     (tmp_path / "kernel.py").write_text(KERNEL_SOURCE)
     assert [run_kernel(*values) for values in [(2, 0), (2, 0), (3, 0), (3, 1)]] == ["20 0", "20 1", "30 0", "31 0"]
-
-
-def test_compiler_process_fills_the_cache_of_its_parent(tmp_path, monkeypatch):
-    (tmp_path / "doubling.py").write_text(LOADER_SOURCE)
-    monkeypatch.syspath_prepend(tmp_path)
-    loader = importlib.import_module("doubling").load_doubling
-    wait_for_compilation()
-    assert not loader.load_cached()
-    assert loader.start_compiler_process().wait() == 0
-    assert loader.load_cached() and loader()(21) == 42
 
 
 @define_kernel((np.uint8, 1))

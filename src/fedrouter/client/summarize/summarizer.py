@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
@@ -27,7 +27,7 @@ from fedrouter.client.ledger.retirement import (
 )
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource, set_default_embedder
+from fedrouter.client.log_source import DescribedLogSource, LogSource, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -42,7 +42,6 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import SUMMARY_FORMAT_VERSION, Summary
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import is_compiling
 
 if TYPE_CHECKING:
     from fedrouter.policy.table.routing_table import RoutingTable
@@ -199,7 +198,6 @@ def create_summary(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"firm_id={firm_id!r}, expected 1 to 128 printable characters") from error
     ledger.bind_identity(firm_id, embedding_space)
-    compile_text_kernels(source)
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
@@ -243,31 +241,6 @@ def create_summary(
         skipped_rows=skipped_rows,
     )
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
-
-
-def compile_text_kernels(source: LogSource) -> None:
-    """On a new machine, compile an inline embedder's kernels in other processes, and meanwhile the ledger's here."""
-    if not (embedder := getattr(source, "embedder", None)) or not embedder.is_inline or is_compiling():
-        return
-    from fedrouter.embedders.static import KERNEL_LOADERS
-
-    if missing_loaders := [loader for loader in KERNEL_LOADERS if not loader.load_cached()]:
-        with ExitStack() as stack:
-            for loader in missing_loaders:
-                stack.enter_context(loader.start_compiler_process())
-            create_summary(Ledger(), _RandomLog(), "warm-up", [ModelSpec("model")], EmbeddingSpace(), DEFAULT_SETTINGS)
-
-
-class _RandomLog:
-    """A LogSource whose summary calls each kernel of a first round."""
-
-    def estimate_row_count(self) -> int:
-        return 500
-
-    def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
-        rng, row_count = np.random.default_rng(0), self.estimate_row_count()
-        embeddings = rng.standard_normal((row_count, embedding_space.dimension), np.float32)
-        yield LogBatch(embeddings, np.zeros(row_count, np.int32), rng.random(row_count), rng.random(row_count))
 
 
 def _ingest_with_exclusions(
