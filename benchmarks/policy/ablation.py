@@ -37,8 +37,9 @@ CHANGES = {
     "No merging": {"merge_distance": 0.0},
     "No search for missed topics": {"max_outlier_count": 0},
     "No outlier variances": {"outlier_deviations": 1e9},
-    "No firm left out": {"suspect_thresholds": ()},
-    "No thin evidence left out": {"thin_scale": 1e9, "thin_penalty": 0.0},
+    "No limit on two firms": {"influence_limit": 1e9},
+    "No limit on all sources": {"max_prior_deviations": 1e9},
+    "No thin evidence left out": {"thin_scale": 1e9},
     "No variance in the margin": {"variance_penalty": 0.0},
 }
 _SCORED_FIRM_COUNT = 25

@@ -4,12 +4,17 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from fedrouter import ModelSpec
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.comparison import describe_table
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cooperative import MODELS, PRICES, create_cooperative
+
+LISTED_MODELS = [
+    ModelSpec(name, input_price=price, output_price=4 * price) for name, price in zip(MODELS, (1, 4, 12), strict=True)
+]
 
 
 @pytest.fixture
@@ -113,6 +118,55 @@ def test_cheapest_model_with_the_best_scores_wins_only_if_many_firms_report_them
     assert table.data.header.provisional_models == (() if expected_model == "model-0" else ("model-0",))
 
 
+POOL = tuple(f"model-{index}" for index in range(10))
+POOL_PRICES, POOL_QUALITIES = np.geomspace(5e-4, 3e-2, 10), expit(np.linspace(-0.5, 2, 10))
+
+
+def create_pool_summaries(source_count, false_count, **change):
+    """Quality rises with the price. The first `source_count` of 20 firms tried model-5."""
+    cooperative, summaries = create_cooperative(topic_count=4), []
+    for index in range(20):
+        counts = np.tile(400 * ((np.arange(10) != 5) | (index < source_count)), (4, 1))
+        sums = {
+            "quality_sums": 1.0 * cooperative.rng.binomial(counts, POOL_QUALITIES),
+            "cost_sums": counts * POOL_PRICES,
+        }
+        summary = replace(cooperative.create_summary(index), models=POOL, counts=counts, **sums)
+        summaries.append(change_model(summary, **change, model=5) if index < false_count else summary)
+    return summaries
+
+
+@pytest.mark.parametrize(
+    ("source_count", "false_count", "change"),
+    [
+        (3, 2, {"quality_shift": -0.3}),
+        (3, 2, {"quality_shift": 0.2}),
+        (4, 2, {"cost_factor": 10.0}),
+        (4, 2, {"quality_shift": -0.3, "cost_factor": 10.0}),
+        (5, 2, {"quality_shift": 0.2, "cost_factor": 10.0}),
+        (3, 2, {"quality_shift": -0.3, "cost_factor": 0.1}),
+        (8, 7, {"cost_factor": 0.1}),
+    ],
+)
+def test_other_models_decide_which_of_the_disagreeing_sources_are_right(source_count, false_count, change):
+    table, flags = build_with_flags(create_pool_summaries(source_count, false_count, **change), POOL)
+    estimate = table.estimate_models(None)["model-5"]
+    assert estimate.quality == pytest.approx(POOL_QUALITIES[5], abs=0.03)
+    assert estimate.cost == pytest.approx(POOL_PRICES[5], rel=0.03)
+    assert table.data.header.provisional_models == ("model-5",)
+    assert flags.keys() <= {f"firm-{index:02d}" for index in range(false_count)}
+
+
+@pytest.mark.parametrize(("source_count", "false_count", "cost_factor"), [(4, 2, 10.0), (8, 7, 0.1)])
+def test_list_price_decides_which_of_the_disagreeing_sources_pay_in_full(
+    cooperative, source_count, false_count, cost_factor
+):
+    summaries = create_summaries(cooperative, source_count, firm_count=12)
+    summaries[:false_count] = [change_model(entry, cost_factor=cost_factor) for entry in summaries[:false_count]]
+    table, _ = build_with_flags(summaries, LISTED_MODELS)
+    assert table.estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.04)
+
+
 def test_only_source_of_a_specialized_model_is_not_taken_for_noisy(cooperative):
     cooperative.quality[:, 0] = np.tile([0.97, 0.03], 6)
     table, _ = build_with_flags(create_summaries(cooperative, 1, firm_count=4, model=0))
@@ -149,11 +203,7 @@ def test_model_that_no_source_pays_for_is_free_only_if_most_firms_agree(
     summaries = [
         change_model(entry, cost_factor=cost_factor) for entry in create_summaries(cooperative, source_count, 20)
     ]
-    specs = [
-        ModelSpec(name, input_price=price, output_price=4 * price)
-        for name, price in zip(MODELS, (1, 4, 12), strict=True)
-    ]
-    table, flags = build_with_flags(summaries, specs if has_list_prices else MODELS)
+    table, flags = build_with_flags(summaries, LISTED_MODELS if has_list_prices else MODELS)
     assert table.estimate_models(None)["middle"].cost == pytest.approx(expected_cost, rel=0.04)
     assert table.data.header.provisional_models == (("middle",) if expected_cost else ())
     assert flags == {}
@@ -171,3 +221,10 @@ def test_margin_and_deviation_grow_as_evidence_falls():
     margins = arrays.quality_margins[regions].mean(axis=0)
     assert margins[0] > 0.04
     assert margins[0] > 2 * margins[1] > 4 * margins[2]
+
+
+def test_deviation_includes_the_standard_error_of_the_mean_grader(cooperative):
+    cooperative.quality[:] = 0.5
+    offsets = np.tile([-0.1, 0.1], 8)
+    table, _ = build_with_flags([cooperative.create_summary(index, 5000, offset=offsets[index]) for index in range(16)])
+    assert table.data.arrays.quality_deviations.mean() == pytest.approx(0.1 / np.sqrt(15), rel=0.15)

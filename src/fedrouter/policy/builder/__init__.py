@@ -21,9 +21,9 @@ from fedrouter.policy.builder.carry_over import carry_over_regions
 from fedrouter.policy.builder.design import create_design
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, stack_summaries
 from fedrouter.policy.builder.flags import describe_flags
-from fedrouter.policy.builder.prices import separate_input_costs
+from fedrouter.policy.builder.prices import compute_list_prices, separate_input_costs
 from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
-from fedrouter.policy.builder.regression import CostRegression, QualityRegression, Regression
+from fedrouter.policy.builder.regression import CostRegression, QualityRegression, fit_regressions
 from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
@@ -109,7 +109,7 @@ def _fit_table(
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
-    list(executor.map(Regression.fit, (quality, cost)))
+    screening = fit_regressions(quality, cost, compute_list_prices(pool, input_costs.token_costs), executor)
     arrays, is_provisional = assemble_arrays(evidence.centroids, regions, pool, input_costs, (quality, cost), executor)
     if previous and not succession.is_sequential:
         arrays = carry_over_regions(
@@ -125,6 +125,6 @@ def _fit_table(
         )
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
-    flags = describe_flags(evidence.firm_ids, pool, is_inverted, is_provisional, quality, cost)
+    flags = describe_flags(evidence.firm_ids, pool, is_inverted, screening, quality, cost)
     fitted = TableData(header, complete_input_costs(arrays, pool))
     return BuildResult(succession.complete_table(fitted, regions.metric), flags)

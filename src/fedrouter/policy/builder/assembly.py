@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
-from fedrouter.policy.builder.bound import compute_price_margins, compute_uncertainty, find_extrapolated_estimates
+from fedrouter.policy.builder.bound import compute_bounds
 from fedrouter.policy.builder.curvature import fit_curvatures
 from fedrouter.policy.builder.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.prices import InputCosts, complete_costs
 from fedrouter.policy.builder.regions import Metric, Regions
 from fedrouter.policy.builder.regression import QualityRegression, Regression
+from fedrouter.policy.builder.screening import SUSPECT_COUNT
 from fedrouter.policy.builder.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
 from fedrouter.policy.builder.smoothing import Smoother
 from fedrouter.policy.table.reference import invert_quality_link
@@ -23,7 +24,6 @@ from fedrouter.policy.table.reference import invert_quality_link
 _FAMILIAR_SCORE_RATIO = 0.4
 # This share of the mean region vector is subtracted from all. That changes no ranking and saves int8 range.
 _CENTERING_SHARE = 0.9
-_MAX_MARGIN_SCORE = 2.5
 _COVARIANCE_ITERATION_COUNT, _COVARIANCE_PRIOR_COUNT = 8, 5.0
 
 
@@ -60,31 +60,15 @@ def assemble_arrays(
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
     costs, is_price_missing = complete_costs(fitted_costs, design, pool, input_costs.token_costs)
     grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
-    smoother = executor.submit(Smoother, centroids, regions, weights, quality)
-    uncertainty = compute_uncertainty(quality, variances, weights, executor)
     mean_costs = weights @ (costs + np.outer(input_costs.typical_tokens, input_costs.token_costs))
-    is_extrapolated = find_extrapolated_estimates(design, weights)
-    price_margins = compute_price_margins(design, weights @ scores, mean_costs) * ~is_extrapolated.any(axis=0)
-    qualities, lower_qualities, upper_qualities = (
-        smoother.result().compute_qualities(scores + shifts)
-        for shifts in (0, -uncertainty.deviations, uncertainty.deviations)
-    )
-    # Near a quality of 1, even a large margin in logits would remove little.
-    capped_scores = np.minimum(scores, _MAX_MARGIN_SCORE)
-    upper, lower = (
-        smoother.result().compute_qualities(capped_scores - shifts)
-        for shifts in (0, uncertainty.margins + price_margins)
-    )
-    bounds = qualities * lower / np.maximum(upper, 1e-30)
-    bounds[is_extrapolated], lower_qualities[is_extrapolated], upper_qualities[is_extrapolated] = 0, 0, 1
-    margins = _append_mean_row(np.maximum(qualities - bounds, 0), weights)
+    smoother = Smoother(centroids, regions, weights, quality)
+    bounds = compute_bounds(quality, smoother, scores, variances, weights, mean_costs, executor)
+    qualities, margins = bounds.qualities, _append_mean_row(bounds.margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
     # With this many sources, the suspect ones are a minority. A small federation needs half of its firms at most.
-    min_source_count = min(2 * max(design.suspect_count, 1) + 1, design.firm_count / 2)
+    min_source_count = min(2 * SUSPECT_COUNT + 1, design.firm_count / 2)
     is_price_provisional = is_price_missing | ((payer_counts < min_source_count) & (payer_counts > 0))
-    is_provisional = (
-        is_price_provisional | uncertainty.is_disputed | (price_margins > 0) | (grader_counts < min_source_count)
-    )
+    is_provisional = is_price_provisional | bounds.is_limited | (grader_counts < min_source_count)
     is_provisional &= firm_counts[-1] > 0
 
     scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
@@ -114,7 +98,7 @@ def assemble_arrays(
         region_ages=np.zeros(len(weights), np.uint8),
         input_token_costs=input_costs.token_costs.astype(np.float32),
         typical_input_tokens=_append_mean_row(input_costs.typical_tokens, weights),
-        quality_deviations=_append_mean_row(np.maximum(upper_qualities - lower_qualities, 0) / 2, weights),
+        quality_deviations=_append_mean_row(bounds.deviations, weights),
         firm_covariance=firm_covariance.result().astype(np.float32),
     )
     return Assembly(arrays, is_provisional)

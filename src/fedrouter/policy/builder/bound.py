@@ -1,6 +1,7 @@
-"""The lower bound on quality that decisions use: an estimate counts as far as it holds without its weakest evidence.
+"""The lower bound on quality that decisions use: few firms and few samples can raise an estimate only so far.
 
-The regression is solved again without each kind of evidence that could be wrong. See journal/leave-out-bound.md.
+The regression is solved again without the evidence that could be wrong, and the margin takes back what that evidence
+adds beyond a limit. See journal/leave-out-bound.md.
 """
 
 from concurrent.futures import Executor
@@ -8,176 +9,178 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from scipy.special import chdtrc
 
 from fedrouter.policy.builder.design import Design, sum_cells
 from fedrouter.policy.builder.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
-from fedrouter.policy.builder.joint_fit import Contributions, SourcePrior, fit_jointly
+from fedrouter.policy.builder.joint_fit import Contributions, fit_jointly
 from fedrouter.policy.builder.regression import QualityRegression
-from fedrouter.policy.builder.screening import MIN_SCREENED_FIRM_COUNT, SourceMeans
-from fedrouter.policy.builder.shrinkage import Floats, TreePosterior
+from fedrouter.policy.builder.screening import SUSPECT_COUNT, LevelPrior, predict_from_other_models
+from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.builder.shrinkage import Floats
+from fedrouter.policy.builder.smoothing import Smoother
 
 # Thin evidence is at most this share of all samples, because it is all that most regions of a small cooperative have.
 _MAX_THIN_SHARE = 0.08
 # Thin evidence is left out whole below this share of the threshold strength, and in part above it.
 _MIN_STRENGTH_SHARE = 0.6
-_MAX_RARE_FIRM_SHARE, _MAX_RARE_FIRM_COUNT, _MIN_REFERENCE_MODEL_COUNT = 0.125, 10, 6
-# Between these standard scores, the margin grows from 0 to all of a level's excess.
-_IMPLAUSIBLE_SCORES, _MIN_LEVEL_DEVIATION = (2.5, 3.5), 0.25
-_MIN_DEFICIT = 0.35
+# This share of the firms can raise a model by one logit above its prior. That limit grows with the share's square.
+_CREDIBLE_FIRM_SHARE = 0.16
+# Logits subtracted per unit of the variance that a model's level gains without its dominant sources.
+_LEVEL_VARIANCE_PENALTY, _MAX_LEVEL_PENALTY = 10.0, 1.0
+# Below this firm count, the limit for two firms grows with the square of their share.
+_LARGE_FIRM_COUNT = 100
 _MIN_TRIED_SHARE = 0.02
+# A margin on the small variances of observed scores costs more regret than it saves.
+_FULL_PENALTY_VARIANCE = 0.2
 _FULL_FEEDBACK_SHARE = 0.2
-# A source with this prior variance has no say in its model's level.
-_FREE_VARIANCE = 1e4
 # Stands for the rest of the tree when a source's share of a region's evidence is measured.
 _PRIOR_PRECISION = 10.0
-# A disputed model has this many times the suspects, as long as MIN_SCREENED_FIRM_COUNT sources remain.
-_DISPUTED_SUSPECT_FACTOR, _MAX_DISPUTED_P_VALUE = 3, 0.02
-_LOW_STANDARD_SCORE = -2.0
+# Pairs are formed from this many sources. A pair's influence includes this share of the variance that it removes.
+_CANDIDATE_COUNT, _VARIANCE_INFLUENCE = 8, 0.3
+# Near a quality of 1, even a large margin in logits would remove little, so it applies at this score at most.
+_MAX_MARGIN_SCORE = 2.5
+_MIN_REPORTED_MARGIN = 0.1
 
 
-class Uncertainty(NamedTuple):
-    margins: Floats  # [K, M]; logits.
-    deviations: Floats  # [K, M]; logits.
-    is_disputed: NDArray[np.bool_]  # [M]; whether a model has few sources, and they disagree.
+class Bounds(NamedTuple):
+    """The first three are [K, M], in units of quality."""
+
+    qualities: Floats
+    margins: Floats
+    deviations: Floats
+    is_limited: NDArray[np.bool_]  # [M]; whether few firms raise the model beyond their limit.
 
 
-class _Suspects(NamedTuple):
-    is_favorable: NDArray[np.bool_]  # [firm_count, M]
-    is_dominant: NDArray[np.bool_]  # [firm_count, M]
-    is_disputed: NDArray[np.bool_]  # [M]
-    # Of each model's level [M], from all its sources and without the favorable ones.
-    level_variances: tuple[Floats, Floats]
+def compute_bounds(
+    quality: QualityRegression,
+    smoother: Smoother,
+    scores: Floats,
+    variances: Floats,
+    weights: Floats,
+    costs: Floats,
+    executor: Executor,
+) -> Bounds:
+    """Bound the logits `scores` [K, M], whose posterior `variances` are conditional on the firm effects.
 
-
-def compute_uncertainty(
-    quality: QualityRegression, variances: Floats, weights: Floats, executor: Executor
-) -> Uncertainty:
-    """`variances` [K, M] are posterior variances given the firm effects, and `weights` [K] the regions' traffic."""
-    design, settings, sources = quality.design, quality.settings, quality.design.contribution_firm_models
-    contributions, prior = quality.compute_contributions(), quality.firms.get_prior()
-    is_favorable, is_dominant, is_disputed, (full_variances, level_variances) = _select_suspects(
-        quality, contributions, weights
-    )
-    free_prior = prior._replace(source_variances=np.where(is_favorable, _FREE_VARIANCE, prior.source_variances))
+    `weights` [K] are the regions' shares of the traffic, and `costs` [M] the models' mean costs.
+    """
+    design, settings, contributions = quality.design, quality.settings, quality.compute_contributions()
+    source_levels, precisions = quality.estimate_levels()
+    precisions = precisions * ~quality.is_excluded
+    # A source that screening has excluded as too favorable is one of the suspects.
+    suspect_counts = SUSPECT_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
+    is_dominant = _select_dominant_sources(quality, contributions, weights, suspect_counts)
     trusted_shares, threshold = _compute_trusted_shares(design, quality.is_excluded)
 
-    def refit(source_prior: SourcePrior, shares: ArrayLike) -> TreePosterior:
-        remaining = Contributions(*(np.multiply(values, shares) for values in contributions))
-        return fit_jointly(design, quality.regions, source_prior, remaining, quality.firms.source_effects).posterior
+    def solve_scores(shares: ArrayLike) -> Floats:
+        remaining, firms = Contributions(*(np.multiply(values, shares) for values in contributions)), quality.firms
+        return fit_jointly(design, quality.regions, firms.get_prior(), remaining, firms.source_effects).posterior.means
 
-    # The favorable sources lose their say in the level, and for a disputed model also in the regions.
-    futures = (
-        executor.submit(refit, prior, 1.0),
-        executor.submit(refit, free_prior, ~(is_favorable & is_disputed).ravel()[sources]),
-        executor.submit(refit, prior, ~is_dominant.ravel()[sources]),
-        executor.submit(refit, prior, trusted_shares.ravel()[design.contribution_region_models]),
-    )
-    full, *others, trusted = (future.result() for future in futures)
-    level_gains, dominant_gains, thin_gains = (np.maximum(full.means - fit.means, 0) for fit in (*others, trusted))
-    # Thin evidence is doubted most if it favors a model that is generally worse than one with sufficient evidence.
-    levels = quality.initial_scores + weights @ trusted.means
-    deficits = np.where(trusted_shares == 1, levels, -np.inf).max(axis=1, keepdims=True) - levels
-    thin_gains *= np.clip(deficits, _MIN_DEFICIT, 1) * ((trusted_shares < 1) & (design.sample_counts[:-1] > 0))
+    other_sources = ~is_dominant.ravel()[design.contribution_firm_models]
+    trusted_evidence = trusted_shares.ravel()[design.contribution_region_models]
+    full, without_dominant, without_thin = executor.map(solve_scores, (1.0, other_sources, trusted_evidence))
+    log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
+    prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
+    source_margins = _limit_sources(full - without_dominant, precisions, is_dominant, prior, weights, settings)
+
+    # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
+    levels, is_tried = quality.initial_scores + weights @ without_thin, design.sample_counts[:-1] > 0
+    deficits = np.clip(np.where(trusted_shares == 1, levels, -np.inf).max(axis=1, keepdims=True) - levels, 0, 1)
+    thin_gains = np.maximum(full - without_thin, 0) * deficits * (is_tried & (trusted_shares < 1))
     # Where most evidence is thin, the thinnest is little worse than the rest.
-    thin_weight = (threshold / MIN_EVIDENCE_STRENGTH) ** 2
-    thin_gains *= thin_weight
+    thin_gains *= (threshold / MIN_EVIDENCE_STRENGTH) ** 2
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
-    region_margins = settings.variance_penalty * (
-        variances + thin_weight * np.maximum(trusted.variances - full.variances, 0)
+    # Typical samples raise an estimate a little, which the fourth power ignores. A large rise is more than undone.
+    margins = source_margins + (thin_gains / (1 + feedback) / settings.thin_scale) ** 4
+    margins += (1 - feedback) * settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
+
+    level_variances = 1 / (precisions.sum(axis=0) + 1 / ROOT_VARIANCE)
+    deviations = np.sqrt(variances + level_variances + _compute_grader_variance(quality))
+    capped_scores = np.minimum(scores, _MAX_MARGIN_SCORE)
+    qualities, lower, upper, capped, capped_bounds = map(
+        smoother.compute_qualities,
+        (scores, scores - deviations, scores + deviations, capped_scores, capped_scores - margins),
     )
-    # Luck decides most in a region where little else predicts the model.
-    region_margins += settings.thin_penalty * thin_gains * np.minimum(trusted.variances, 1)
-    margins = level_gains + settings.variance_penalty * level_variances + (1 - feedback) * region_margins
-    # Honest evidence changes an estimate a little, which the third power ignores. A large change is more than undone.
-    for changes, scale in (
-        (np.sqrt(np.maximum(level_variances - full_variances, 0)), settings.level_scale),
-        (dominant_gains, settings.dominant_scale),
-        (thin_gains / (1 + feedback), settings.thin_scale),
-    ):
-        margins += (changes / scale) ** 3
-    # The firms' mean leniency is uncertain too. It is the same for all models, so it is no part of the margin.
-    deviations = np.sqrt(variances + level_variances + level_gains**2 + quality.firms.variances[0] / design.firm_count)
-    max_source_count = _DISPUTED_SUSPECT_FACTOR * design.suspect_count + MIN_SCREENED_FIRM_COUNT
-    return Uncertainty(margins, deviations, is_disputed & (design.firm_counts[-1] <= max_source_count))
+    bounds = qualities * capped_bounds / np.maximum(capped, 1e-30)
+    # Firms often try a model only where they expect it to do well, so few small regions do not predict the others.
+    is_extrapolated = ~is_tried & (weights @ is_tried < _MIN_TRIED_SHARE)
+    is_extrapolated |= compute_evidence_strengths(design.sample_counts[-1], design.firm_counts[-1]) < threshold
+    bounds[is_extrapolated], lower[is_extrapolated], upper[is_extrapolated] = 0, 0, 1
+    is_limited = weights @ source_margins > _MIN_REPORTED_MARGIN
+    return Bounds(qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited)
 
 
-def find_extrapolated_estimates(design: Design, weights: Floats) -> NDArray[np.bool_]:
-    """Return [K, M]: the regions without samples of a model that was tried only on a small share of the traffic.
+def _limit_sources(
+    gains: Floats,
+    precisions: Floats,
+    is_dominant: NDArray[np.bool_],
+    prior: LevelPrior,
+    weights: Floats,
+    settings: PolicySettings,
+) -> Floats:
+    """Return the margins [K, M] that limit what a model's dominant sources, and all its sources, add to its scores.
 
-    Firms often try a model only where they expect it to do well, so its results there do not predict the others.
+    `gains` [K, M] are the scores minus those without the dominant sources. `precisions` [firm_count, M] are those of
+    the sources' estimates of their model's level.
     """
-    is_tried = design.sample_counts[:-1] > 0
-    return np.asarray(~is_tried & (weights @ is_tried < _MIN_TRIED_SHARE))
+    full_variances, remaining_variances = (
+        1 / ((precisions * mask).sum(axis=0) + 1 / prior.variances) for mask in (True, ~is_dominant)
+    )
+    # Without the dominant sources, the level rests more on the prior and is less certain.
+    gains = gains - (prior.offsets + weights @ gains) * remaining_variances / prior.variances
+    gains += np.minimum(_LEVEL_VARIANCE_PENALTY * (remaining_variances - full_variances), _MAX_LEVEL_PENALTY)
+    pair_limit = settings.influence_limit * max(_LARGE_FIRM_COUNT / len(precisions), 1) ** 2
+    share_limits = ((precisions > 0).mean(axis=0) / _CREDIBLE_FIRM_SHARE) ** 2
+    joint_limits = np.maximum(settings.max_prior_deviations * np.sqrt(prior.variances), share_limits)
+    joint_excess = _compute_excess(np.broadcast_to(-prior.offsets, gains.shape), weights, joint_limits)
+    return np.asarray(np.maximum(_compute_excess(gains, weights, pair_limit), joint_excess))
 
 
-def compute_price_margins(design: Design, levels: Floats, costs: Floats) -> Floats:
-    """Return margins [M] in logits for models that a few firms chose to try, and all rate far above their cost.
+def _compute_excess(gains: Floats, weights: Floats, limits: Floats | float) -> Floats:
+    """Return the part of the positive `gains` [K, M] that is not believed.
 
-    Leaving firms out cannot reveal that. `levels` [M] are mean logits, which are regressed on the log of `costs` [M].
+    It is 0 while their root mean square over the traffic is within `limits` [M]. At twice the limit, half the limit
+    remains, so a larger claim earns less.
     """
-    is_rare = design.firm_counts[-1] <= min(_MAX_RARE_FIRM_SHARE * design.firm_count, _MAX_RARE_FIRM_COUNT)
-    is_reference = ~is_rare & (costs > 0)
-    if is_reference.sum() < _MIN_REFERENCE_MODEL_COUNT:
-        return np.zeros_like(levels)
-    inputs = np.column_stack([np.ones_like(costs), np.log(np.maximum(costs, costs[is_reference].min()))])
-    excesses = levels - inputs @ np.linalg.lstsq(inputs[is_reference], levels[is_reference])[0]
-    standard_scores = excesses / max(float(excesses[is_reference].std(ddof=2)), _MIN_LEVEL_DEVIATION)
-    is_self_selected = np.bincount(design.models[~design.is_routed], minlength=design.model_count) > 0
-    is_doubted = is_rare & is_self_selected & (costs > 0) & (design.suspect_count > 0)
-    return np.asarray(excesses * np.interp(standard_scores, _IMPLAUSIBLE_SCORES, (0, 1)) * is_doubted)
+    gains = np.maximum(gains, 0)
+    return np.asarray(gains * (1 - limits**2 / np.maximum(weights @ gains**2, limits**2)))
 
 
-def _select_suspects(quality: QualityRegression, contributions: Contributions, weights: Floats) -> _Suspects:
-    design, errors, (means, precisions) = quality.design, quality.quality_errors.means, quality.estimate_levels()
-    levels = SourceMeans(means, precisions * ~quality.is_excluded)
-    # A source that screening has excluded as too favorable counts as one of the suspects.
-    counts = design.suspect_count - np.count_nonzero(errors > 0, axis=0)
-    is_disputed = _find_disputed_models(levels, means * np.sqrt(precisions))
-    kept_counts = np.maximum(MIN_SCREENED_FIRM_COUNT - np.count_nonzero(errors < 0, axis=0), 1)
-    disputed_counts = np.minimum(_DISPUTED_SUSPECT_FACTOR * design.suspect_count, levels.count_sources() - kept_counts)
-    is_favorable = _select_favorable_sources(levels, np.maximum(counts, is_disputed * disputed_counts))
-    full, remaining = (1 / ((levels.precisions * mask).sum(axis=0) + 1 / ROOT_VARIANCE) for mask in (1, ~is_favorable))
-    is_dominant = _select_dominant_sources(design, contributions, weights, counts)
-    return _Suspects(is_favorable, is_dominant, is_disputed, (full, remaining))
-
-
-def _find_disputed_models(levels: SourceMeans, standard_scores: Floats) -> NDArray[np.bool_]:
-    """Return [M]: whether a model's sources differ more than firms usually do, by Cochran's Q test.
-
-    A model is also disputed if a third source supports those that screening excluded as too low. `standard_scores`
-    [firm_count, M] include the excluded sources.
-    """
-    means = (levels.precisions * levels.means).sum(axis=0) / np.maximum(levels.precisions.sum(axis=0), 1e-9)
-    squares = (levels.precisions * (levels.means - means) ** 2).sum(axis=0)
-    freedoms = np.maximum(levels.count_sources() - 1, 1)
-    has_support = np.count_nonzero(standard_scores < _LOW_STANDARD_SCORE, axis=0) >= MIN_SCREENED_FIRM_COUNT
-    has_excluded_source = ((standard_scores < 0) & (levels.precisions == 0)).any(axis=0)
-    return np.asarray((chdtrc(freedoms, squares) < _MAX_DISPUTED_P_VALUE) | (has_support & has_excluded_source))
-
-
-def _select_favorable_sources(levels: SourceMeans, counts: NDArray[np.intp]) -> NDArray[np.bool_]:
-    """Return [firm_count, M]: for each model, the `counts` sources without which its level is lowest, greedily."""
-    is_selected = np.zeros(levels.means.shape, bool)
-    for step in range(counts.max()):
-        precisions = levels.precisions * ~is_selected
-        sums, totals = (values.sum(axis=0) - values for values in (precisions * levels.means, precisions))
-        remaining_levels = np.where(precisions > 0, sums / np.maximum(totals, 1e-9), np.inf)
-        is_selected[remaining_levels.argmin(axis=0), np.arange(len(counts))] |= step < counts
-    return is_selected
+def _compute_grader_variance(quality: QualityRegression) -> float:
+    """Return the variance of the firms' mean leniency. All models share it, so it is no part of the margin."""
+    means, precisions = quality.get_included_sources()
+    leniencies = (means * precisions).sum(axis=1) / (precisions.sum(axis=1) + _PRIOR_PRECISION)
+    return float(leniencies.var() / max(len(leniencies) - 1, 1))
 
 
 def _select_dominant_sources(
-    design: Design, contributions: Contributions, weights: Floats, counts: NDArray[np.intp]
+    quality: QualityRegression, contributions: Contributions, weights: Floats, counts: NDArray[np.intp]
 ) -> NDArray[np.bool_]:
-    """Return [firm_count, M]: for each model, the sources with the largest share of its evidence on the traffic."""
-    indices = design.contribution_region_models
-    totals = sum_cells(indices, contributions.precisions, design.region_count, design.model_count)
-    shares = contributions.precisions * (weights[:, None] / (totals + _PRIOR_PRECISION)).ravel()[indices]
-    source_shares = sum_cells(design.contribution_firm_models, shares, design.firm_count, design.model_count)
-    return np.asarray(np.argsort(np.argsort(-source_shares, axis=0), axis=0) < counts)
+    """Return [firm_count, M]: for each model, the `counts` sources, at most 2, that raise its scores most.
+
+    Sources are compared in pairs, because each of two that agree changes little by itself.
+    """
+    design = quality.design
+    cells, sources, precisions = design.contribution_region_models, design.contribution_firm_models, contributions[0]
+    totals = sum_cells(cells, precisions, len(weights), len(counts)) + _PRIOR_PRECISION
+    shares = sum_cells(sources, precisions * (weights[:, None] / totals).ravel()[cells], design.firm_count, len(counts))
+    ranks = np.minimum(np.argsort(np.argsort(-shares, axis=0), axis=0), _CANDIDATE_COUNT)
+    fitted = quality.regions.scores.ravel()[cells] + quality.firms.source_effects.ravel()[sources]
+    # Per rank, region and model: the precision and the weighted residual. The last rank stands for no source.
+    sums = np.zeros((_CANDIDATE_COUNT + 1, 2, totals.size), np.float32)
+    sums[ranks.ravel()[sources], :, cells] = np.column_stack([precisions, contributions[1] - precisions * fitted])
+    sums[-1] = 0
+    pairs = np.array(np.triu_indices(len(sums), 1))
+    removed, residuals = sums[pairs].sum(axis=0).reshape(-1, 2, *totals.shape).swapaxes(0, 1)
+    remaining = np.maximum(totals - removed, _PRIOR_PRECISION)
+    influences = weights @ (
+        np.maximum(residuals / remaining, 0) ** 2 + _VARIANCE_INFLUENCE * (1 / remaining - 1 / totals)
+    )
+    is_allowed = (pairs < _CANDIDATE_COUNT).sum(axis=0)[:, None] == counts
+    selected = pairs[:, np.where(is_allowed, influences, -1).argmax(axis=0)]
+    return np.asarray((ranks == selected[:, None]).any(axis=0) & (ranks < _CANDIDATE_COUNT) & (counts > 0))
 
 
 def _compute_routed_shares(design: Design) -> Floats:

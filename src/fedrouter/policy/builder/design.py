@@ -23,7 +23,6 @@ class Design:
 
     model_count: int
     firm_count: int
-    suspect_count: int  # The number of firms whose uploads the table must not depend on.
     region_count: int
     trees: list[Tree]
     region_groups: NDArray[np.intp]  # [K]
@@ -115,7 +114,6 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
     return Design(
         model_count=model_count,
         firm_count=len(evidence.firm_ids),
-        suspect_count=sum(len(evidence.firm_ids) >= count for count in settings.suspect_thresholds),
         region_count=region_count,
         trees=[create_tree(points, settings.branching, settings.seed + index) for index in range(settings.tree_count)],
         region_groups=region_groups,

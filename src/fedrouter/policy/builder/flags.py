@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.policy.builder.regression import CostRegression, QualityRegression
-from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT
+from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, Screening
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.
 _MIN_COST_RATIO = 5.0
@@ -19,25 +19,26 @@ def describe_flags(
     firm_ids: Sequence[str],
     pool: Sequence[ModelSpec],
     is_inverted: NDArray[np.bool_],
-    is_provisional: NDArray[np.bool_],
+    screening: Screening,
     quality: QualityRegression,
     cost: CostRegression,
 ) -> dict[str, str]:
-    """Return the reason for each flagged firm, by firm ID. Low scores of a provisional model may be the true ones."""
+    """Return the reason for each flagged firm, by firm ID."""
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
         return {}
-    is_paid, (firm_errors, source_errors) = cost.sources.precisions > 0, cost.cost_errors
-    cost_errors = source_errors + firm_errors * is_paid * (np.abs(firm_errors) > np.log(MAX_FIRM_COST_RATIO))
-    # One or two firms that pay more do not show that the others are wrong.
-    is_price_known = np.count_nonzero(cost.get_included_sources().precisions, axis=0) >= MIN_SCREENED_FIRM_COUNT
-    errors, precisions = quality.quality_errors
-    quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2)
+    is_paid, ((errors, precisions), firm_errors, source_errors) = cost.sources.precisions > 0, screening
+    # One or two sources do not prove that those which they contradict are wrong.
+    is_quality_known, is_price_known = (
+        fit.get_included_sources().count_sources() >= MIN_SCREENED_FIRM_COUNT for fit in (quality, cost)
+    )
+    quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2) * is_quality_known
+    cost_errors = source_errors * is_price_known
+    cost_errors += firm_errors * is_paid * (np.abs(firm_errors) > np.log(MAX_FIRM_COST_RATIO))
     sources_by_reason = {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
-        "scores of {models} are far below the other firms'; not used": (quality_errors < -_MIN_QUALITY_ERROR)
-        & ~is_provisional,
+        "scores of {models} are far below the other firms'; not used": quality_errors < -_MIN_QUALITY_ERROR,
         "costs of {models} are about {ratio:.3g} times the other firms' (discount or wrong unit?); not used": (
-            (np.abs(cost_errors) > np.log(_MIN_COST_RATIO)) & (is_price_known | (source_errors >= 0))
+            np.abs(cost_errors) > np.log(_MIN_COST_RATIO)
         ),
         "costs of {models} are 0, or below the list price of the prompts; not used": (
             (cost.design.source_counts > 0) & ~is_paid & is_paid.any(axis=0)

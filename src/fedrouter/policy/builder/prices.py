@@ -8,12 +8,14 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.policy.builder.design import Design
+from fedrouter.policy.builder.screening import SUSPECT_COUNT
 from fedrouter.policy.builder.shrinkage import Floats
 from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT
 
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
 _MAX_LENGTH_RATIO = 20.0
+_FIRMS_PER_SUSPECT = 30
 _MAX_UNDERPAID_SHARE = 0.2
 # Below this share of what its list price implies, a model's cost is taken for a discount that all its sources have.
 _MIN_LIST_PRICE_SHARE = 0.25
@@ -30,11 +32,12 @@ class InputCosts(NamedTuple):
 def separate_input_costs(design: Design, pool: Sequence[ModelSpec]) -> InputCosts:
     counts, tokens = design.counts * ~np.isnan(design.input_tokens), np.nan_to_num(design.input_tokens)
     firm_sums, firm_counts = (np.bincount(design.firms, counts * values) for values in (tokens, 1))
-    if np.count_nonzero(firm_sums) <= design.suspect_count:
+    suspect_count = min(SUSPECT_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
+    if np.count_nonzero(firm_sums) <= suspect_count:
         return InputCosts(np.zeros(design.model_count), np.zeros(design.region_count), design.costs)
     firm_means = firm_sums / np.maximum(firm_counts, 1e-9)
     # A mean over firms, in which none counts as more than the largest that is beyond suspicion.
-    mean_tokens = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - design.suspect_count]).mean()
+    mean_tokens = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - suspect_count]).mean()
     ratios = np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
     token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
     net_costs = design.costs - token_costs[design.models] * tokens
@@ -51,6 +54,13 @@ def separate_input_costs(design: Design, pool: Sequence[ModelSpec]) -> InputCost
     return InputCosts(token_costs, mean_tokens * _shrink_ratios(design, ratios, counts), net_costs.astype(np.float32))
 
 
+def compute_list_prices(pool: Sequence[ModelSpec], token_costs: Floats) -> Floats:
+    """Return values [M] proportional to the net costs that the list prices imply; -1 without a list price."""
+    prices = np.array([(model.input_price, model.output_price) for model in pool], np.float64)
+    # Where a cost includes the prompt, that is taken to be three times as long as the answer.
+    return np.asarray(np.nan_to_num(3 * prices[:, 0] * (token_costs == 0) + prices[:, 1], nan=-1))
+
+
 def complete_costs(
     costs: Floats, design: Design, pool: Sequence[ModelSpec], token_costs: Floats
 ) -> tuple[Floats, NDArray[np.bool_]]:
@@ -59,9 +69,7 @@ def complete_costs(
     Nothing, or far less than the list price, is a model's price only if at least half of all firms report it.
     Otherwise the model costs what its list price implies, or as much as the most expensive model.
     """
-    prices = np.array([(model.input_price, model.output_price) for model in pool], np.float64)
-    # Where a cost includes the prompt, that is taken to be three times as long as the answer.
-    list_prices = np.nan_to_num(3 * prices[:, 0] * (token_costs == 0) + prices[:, 1], nan=-1)
+    list_prices = compute_list_prices(pool, token_costs)
     is_reference = (list_prices > 0) & costs.any(axis=0)
     expected_costs = costs.max(axis=1, keepdims=True) * (list_prices != 0)
     is_replaced = ~costs.any(axis=0)

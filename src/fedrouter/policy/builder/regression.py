@@ -1,6 +1,7 @@
 """Generalized linear mixed models of the cells' mean quality (logit link) and mean cost (log link)."""
 
 from abc import ABC, abstractmethod
+from concurrent.futures import Executor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,13 +12,7 @@ from fedrouter.policy.builder.effects import Cells, RegionEffects, SlopeEffects
 from fedrouter.policy.builder.firm_effects import FirmEffects
 from fedrouter.policy.builder.joint_fit import Contributions, JointFit, fit_jointly
 from fedrouter.policy.builder.noise import NoiseModel
-from fedrouter.policy.builder.screening import (
-    MAX_FIRM_COST_RATIO,
-    CostErrors,
-    SourceMeans,
-    find_cost_errors,
-    find_quality_errors,
-)
+from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, FittedLevels, Screening, SourceMeans, screen_sources
 from fedrouter.policy.builder.selection import SelectionModel
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import Floats
@@ -57,34 +52,43 @@ class Regression(ABC):
         self._source_values: Cells = np.zeros_like(design.counts)
         self.sources = SourceMeans(*np.zeros((2, *design.source_counts.shape)))
         self.is_excluded = np.zeros(design.source_counts.shape, bool)
-        self.iteration_count = 0
+        self.iteration_count, self.is_converged = 0, False
         self.trend: Floats = np.zeros_like(self.regions.scores)
 
-    def fit(self) -> None:
-        """Iterate until the regions' scores, the spread of the sources and the excluded sources stop changing."""
-        self._update_residuals()
-        self._update_weights()
-        weights = self.design.sample_counts[:-1].sum(axis=1)
-        while self.iteration_count < self.settings.max_iteration_count:
-            self.iteration_count += 1
-            scores, variance, was_excluded = (
-                self.regions.scores + self.trend,
-                self.firms.variances[-1],
-                self.is_excluded,
-            )
-            self._update_effects()
-            if self.settings.has_trend:
-                self._update_trend()
+    def iterate(self) -> None:
+        """Update every term once, unless the regions' scores and the spread of the sources have stopped changing."""
+        if self.is_converged:
+            return
+        if self.iteration_count == 0:
             self._update_residuals()
-            self._update_noise()
             self._update_weights()
-            self._exclude_sources()
-            squares = (self.regions.scores + self.trend - scores) ** 2 / (self.regions.variances + _MIN_SCORE_VARIANCE)
-            spread_change = abs(np.sqrt(variance) - np.sqrt(self.firms.variances[-1])) / np.sqrt(_MIN_SCORE_VARIANCE)
-            change = max(np.sqrt(np.average(squares.mean(axis=1), weights=weights)), spread_change)
-            is_stable = (was_excluded != self.is_excluded).sum(axis=0) <= self.design.firm_counts[-1] // 20
-            if self.iteration_count > 1 and change < self.settings.tolerance and is_stable.all():
-                break
+        self.iteration_count += 1
+        scores, variance = self.regions.scores + self.trend, self.firms.variances[-1]
+        self._update_effects()
+        if self.settings.has_trend:
+            self._update_trend()
+        self._update_residuals()
+        self._update_noise()
+        self._update_weights()
+        self._update_sources()
+        weights = self.design.sample_counts[:-1].sum(axis=1)
+        squares = (self.regions.scores + self.trend - scores) ** 2 / (self.regions.variances + _MIN_SCORE_VARIANCE)
+        spread_change = abs(np.sqrt(variance) - np.sqrt(self.firms.variances[-1])) / np.sqrt(_MIN_SCORE_VARIANCE)
+        self._change = max(np.sqrt(np.average(squares.mean(axis=1), weights=weights)), spread_change)
+
+    def exclude_sources(self, is_excluded: NDArray[np.bool_]) -> None:
+        """Set the weights of the sources `is_excluded` [firm_count, M] to 0 until the end of the next iteration."""
+        is_stable = (is_excluded != self.is_excluded).sum(axis=0) <= self.design.firm_counts[-1] // 20
+        self.is_converged = self.iteration_count > 1 and self._change < self.settings.tolerance and is_stable.all()
+        self.is_excluded, is_included = is_excluded, ~is_excluded.ravel()[self.design.firm_models]
+        self._update_weights()
+        self.weights *= is_included
+        self.capped_weights *= is_included
+
+    def compute_levels(self) -> FittedLevels:
+        weights = self.design.firm_counts[:-1].sum(axis=1)
+        levels = self.initial_scores + np.average(self.regions.scores + self.trend, axis=0, weights=weights)
+        return FittedLevels(levels, self._screened_sources, self.is_excluded)
 
     def get_included_sources(self) -> SourceMeans:
         return SourceMeans(self.sources.means, self.sources.precisions * ~self.is_excluded)
@@ -104,10 +108,6 @@ class Regression(ABC):
         """Return each cell's residual on the scale of `scores`, and its sampling variance up to a constant."""
 
     @abstractmethod
-    def _find_excluded_sources(self, sources: SourceMeans) -> NDArray[np.bool_]:
-        """Return [firm_count, M]: the sources that contradict the others, and so have no say in a model's level."""
-
-    @abstractmethod
     def _compute_firm_bases(self) -> list[Cells]:
         """Return the covariates on which each firm has a coefficient, besides the constant."""
 
@@ -124,8 +124,7 @@ class Regression(ABC):
         factors = 1 / (1 + shared_variance * np.bincount(self.design.contributions, self.weights))
         self.capped_weights: Cells = self.weights * factors.astype(np.float32)[self.design.contributions]
 
-    def _exclude_sources(self) -> None:
-        """Set the weights of the sources that contradict the others to 0. Each is tested again in every iteration."""
+    def _update_sources(self) -> None:
         design, effects = self.design, self.firms.source_effects
         precisions, sums = (design.sum_by_source(self.capped_weights * values) for values in (1, self.residuals))
         self.sources = SourceMeans(effects + sums / np.maximum(precisions, 1e-30), precisions)
@@ -135,10 +134,7 @@ class Regression(ABC):
         excess = sum_cells(design.contribution_firm_models, squares, *effects.shape) / np.maximum(precisions, 1e-30)
         # One that a wrong majority has given a high dispersion can still contradict that majority.
         precisions = precisions * np.maximum(self.noise.dispersions / 2, 1) / (1 + excess)
-        self.is_excluded = self._find_excluded_sources(SourceMeans(self.sources.means, precisions))
-        is_included = ~self.is_excluded.ravel()[design.firm_models]
-        self.weights *= is_included
-        self.capped_weights *= is_included
+        self._screened_sources = SourceMeans(self.sources.means, precisions)
 
     def _update_effects(self) -> None:
         firms, regions = self.firms, self.regions
@@ -195,7 +191,6 @@ class QualityRegression(Regression):
     # Independent scores in 0 to 1 have at most the variance of binary ones, a factor of 1.
     max_noise_variances = (1.5, 0.1, np.inf)
     basis_counts = (1, 2)
-    quality_errors: SourceMeans
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         totals = np.bincount(design.models, design.quality, design.model_count)
@@ -209,11 +204,6 @@ class QualityRegression(Regression):
         # Far from the fit, a full Newton step would overshoot and oscillate. Shortening it keeps the solution.
         derivatives = np.maximum(means * (1 - means), np.maximum(np.abs(errors) / _MAX_LOGIT_STEP, _MIN_DERIVATIVE))
         return errors / derivatives, 1 / (self.design.counts * derivatives)
-
-    def _find_excluded_sources(self, sources: SourceMeans) -> NDArray[np.bool_]:
-        levels = self.firms.remove_constants(sources, self.is_excluded)
-        self.quality_errors = SourceMeans(find_quality_errors(levels), levels.precisions)
-        return np.asarray(self.quality_errors.means != 0)
 
     def _compute_firm_bases(self) -> list[Cells]:
         """Besides shifting logits, a grader may stretch them, or shift qualities, which moves extreme logits most."""
@@ -239,7 +229,6 @@ class CostRegression(Regression):
 
     max_noise_variances = (20.0, 0.5, np.inf)
     basis_counts = (0, 0)
-    cost_errors: CostErrors
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
         self._log_costs, is_paid = np.log(np.maximum(design.costs, np.float32(MIN_COST))), design.costs > MIN_COST
@@ -255,12 +244,22 @@ class CostRegression(Regression):
         bounded = np.clip(log_ratios, -_MAX_LOG_RATIO, _MAX_LOG_RATIO)
         return np.expm1(bounded) + (log_ratios - bounded), 1 / self.design.counts
 
-    def _find_excluded_sources(self, sources: SourceMeans) -> NDArray[np.bool_]:
-        self.cost_errors = find_cost_errors(sources, self.firms.variances[-1])
-        # A firm with another unit is used only for a model that no other firm has costs of.
-        has_other_unit = np.abs(self.cost_errors.firms) > np.log(MAX_FIRM_COST_RATIO)
-        is_replaceable = ((sources.precisions > 0) & ~has_other_unit).any(axis=0)
-        return np.asarray((self.cost_errors.sources != 0) | (has_other_unit & is_replaceable))
-
     def _compute_firm_bases(self) -> list[Cells]:
         return []
+
+
+def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, executor: Executor) -> Screening:
+    """Iterate both regressions to convergence. Every source is screened again after each iteration."""
+    for _ in range(quality.settings.max_iteration_count):
+        list(executor.map(Regression.iterate, (quality, cost)))
+        levels = quality.compute_levels()
+        levels = levels._replace(sources=quality.firms.remove_constants(levels.sources, levels.is_excluded))
+        screening = screen_sources(levels, cost.compute_levels(), cost.firms.variances[-1], list_prices)
+        # A firm with another unit is used only for a model that no other firm has costs of.
+        has_other_unit = np.abs(screening.firm_cost_errors) > np.log(MAX_FIRM_COST_RATIO)
+        is_replaceable = ((cost.sources.precisions > 0) & ~has_other_unit).any(axis=0)
+        quality.exclude_sources(screening.quality_errors.means != 0)
+        cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))
+        if quality.is_converged and cost.is_converged:
+            break
+    return screening

@@ -18,11 +18,22 @@ _MIN_STANDARD_SCORE = 4.0
 # In the pooled means, a firm's cells in one region and model count as at most this many samples.
 _MAX_SAMPLE_COUNT = 100
 _PRIOR_SAMPLE_COUNT = 20
-# Two sources contradict each other if these intervals around them are disjoint: standard errors, plus a constant.
-_STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 2.3, 0.05
-_MAX_SURCHARGE, _MAX_NEAR_DEVIATION = 2.0, 0.5
+# A source contradicts a level from this distance on: standard errors, plus a constant.
+_STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 3.5, 0.1
+_MAX_NEAR_DEVIATION = 0.5
+# This many firms may upload anything about a model. So may this share of its sources, if that is more.
+SUSPECT_COUNT, _MAX_LOW_SHARE = 2, 0.1
+# Negative log probabilities: of each source that contradicts a level, and of any erring to the model's disadvantage.
+_QUALITY_LOSSES, _COST_LOSSES = (1.0, 0.5), (0.6, 1.6)
+# Scales an excluded source's tolerance and loss, so that the iteration does not alternate between two verdicts.
+_HYSTERESIS = 0.8
+_CANDIDATE_COUNT = 33
+# A level's prior is a Student t distribution.
+_PRIOR_FREEDOM = 20
 # A larger share of all firms that agree on a model's quality is a group of firms that differ, and no fault.
 _MAX_FAULTY_SHARE = 0.125
+# With few other models, this sum of squares over these degrees of freedom makes the prior too wide to decide anything.
+_RIDGE, _PRIOR_SQUARE, _MIN_FREEDOM = 1e-3, 0.2, 0.1
 
 
 class SourceMeans(NamedTuple):
@@ -34,17 +45,31 @@ class SourceMeans(NamedTuple):
     def count_sources(self) -> NDArray[np.intp]:
         return np.asarray(np.count_nonzero(self.precisions, axis=0))
 
-    def compute_intervals(self, added_variance: float = 0.0) -> tuple[np.ma.MaskedArray, Floats]:
-        """Return the means, masked for a missing source, and the half-widths of the intervals around them."""
-        errors = np.sqrt(added_variance + 1 / np.maximum(self.precisions, 1e-9))
-        return np.ma.masked_array(self.means, self.precisions == 0), _MIN_TOLERANCE + _STANDARD_ERROR_COUNT * errors
+    def mask_means(self) -> np.ma.MaskedArray:
+        return np.ma.masked_array(self.means, self.precisions == 0)
 
 
-class CostErrors(NamedTuple):
-    """Log ratios to the full price: one for all of a firm's costs, and one for a source that deviates from that."""
+class FittedLevels(NamedTuple):
+    """What one regression currently says about each model's level, its mean logit or log cost."""
 
-    firms: Floats  # [firm_count, 1]
-    sources: Floats  # [firm_count, M]; 0 for a source that pays the full price.
+    levels: Floats  # [M]
+    sources: SourceMeans
+    is_excluded: NDArray[np.bool_]  # [firm_count, M]
+
+
+class LevelPrior(NamedTuple):
+    """What the other models predict for each model's level [M], relative to the fitted level."""
+
+    offsets: Floats
+    variances: Floats
+
+
+class Screening(NamedTuple):
+    """An error is 0 for a source that agrees with its model's level."""
+
+    quality_errors: SourceMeans  # Logits.
+    firm_cost_errors: Floats  # [firm_count, 1]; the log ratio of all of a firm's costs to the typical firm's.
+    source_cost_errors: Floats  # [firm_count, M]; the log ratio to the full price, beyond the firm's.
 
 
 def find_inverted_firms(design: Design) -> NDArray[np.bool_]:
@@ -75,13 +100,36 @@ def find_inverted_firms(design: Design) -> NDArray[np.bool_]:
     return np.asarray(is_inverted & (firm_count >= max(MIN_SCREENED_FIRM_COUNT, 2 * is_inverted.sum() + 1)))
 
 
-def find_cost_errors(sources: SourceMeans, source_variance: float) -> CostErrors:
-    """Compare log costs. A discount can be the majority, so the full price is the highest that enough firms pay."""
-    values, _ = sources.compute_intervals()
-    counts = values.count(axis=0)
-    # This many of the highest costs may be wrong. It is few enough that the firms outside a bare majority are more.
-    ranks = np.clip((counts - 3) // 2, 0, np.maximum(counts // 10, 2))
-    prices = _select_ranked(values, counts // 4)
+def screen_sources(quality: FittedLevels, cost: FittedLevels, cost_variance: float, list_prices: Floats) -> Screening:
+    """Find the sources that contradict the most plausible quality and price of their model.
+
+    `cost_variance` is the variance of log costs between sources. `list_prices` [M] are not positive where unknown.
+    """
+    grader_counts = quality.sources.count_sources()
+    is_known = (grader_counts > 0) & (cost.sources.count_sources() > 0)
+    # The suspects must not make a low price plausible through low scores. A quality that depended on the verdict on
+    # the price would let the two verdicts alternate.
+    ranks = np.clip(grader_counts - SUSPECT_COUNT - 1, 0, grader_counts // 2)
+    high_levels = quality.levels + _select_ranked(quality.sources.mask_means(), ranks)
+    list_ratios = cost.levels - np.log(np.where(list_prices > 0, list_prices, 1))
+    cost_priors = [
+        predict_from_other_models(cost.levels, high_levels, is_known),
+        predict_from_other_models(list_ratios, np.zeros_like(list_ratios), is_known & (list_prices > 0)),
+    ]
+    quality_prior = predict_from_other_models(quality.levels, cost.levels, is_known)
+    quality_prior.variances[~is_known] = cost_priors[1].variances[list_prices <= 0] = np.inf
+    errors = _find_errors(quality.sources, quality.is_excluded, [quality_prior], _QUALITY_LOSSES)[1]
+    max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, SUSPECT_COUNT))
+    errors *= np.count_nonzero(errors, axis=0) <= max_count
+    cost_errors = _find_cost_errors(cost, cost_variance, cost_priors)
+    return Screening(SourceMeans(errors, quality.sources.precisions), *cost_errors)
+
+
+def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[LevelPrior]) -> tuple[Floats, Floats]:
+    """Alternate between the firms' factors and the models' prices. Return the last two fields of Screening."""
+    sources, priors = cost.sources, [LevelPrior(-offsets, variances) for offsets, variances in priors]
+    values = sources.mask_means()
+    prices = _select_ranked(values, sources.count_sources() // 4)
     for _ in range(2):
         deviations = values - prices
         # The typical firm has one vote, and ties go to the higher cost, because discounts are likelier than surcharges.
@@ -89,37 +137,50 @@ def find_cost_errors(sources: SourceMeans, source_variance: float) -> CostErrors
         votes = np.ma.vstack([deviations.T, np.full((1, len(values)), typical)])
         firms = _select_ranked(votes, (votes.count(axis=0) - 1) // 2)[:, None] - typical
         # Widespread discounts inflate the fitted variance, but not that of the sources near the price.
-        deviations = np.abs(deviations - typical - firms).compressed()
-        near_deviations = deviations[deviations < _MAX_NEAR_DEVIATION]
+        distances = np.abs(np.ma.compressed(deviations - typical - firms))
+        near_deviations = distances[distances < _MAX_NEAR_DEVIATION]
         variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
-        _, tolerances = sources.compute_intervals(variance)
         # A firm with a discount on most of its models is no evidence that its other models are expensive.
-        min_firm = -5 * np.median(np.abs(firms))
-        # Three high costs are unlikely to be chance together, so each needs a narrower interval.
-        min_prices = _select_ranked(
-            values - np.maximum(firms, min_firm) - tolerances * np.where(ranks > 1, 0.7, 1), ranks
-        )
-        is_discounted = (values - firms + tolerances < min_prices).filled(False)
-        prices = compute_medians(np.ma.masked_array(values - firms, is_discounted))
-    errors = (values - firms - prices).filled(0)
-    return CostErrors(firms, errors * (is_discounted | (errors - tolerances > np.log(_MAX_SURCHARGE))))
+        savings = np.maximum(firms, np.minimum(-5 * np.median(np.abs(firms)), sources.means - prices)) - sources.means
+        precisions = sources.precisions / (1 + sources.precisions * variance)
+        levels, errors = _find_errors(SourceMeans(savings, precisions), cost.is_excluded, priors, _COST_LOSSES)
+        prices = -levels
+    return firms, -errors
 
 
-def find_quality_errors(levels: SourceMeans) -> Floats:
-    """Return [firm_count, M]: the logits by which a source contradicts the others on its model's level, or 0.
+def _find_errors(
+    sources: SourceMeans, was_excluded: NDArray[np.bool_], priors: list[LevelPrior], unit_losses: tuple[float, float]
+) -> tuple[Floats, Floats]:
+    """Return each model's most plausible level [M], and by how much a source contradicts it [firm_count, M], or 0.
 
-    A source is compared with the median one. Sources that are above three others are also wrong as the majority.
+    Higher means favor the model. Any number of sources may be too high, because discounts and a biased choice of
+    queries affect many firms alike. Only a few may be too low.
     """
-    values, tolerances = levels.compute_intervals()
-    max_count = _MAX_FAULTY_SHARE * len(values)
-    is_high = values - tolerances > -_select_ranked(-values - tolerances, np.clip(values.count(axis=0) - 3, 0, 2))
-    is_high = is_high.filled(False) & (is_high.filled(False).sum(axis=0) <= max_count)
-    others = np.ma.masked_array(values, is_high)
-    ranks = others.count(axis=0) // 2
-    is_below = values + tolerances < _select_ranked(others - tolerances, ranks)
-    is_outlier = (is_below | (values - tolerances > -_select_ranked(-others - tolerances, ranks))).filled(False)
-    is_outlier &= is_outlier.sum(axis=0) <= max(max_count, 2)
-    return np.asarray((values - compute_medians(others)).filled(0) * (is_high | is_outlier))
+    counts, factors = sources.count_sources(), np.where(was_excluded, _HYSTERESIS, 1)
+    tolerances = factors * (_MIN_TOLERANCE + _STANDARD_ERROR_COUNT / np.sqrt(sources.precisions + 1e-30))
+    ranks = np.rint(np.linspace(0, np.maximum(counts - 1, 0), _CANDIDATE_COUNT)).astype(np.intp)
+    candidates = np.take_along_axis(np.ma.sort(sources.mask_means(), axis=0).filled(0), ranks, axis=0)
+    distances = np.clip((sources.means - candidates[:, None]) / tolerances, -1, 1)
+    source_loss, low_loss = unit_losses
+    losses = source_loss * (factors * distances**2).sum(axis=1) + low_loss * np.minimum(distances.min(axis=1), 0) ** 2
+    losses[(distances == -1).sum(axis=1) > np.maximum(SUSPECT_COUNT, _MAX_LOW_SHARE * counts)] = np.inf
+    for offsets, variances in priors:
+        losses += _PRIOR_FREEDOM / 2 * np.log1p((candidates - offsets) ** 2 / (variances * _PRIOR_FREEDOM))
+    levels = np.take_along_axis(candidates, losses.argmin(axis=0)[None], axis=0)[0]
+    errors = sources.means - levels
+    return levels, errors * (np.abs(errors) > tolerances)
+
+
+def predict_from_other_models(values: Floats, covariates: Floats, is_known: NDArray[np.bool_]) -> LevelPrior:
+    """Return the mean and variance [M] of each model's value, from a line through the other `is_known` models."""
+    inputs = np.column_stack([np.ones_like(values), covariates - covariates @ is_known / max(is_known.sum(), 1)])
+    weights = is_known * (1 - np.eye(len(values)))
+    covariances = np.linalg.inv(np.einsum("mn,ni,nj->mij", weights, inputs, inputs) + _RIDGE * np.eye(2))
+    predictions = np.einsum("mij,mj->mi", covariances, (weights * values) @ inputs) @ inputs.T
+    squares = (weights * (values - predictions) ** 2).sum(axis=1) + _PRIOR_SQUARE
+    variances = squares / np.maximum(weights.sum(axis=1) - 1 - covariates.any(), _MIN_FREEDOM)
+    leverages = np.einsum("mi,mij,mj->m", inputs, covariances, inputs)
+    return LevelPrior(predictions.diagonal() - values, variances * (1 + leverages))
 
 
 def compute_medians(values: np.ma.MaskedArray) -> Floats:

@@ -60,17 +60,14 @@ class PolicySettings:
     has_grader_scale: bool = True
     has_selection_term: bool = True
 
-    # The bound. From each of these federation sizes on, one more firm is left out for each model.
-    suspect_thresholds: tuple[int, ...] = (30, 80)
+    # The bound. Two of 100 firms can raise a model by these logits, as a root mean square over the traffic.
+    influence_limit: float = 0.2
+    # All its sources can raise it this many standard deviations above what its cost predicts, however few they are.
+    max_prior_deviations: float = 3.0
     # Logits of margin per unit of posterior variance.
     variance_penalty: float = 1.0
-    # The same per unit of the variance without thin evidence, and per logit by which that evidence raises the estimate.
-    thin_penalty: float = 10.0
-    # In logits. If the dominant firms, or thin evidence, raise an estimate by this much, its margin grows by 1.
-    dominant_scale: float = 0.8
-    thin_scale: float = 0.6
-    # The same for the standard error that a model's level gains without its most favorable firms.
-    level_scale: float = 0.4
+    # In logits. If thin evidence raises an estimate by this much, its margin grows by 1.
+    thin_scale: float = 0.55
 
     # Rounds for which a region may be carried over.
     max_region_age: int = 3
