@@ -19,6 +19,15 @@ FIRST_ROW_COUNT, ROUND_ROW_COUNT, MAX_ROUND_COUNT = 3000, 300, 20
 TIMEOUT_SECONDS = 180
 
 
+def run_command(python, directory, arguments):
+    """Run `fedrouter` in the release that `python` has installed, and return its JSON output."""
+    command = [python, "-m", "fedrouter", *arguments.split(), "--json"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    if result.returncode:
+        raise RuntimeError(f"{command} has exit_status={result.returncode}: {result.stdout} {result.stderr}")
+    return json.loads(result.stdout)
+
+
 class MixedFederation:
     """`upgraded_names` holds the processes, the firms and "admin" that run this release."""
 
@@ -35,12 +44,7 @@ class MixedFederation:
         return sys.executable if name in self.upgraded_names else self.previous_python
 
     def run_command(self, name, arguments):
-        """Run `fedrouter` in the release of `name`, and return its JSON output."""
-        command = [self.get_python(name), "-m", "fedrouter", *arguments.split(), "--json"]
-        result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
-        if result.returncode:
-            raise RuntimeError(f"{command} has exit_status={result.returncode}: {result.stdout} {result.stderr}")
-        return json.loads(result.stdout)
+        return run_command(self.get_python(name), self.directory, arguments)
 
     def run_admin(self, arguments):
         return self.run_command("admin", f"admin --credentials coordinator/admin.json {arguments}")
