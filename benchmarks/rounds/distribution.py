@@ -34,7 +34,8 @@ from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import CoordinatorConnection, decode_poll_reply
+from fedrouter.http.poll_reply import decode_poll_reply
+from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.router.in_process import Router
 
 CHECK_INTERVAL_SECONDS = 0.02
@@ -49,8 +50,18 @@ STOP_MODEL = "benchmark-finished"
 _DECODE_LOCK = threading.Lock()
 
 
+def decode_once(response, proofs):
+    """Return a reply, or the proof of a table. `proofs` lets the nodes of a process decode each table once."""
+    with _DECODE_LOCK:
+        if (key := response.content[-256:]) not in proofs:
+            if isinstance(reply := decode_poll_reply(response), PollReply) or not reply:
+                return reply
+            proofs[key] = decode_table(reply)[1]
+        return proofs[key]
+
+
 def simulate_node(credentials, name, proofs, record_version):
-    """Poll until STOP_MODEL arrives. `proofs` lets the nodes of a process decode each table once."""
+    """Poll until STOP_MODEL arrives."""
     connection, proof, log, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), None, ChangeLog(), 0.0
     while True:
         has_table, digest = proof is not None, log.compute_prefix_digests()[-1]
@@ -58,13 +69,12 @@ def simulate_node(credentials, name, proofs, record_version):
         try:
             poll = TablePoll(name, proof, wait_seconds, node)
             response = connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=wait_seconds + 10)
-            reply = decode_poll_reply(response)
         except RetryLaterError:
             wait_seconds = 0.0
             time.sleep(np.random.uniform(0.25, 1))
             continue
         old_proof, wait_seconds = proof, 10.0
-        if isinstance(reply, PollReply):
+        if isinstance(reply := decode_once(response, proofs), PollReply):
             log, proof = log.extend(reply.changes), proof if reply.delta is None else reply.delta.proof
             if reply.delta is not None and reply.delta.models[-1].name == STOP_MODEL:
                 return
@@ -72,8 +82,7 @@ def simulate_node(credentials, name, proofs, record_version):
                 connection.close()
                 connection, wait_seconds = CoordinatorConnection(credentials, retry_seconds=0), 0.0
         elif reply:
-            with _DECODE_LOCK:
-                proof = proofs.get(reply[-64:]) or proofs.setdefault(reply[-64:], decode_table(reply)[1])
+            proof = reply
         if old_proof not in (None, proof):
             record_version(proof.version)
 

@@ -14,7 +14,8 @@ from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEX
 from fedrouter.formats.messages import PollReply
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import decode_error_reply, decode_poll_reply
+from fedrouter.http.poll_reply import decode_poll_reply
+from fedrouter.http.transport import decode_error_reply
 from tests.faults.history import Anomaly, PoolChange, TableRead, Upload
 from tests.faults.json_server import QuietHandler, ThreadedServer
 from tests.faults.node_requests import create_tls_context

@@ -3,7 +3,6 @@
 import asyncio
 import gzip
 import logging
-import lzma
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Hashable
@@ -45,6 +44,7 @@ from fedrouter.formats.messages import (
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.table import decode_table
+from fedrouter.formats.table_compression import compress_table
 from fedrouter.policy.table_delta import apply_table_delta
 
 MAX_WAIT_SECONDS = 55.0
@@ -57,8 +57,6 @@ TABLE_REQUEST_INTERVAL_SECONDS = 1.0
 logger = logging.getLogger(__name__)
 
 _compress_gzip = partial(gzip.compress, compresslevel=6)
-# `lc` and `lp` suit arrays of 4-byte values. A larger dictionary saves 1% and doubles the time.
-_compress_xz = partial(lzma.compress, filters=[{"id": lzma.FILTER_LZMA2, "dict_size": 4096, "lc": 2, "lp": 2}])
 
 # A table, the confirmation that no newer one exists, a reply, or a stream of POLL_STREAM_MEDIA_TYPE.
 PollAnswer = bytes | None | PollReply | AsyncIterator[bytes]
@@ -131,7 +129,7 @@ class TableDistributor:
             return answer
         if node is None:
             return await self._get_content(answer, _compress_gzip if accepts_gzip else bytes)
-        await self._get_content(answer, _compress_xz)  # A stream cannot report an error.
+        await self._get_content(answer, compress_table)  # A stream cannot report an error.
         return self._stream_table(answer)
 
     async def exchange_changes(self, caller: Caller, offered: ChangeLog) -> ChangeLog:
@@ -287,7 +285,7 @@ class TableDistributor:
     async def _stream_table(self, table: TableRecord) -> AsyncIterator[bytes]:
         async def wait_for_content() -> bytes:
             try:
-                content = await self._get_content(table, _compress_xz)
+                content = await self._get_content(table, compress_table)
             except FedRouterError:
                 return msgspec.json.encode(PollReply())
             await self._pacer.wait_for_capacity(len(content))

@@ -24,6 +24,13 @@ ArraySchema = Mapping[str, tuple[type[np.generic], tuple[int, ...]]]
 _PREFIX = struct.Struct("<8sH")
 
 
+def read_array_offsets(content: bytes) -> dict[str, int]:
+    """Return the byte offset of each array in a valid container."""
+    start = _PREFIX.size + 8
+    end = start + int.from_bytes(content[_PREFIX.size : start], "little")
+    return {name: end + entry["data_offsets"][0] for name, entry in msgspec.json.decode(content[start:end]).items()}
+
+
 @dataclass(frozen=True)
 class ContainerFormat(Generic[HeaderT]):
     """One file format made of a typed header and named arrays."""

@@ -21,7 +21,7 @@ from fedrouter.formats.proofs import Receipt, TableProof
 
 MAX_BLOCK_COUNT = 256
 HEARTBEAT_SECONDS = 1.0
-# A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a table in the xz format.
+# A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a compressed table.
 POLL_STREAM_MEDIA_TYPE = "application/x-fedrouter-poll"
 
 

@@ -15,18 +15,12 @@ from numpy.typing import NDArray
 from fedrouter.errors import InputTooLargeError, InvalidTableError, check_type
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.embedder import EmbedderSpec
-from fedrouter.formats.federation import (
-    MAX_TABLE_SIZE,
-    EmbeddingSpace,
-    ModelName,
-    ModelSpec,
-    NonNegativeInteger,
-    parse_model_pool,
-)
+from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, NonNegativeInteger, parse_model_pool
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 
 FORMAT_VERSION = 3
+MAX_TABLE_SIZE = 256 << 20
 MAX_REGION_COUNT = 16384
 MAX_CURVATURE_COUNT = 4
 # No decision overflows float32 on a table whose values are within this bound.

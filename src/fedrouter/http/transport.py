@@ -8,7 +8,6 @@ keep a busy coordinator from ever catching up. See journal/coordinator-failover.
 
 import functools
 import ipaddress
-import lzma
 import queue
 import random
 import ssl
@@ -16,7 +15,6 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
 from pathlib import Path
 from types import TracebackType
 from typing import Self, TypeVar
@@ -27,8 +25,7 @@ import msgspec
 from fedrouter.errors import FedRouterError, InvalidInputError, NotFoundError, RetryLaterError, create_remote_error
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.federation import MAX_TABLE_SIZE
-from fedrouter.formats.messages import HEARTBEAT_SECONDS, POLL_STREAM_MEDIA_TYPE, ErrorReply, PollReply, TablePoll
+from fedrouter.formats.messages import HEARTBEAT_SECONDS, ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
 
@@ -44,7 +41,6 @@ SILENCE_TIMEOUT_SECONDS = HEARTBEAT_SECONDS + 0.8
 SILENCE_BACKOFF_SECONDS = 60.0
 # After one to two times this, a connection tries its first URL again, so that a restarted coordinator gets its share.
 FAILBACK_SECONDS = 120.0
-_XZ_MAGIC = b"\xfd7zXZ\0"
 
 # A 2xx response, or the reason for its absence.
 _Outcome = httpx.Response | Exception
@@ -136,20 +132,6 @@ def decode_reply(response: httpx.Response, reply_type: type[ReplyT]) -> ReplyT:
         return msgspec.json.decode(response.content, type=reply_type)
     except msgspec.DecodeError as error:
         raise RetryLaterError(f"{response.url.path} returned an unexpected reply: {error}") from error
-
-
-def decode_poll_reply(response: httpx.Response) -> PollReply | bytes:
-    """Return the message, or the bytes of a table, which are empty for a 204."""
-    if not response.headers.get("content-type", "").startswith(("application/json", POLL_STREAM_MEDIA_TYPE)):
-        return response.content
-    if not (content := response.content.lstrip(b"\n")).startswith(_XZ_MAGIC):
-        return decode_reply(response, PollReply)
-    decompressor = lzma.LZMADecompressor(memlimit=MAX_TABLE_SIZE)
-    with suppress(lzma.LZMAError):
-        content = decompressor.decompress(content, MAX_TABLE_SIZE + 1)
-    if not decompressor.eof:
-        raise RetryLaterError(f"{response.url.path} returned a table that is damaged or above {MAX_TABLE_SIZE} bytes")
-    return content
 
 
 class _Attempts:

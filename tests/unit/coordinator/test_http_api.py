@@ -16,7 +16,8 @@ from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
 from fedrouter.formats.table import decode_table
-from fedrouter.http.transport import CoordinatorConnection, decode_poll_reply, decode_reply
+from fedrouter.http.poll_reply import decode_poll_reply
+from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.policy.table_delta import apply_table_delta
 from tests.support.cluster import wait_until
 from tests.support.coordinator import run_coordinator

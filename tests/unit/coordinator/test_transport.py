@@ -1,7 +1,6 @@
 """Failover between coordinator URLs, against small scripted servers."""
 
 import contextlib
-import lzma
 import random
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -14,6 +13,7 @@ from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import POLL_STREAM_MEDIA_TYPE, NodeState, TablePoll
 from fedrouter.http import transport
+from fedrouter.http.poll_reply import decode_poll_reply
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
 from tests.support.coordinator import find_free_port
@@ -108,11 +108,11 @@ def test_members_of_a_failed_coordinator_spread_over_the_others(start_server, mo
     assert failover_ports == {server.server_port for server in servers[1:]}
 
 
-@pytest.mark.parametrize("content", [b"", b"\n\n", b"\n" + lzma.compress(b"table")[:-1], b"\xfd7zXZ\0" + bytes(20)])
+@pytest.mark.parametrize("content", [b"", b"\n\n", b"\n{"])
 def test_incomplete_poll_stream_confirms_nothing(content):
     headers, request = {"content-type": POLL_STREAM_MEDIA_TYPE}, httpx.Request("POST", "/v1/tables/poll")
     with pytest.raises(RetryLaterError, match="/v1/tables/poll returned"):
-        transport.decode_poll_reply(httpx.Response(200, headers=headers, content=content, request=request))
+        decode_poll_reply(httpx.Response(200, headers=headers, content=content, request=request))
 
 
 def test_slow_reply_of_a_ready_coordinator_is_not_duplicated(start_server, monkeypatch):

@@ -27,11 +27,11 @@ from fedrouter.coordinator.store.recovery import check_proof
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.federation import MAX_TABLE_SIZE
 from fedrouter.formats.messages import POLL_STREAM_MEDIA_TYPE, FederationStatus, LedgerAdvance, PollReply, TablePoll
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
+from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
 MAX_CHANGE_LOG_SIZE = 32 << 20

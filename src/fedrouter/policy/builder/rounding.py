@@ -5,11 +5,10 @@ from dataclasses import replace
 import numpy as np
 
 from fedrouter.formats.table import ARRAY_SPECS, TableArrays, TableData
+from fedrouter.formats.table_compression import compute_center_steps
 
 # The relative error is at most 0.05%.
 _SIGNIFICANT_BIT_COUNT = 11
-# Below the largest coordinate, as in the int8 vectors that decisions use.
-_CENTER_BIT_COUNT = 7
 
 
 def round_table(table: TableData) -> TableData:
@@ -20,7 +19,6 @@ def round_table(table: TableData) -> TableData:
             arrays[name] = np.ldexp(
                 np.rint(np.ldexp(fractions, _SIGNIFICANT_BIT_COUNT)), exponents - _SIGNIFICANT_BIT_COUNT
             )
-    centers = table.arrays.region_centers.astype(np.float32)
-    step = np.ldexp(1.0, np.frexp(np.abs(centers).max(axis=1, keepdims=True))[1] - _CENTER_BIT_COUNT)
-    arrays["region_centers"] = (np.rint(centers / step) * step).astype(np.float16)
+    steps = compute_center_steps(table.arrays.region_centers)
+    arrays["region_centers"] = (np.rint(table.arrays.region_centers / steps) * steps).astype(np.float16)
     return replace(table, arrays=TableArrays(**arrays))

@@ -13,7 +13,8 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.http.transport import CoordinatorConnection, decode_poll_reply
+from fedrouter.http.poll_reply import decode_poll_reply
+from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
 from fedrouter.router.settings import NodeSettings
