@@ -10,9 +10,22 @@ lookup and `fsync`. To recognize repeats, each process held a dictionary of the 
 
 The [decision ID](self-contained-decision-ids.md) removes the audit lookup. The event loop queues feedback, and a thread
 writes a group with one `fsync`, which by itself costs 0.14 to 0.27 ms of CPU time. Committing as fast as the disk allows would
-spend much of the core on that. So when senders overlap, the next group waits up to 4 ms. A lone sender never waits.
+spend much of the core on that. So when senders overlap, the next group waits to fill. A lone sender never waits.
 
-A connection can have many deferred replies if they finish in order, so `AsyncRouterClient` pipelines feedback.
+A fixed wait of 4 ms gave groups of 6 rows at 1,500 grades/s, which is a worker's share in a large deployment. A longer fixed wait
+would slow a few senders that each wait for their receipt. So a group fills until 2 ms pass without new feedback, up to a limit.
+These are medians and ranges of ten alternating runs on one busy Zen 5 core, at 15,000 texts/s and 1,500 grades/s:
+
+| Limit | p50 of texts, ms | p99 of texts, ms | p50 of a receipt, ms |
+| --- | --- | --- | --- |
+| 4 ms | 0.76 (0.31 to 1.9) | 4.1 (2.2 to 8.1) | 8.6 |
+| 12 ms | 0.86 (0.23 to 2.4) | 6.7 (2.2 to 12.5) | 15 |
+| **24 ms** | 0.37 (0.28 to 1.9) | 3.8 (2.4 to 6.7) | 20 |
+
+A connection can have many deferred replies if they finish in order, so `AsyncRouterClient` pipelines feedback. The replies
+of one group to one connection share a write. In five alternating runs, that raised pipelined feedback from 19,500/s (15,700 to
+27,200) to 27,800/s (22,100 to 33,100). Without pipelining, the rate went from 18,400/s (15,600 to 23,400) to 21,500/s (18,300 to
+25,100), which is within the noise.
 
 ## Recognizing repeats
 
@@ -31,6 +44,9 @@ We expected the index to be cheap. But each commit wrote about one page per row,
 the writer's time. Two groups in flight gained nothing measurable on this disk, whose `fsync` takes under a millisecond. They
 stay because a group holds the interpreter lock half as long.
 
+Integer hashes as the index's keys took 25.0 µs per row in the writer, against 26.2 for text keys (medians of three overlapping
+runs). We kept the text keys, which cannot collide.
+
 The index is never trusted. A hit is read back from the file, and a digest of the last indexed bytes detects a file that was
 restored or cut short. So the index needs no flush of its own.
 
@@ -40,7 +56,7 @@ alternating runs. The process grew by 3 MiB between rows 50,000 and 1,000,000.
 ## What is left
 
 The limit is the interpreter, not the disk, which gets 36 MB/s. Of about 50 µs per grade, the writer takes roughly half.
-We did not profile the rest, which is HTTP and the deferred reply. nginx needs 10 µs for a request.
+The rest is HTTP and the deferred reply. nginx needs 10 µs for a request.
 
 ## Feedback turns exploration on
 

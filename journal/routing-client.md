@@ -162,14 +162,12 @@ a connection.
 ## Texts and feedback on separate machines
 
 The target was 300,000 text decisions/s with feedback on a tenth on 24 worker cores, through a power loss and a new table, with no
-lost request or grade and a p99.9 within twice that of nginx. **Only the part about losses is met, and at 120,000/s.** The setup is
-in [failover.md](../docs/performance/failover.md). The runs used commit 9410600, and the later ones also the one-line change of
-3c1f40a.
+lost request or grade and a p99.9 within twice that of nginx. [failover.md](../docs/performance/failover.md) has the final setup
+and figures. The first attempt, on 8 nodes with 4 vCPUs, met only the part about losses, and at 120,000/s.
 
 At 200,000/s a node's 4 vCPUs were 92% busy: two thirds of a core for each of 3 workers, one core for the tunnels, and 10% taken by
 the host. That is 80 µs of worker time per decision, about three times the cost over loopback. 66 clients spread over 24 workers
-leave few requests for each read, which is the likely cause; it was not profiled. Workers with whole cores of their own were not
-measured, so this does not show what 24 free cores can do.
+leave few requests for each read, which is the likely cause; it was not profiled.
 
 | At 120,000/s | Failed requests of 2.4 million, in each run | p99.9 during the event, ms |
 | --- | --- | --- |
@@ -182,8 +180,55 @@ one. The error of each failed call was not recorded in the first three runs; the
 
 Batches of 16 texts at 300,000/s, with the old rule, did worse than single texts: over 60% of the calls failed. That is not explained.
 
-The next thing to try is the preference for the highest version. A reply from a lagging node makes the client ask the others, which
-multiplies the load exactly while the nodes prepare the table. The runs did not separate that from the power loss.
-
 For comparison, release 0.2.1 answered 300,000 ready vectors/s without feedback on 16 such nodes with 2 workers each. None of 37.8
 million requests failed. p99 was 9 to 11 ms, and p99.9 during a pause, a partition or a power loss 16 to 53 ms.
+
+## The 600 ms tail: the new table, not the power loss
+
+The second attempt gave each node 8 vCPUs, of which its processes may use 3. All runs in this section are at 300,000 texts/s with
+feedback on a tenth, one run for each row. The hosts withheld 0 to 5 of a machine's vCPUs, so nginx's own tail varies too.
+
+Each node blends a new table by itself, so the nodes switched up to 1.4 s apart. When the first had switched, every client
+discarded the other nodes' replies and sent all traffic to that one. A publication alone, without any failure, shows it:
+
+| Client | p99.9 before, ms | p99.9 in the 5 s after the publication, ms | nginx in those 5 s, ms |
+| --- | --- | --- | --- |
+| `highest-version-only` | 49 | 553 | 66 |
+| **A busy client also accepts the previous version, for 10 s** | 51 | 49 | 79 |
+
+A client counts as busy with more than 8 queries in flight. That count rises as soon as the current nodes fall behind, so it needs
+no knowledge of their capacity. A caller that sends one query at a time cannot overload a node, and keeps the strict preference.
+The price is that a busy caller may see the two versions alternate for a moment. We rejected two other designs without building them:
+
+| Design | Reason |
+| --- | --- |
+| All nodes switch at an agreed time. | It delays every table and retirement. With 8,000 nodes, the downloads alone are seconds apart. |
+| Accept old replies only once the current nodes miss a hedge interval. | By then all traffic has gone to one node for 20 ms, which leaves it about 100 ms of work. |
+
+## The steady tail: handshakes, feedback groups and the tunnels' cores
+
+With the version rule in place, the first run still had a p50 of 26 to 49 ms and a p99.9 of 255 to 323 ms with all nodes up, against
+40 ms for nginx. Profiles of the nodes showed three costs on the workers' cores:
+
+| Cost | Share | Change |
+| --- | --- | --- |
+| TLS handshakes, in steady traffic. Any stall of 20 ms, or 8 unanswered requests, opened one more connection per second and node. | 6% | A connection must stay deep for a second, or be silent for 10 hedge intervals. |
+| Feedback in groups of about 6 rows | 21% of the samples, with waits | [Groups fill for longer.](feedback-commit.md) |
+| The tunnels' interrupts and kernel threads, which run on two particular vCPUs | 11% | The benchmark gives the workers three other vCPUs. |
+
+Together, and with 64 client processes instead of 80, they gave a p50 of 10 ms and a p99.9 of 51 ms. Only the first was also measured
+alone. The rows below ran one after another:
+
+| Client | p50, ms | p99.9, ms | nginx's p50 and p99.9, ms | Cores that the nodes used, of 24 |
+| --- | --- | --- | --- | --- |
+| **Chosen** | 7.7 | 76 | 4.1, 52 | 17.0 |
+| The old rules for opening connections | 12.3 | 81 | 5.7, 59 | 17.8 |
+| Calls wait up to 3 ms for a shared write, instead of 1 | 7.7 | 65 | 3.0, 41 | 17.2 |
+| The same, with coalescing factor 1 | 10.5 | 49 | 4.3, 52 | 16.5 |
+| **Chosen** | 8.0 | 35 | 3.5, 24 | 17.4 |
+
+So longer coalescing gains nothing above the noise, although we had blamed the few requests per read.
+
+A worker also loaded its table and embedder only for its first request. Meanwhile the one worker that `/readyz` had reached took most
+connections, and stayed 97% busy beside two at 62%. Workers now load the table as soon as it exists. They then differed by less than
+10 points, and the p50 of the first 2 s fell from 97 to 15 ms.

@@ -51,8 +51,9 @@ received. A backlog on few connections stays below 2 MiB and is not shed; TCP sl
 | Feedback groups of 256 instead of 128. | 61 µs (49 to 65) per row, against 55 (47 to 71). | No |
 | Batch steps of 16 rows and 3 KiB of text, instead of 32 and 8 KiB. | The p99 of single texts was 13.3 ms (1.9 to 21), against 13.6 (1.4 to 19), in 11 pairs. The core was saturated, so this needs a quiet machine. | No |
 
-The steps of a batch of 512 texts take 80 to 480 µs, although a slice should last 50. The longest ones write the audit
-records and encode the reply, and do not shrink with the step size.
+A later change copies a batch's IDs once instead of three times, decides each step in place, and uses slices of 1 ms while no single
+queries arrive. Together, those took a raw row from 2.85 µs (2.67 to 3.84) to 2.06 (1.76 to 2.31), in five runs in which 0.2.1 took
+1.38 (1.25 to 2.09). They were not timed separately.
 
 ## What remains against 0.2.1
 
@@ -70,4 +71,5 @@ about what they did in 0.2.1. The likely remainder is encrypting and sending 540
 With garbage collection off, as in the command, start-up took 1.18 s of CPU time: 0.78 s for imports, 0.31 s for the first
 kernel, under 1 ms for each further one, 33 ms for ONNX Runtime and 26 ms for the key. So the number of kernels is not the
 cause, as we had thought. Before it reads its cache, Numba imports all of its implementations, and with them `scipy.linalg`.
-Release 0.2.1 skipped that by patching Numba's private cache. We found no public way, and left it.
+Release 0.2.1 skipped that by patching Numba's private cache. SciPy is optional for Numba, so the server now makes that one import
+fail while it loads its kernels. That step takes 0.31 s (0.27 to 0.33) instead of 0.46 (0.41 to 0.50), in four alternating runs.

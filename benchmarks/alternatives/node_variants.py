@@ -1,6 +1,7 @@
 """Designs that the routing node does not use. See journal/routing-workers.md and journal/routing-latency.md.
 
 `reuse_port` lets the kernel assign connections to workers. `polling` keeps a worker awake after each request.
+`unconditional_slices` gives batches a slice in every iteration, and needs --texts. See journal/routing-text.md.
 """
 
 import argparse
@@ -8,9 +9,11 @@ import os
 import socket
 import sys
 import time
+from pathlib import Path
 
-from benchmarks.routing.federation import open_federation
+from benchmarks.routing.federation import Federation, open_federation
 from benchmarks.routing.suite import REQUIRED_RATE, Suite
+from benchmarks.routing.text import TextSuite
 
 POLLING_SECONDS = 0.0004
 
@@ -41,18 +44,31 @@ def use_polling():
     QueryQueue._end_iteration = end_iteration_and_poll
 
 
-VARIANTS = {"default": lambda: None, "reuse_port": use_reuse_port, "polling": use_polling}
+def use_unconditional_slices():
+    from fedrouter.router.serving import batches
+
+    batches._CREDIT_FACTOR = 0
+
+
+VARIANTS = {
+    "default": lambda: None,
+    "reuse_port": use_reuse_port,
+    "polling": use_polling,
+    "unconditional_slices": use_unconditional_slices,
+}
+
+
+def select_variant(federation, variant):
+    federation.get_node_command = lambda *arguments: [
+        *(sys.executable, "-m", __spec__.name, variant),
+        *Federation.get_node_command(federation, *arguments)[3:],
+    ]
 
 
 def measure_variant(suite, variant, worker_count, rate, connection_count):
-    get_command = suite.federation.get_node_command
-    suite.federation.get_node_command = lambda *arguments: [
-        *(sys.executable, "-m", __spec__.name, variant),
-        *get_command(*arguments)[3:],
-    ]
+    select_variant(suite.federation, variant)
     with suite.federation.run_node(worker_count) as node:
         figures = suite.load_node(node, rate=rate, connection_count=connection_count)
-    suite.federation.get_node_command = get_command
     print(f"{variant} x{worker_count}:", *(figures[key] for key in ("p50_ms", "p99_ms", "shed_count")), flush=True)
 
 
@@ -60,7 +76,16 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=2)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--texts", type=Path, help="compare the slices of batches instead of the other variants")
+    parser.set_defaults(baseline_python=None)
     arguments = parser.parse_args()
+    if arguments.texts:
+        with open_federation(arguments.texts) as federation:
+            suite = TextSuite(federation, arguments)
+            for variant in ["default", "unconditional_slices"] * arguments.repeats:
+                select_variant(federation, variant)
+                print(variant, {key: value for key, value in suite.measure_latency().items() if "batches" in key})
+        return
     worker_count = min(4, len(os.sched_getaffinity(0)) // 3)
     print("p50 and p99 in ms, and refused requests")
     with open_federation() as federation:

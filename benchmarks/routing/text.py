@@ -88,7 +88,7 @@ class TextSuite(NodeLoad):
         return {"vector": rate, "baseline": baseline_rate, "ratio": rate / baseline_rate}
 
     def measure_latency(self):
-        """Single queries alone and beside 10 batches of 512 per second. Texts also beside 50 prompts of 150 KB."""
+        """Single queries alone and beside 10 batches of 512 per second. Texts also beside long prompts or feedback."""
         rng, embedder = np.random.default_rng(0), self.federation.embedder
         prompts = [f"{create_document(self.texts[1:200], 150_000, rng)}\n\n{text}" for text in self.texts[1:65]]
         cases = {
@@ -103,6 +103,8 @@ class TextSuite(NodeLoad):
                 figures |= select_latencies(name, self.load_node(node, traffic, **keywords))
             prompt_keywords = keywords | {"traffic": cases["long_prompts"][1], "rate": 50, "connection_count": 8}
             figures |= select_latencies("long_prompts_alone", self.load_node(node, **prompt_keywords))
+            feedback = self.create_feedback(node, (self.seconds + WARM_UP_SECONDS) * LATENCY_RATE / 5)
+            cases["feedback"] = self.traffic, feedback, LATENCY_RATE / 10
             for name, (traffic, side_traffic, rate) in cases.items():
                 side_keywords = {"traffic": side_traffic, "rate": rate, "burst_size": 1, "connection_count": 8}
                 singles, side = self.load_together(node, keywords | {"traffic": traffic}, side_keywords)

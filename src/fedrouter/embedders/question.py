@@ -21,6 +21,7 @@ from fedrouter.embedders.sentences import (
     FIRST_WORD,
     LINE,
     LINE_COST,
+    MAX_GAIN,
     NEWLINE,
     NOVEL_COUNT,
     OFFSET_SLOT_COUNT,
@@ -54,6 +55,8 @@ _MAX_PREAMBLE_SIZE, _AFTER_PREAMBLE_SCORE = 6000, 80
 _MAX_CUE_COUNT = 12
 # A run gains up to the first size in bytes, and loses beyond the second.
 _TYPICAL_SIZE, _LARGE_SIZE = 300, 1200
+# Bounds the part of a run's score that is not a sum over its sentences.
+_MAX_RUN_BONUS = QUESTION_MARK_SCORE + _TYPICAL_SIZE // 10 + _NOVELTY_SCORE
 # A question seldom stands inside a long line, so a run loses a point for every 10 bytes of each line that it touches.
 _MAX_LINE_COST = 150
 # A word that recurs at this distance belongs to the surrounding document.
@@ -164,13 +167,21 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
         return 0, last
     cue_weight = 48 * _MAX_CUE_COUNT // max(cue_count, _MAX_CUE_COUNT)  # In 256ths.
     best_score, best_first, best_end = -(2**40), 0, last
-    for first in range(0, last, COLUMN_COUNT):
+    end_score = max_gain = _END_SCORE + (_AFTER_PREAMBLE_SCORE if text_size <= _MAX_PREAMBLE_SIZE else 0)
+    # Most questions are near the end. MAX_GAIN bounds what a run can gain by continuing with a record and later ones.
+    for first in range(last - COLUMN_COUNT, -1, -COLUMN_COUNT):
+        max_gain = max(max_gain, 0) + (sentences[first + SCORE] * cue_weight * 2 >> 8) - sentences[first + COST]
+        if is_long:
+            boundary = sentences[first + BOUNDARY]
+            max_gain -= _JOIN_COSTS[boundary] + (sentences[first + LINE_COST] if boundary >= LINE else 0)
+        sentences[first + MAX_GAIN] = max_gain
         total = -_CUT_COSTS[sentences[first + BOUNDARY]] if first else 0
         max_cue, novel_count, line_has_cue = 0, 0, False
         for record in range(first, min(last, first + _MAX_RUN_LENGTH * COLUMN_COUNT), COLUMN_COUNT):
             end, boundary, cue = record + COLUMN_COUNT, sentences[record + BOUNDARY], sentences[record + SCORE]
             size = sentences[end + START] - sentences[first + START]
-            if size > MAX_QUESTION_SIZE:
+            is_dominated = record > first and total + sentences[record + MAX_GAIN] + _MAX_RUN_BONUS < best_score
+            if size > MAX_QUESTION_SIZE or is_dominated:
                 break
             line_has_cue &= boundary < LINE
             if sentences[record + COST]:
@@ -185,14 +196,14 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
             score = max_cue + min(size, _TYPICAL_SIZE) // 10 - max(size - _LARGE_SIZE, 0) // 4
             score -= _CUT_COSTS[sentences[end + BOUNDARY]]
             if end == last:
-                score += _END_SCORE + (_AFTER_PREAMBLE_SCORE if text_size <= _MAX_PREAMBLE_SIZE else 0)
+                score += end_score
             if is_long:
                 total -= _JOIN_COSTS[boundary] if record > first else 0
                 total -= sentences[record + LINE_COST] if record == first or boundary >= LINE else 0
                 novel_count += sentences[record + NOVEL_COUNT]
                 word_count = sentences[end + FIRST_WORD] - sentences[first + FIRST_WORD]
                 score += int(_NOVELTY_SCORE * novel_count / (word_count + 4))
-            if score + total > best_score:
+            if score + total + (first < best_first) > best_score:  # A tie goes to the earliest run.
                 best_score, best_first, best_end = score + total, first, end
     return best_first, best_end
 

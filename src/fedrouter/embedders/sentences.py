@@ -17,7 +17,7 @@ _HASH_MASK, _HASH_FACTOR = 2**32 - 1, 1_540_483_561
 _CLASS_SLOT_COUNT, OFFSET_SLOT_COUNT = 2**14, 2**13
 _REQUEST, _BOILERPLATE = 1, 2
 # The columns of a sentence's record. A cue is the score of a question mark, an opening word or an option's letter.
-START, FIRST_WORD, BOUNDARY, CUE, SCORE, COST, LINE_COST, NOVEL_COUNT, COLUMN_COUNT = range(9)
+START, FIRST_WORD, BOUNDARY, CUE, SCORE, COST, LINE_COST, NOVEL_COUNT, MAX_GAIN, COLUMN_COUNT = range(10)
 NEWLINE, RETURN, _SPACE, _QUESTION_MARK, _PERIOD, _OPENING_PARENTHESIS, _CLOSING_PARENTHESIS = b"\n\r ?.()"
 # A byte's class is _SEPARATOR, _STOP if it may end a sentence, or its lower case if it is part of a word. 0xE2 starts
 # typographic punctuation, 0xE3 and 0xEF that of East Asian scripts, and those between them an ideograph.

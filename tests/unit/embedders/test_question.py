@@ -119,3 +119,13 @@ def test_near_copies_of_one_prompt_release_nothing(form, default_embedder, tmp_p
         texts.append(default_embedder.extract_text([{"role": role, "content": content} for role, content in turns]))
     with pytest.raises(InvalidLogError, match="distinct_query_count"):
         count_released_queries(default_embedder.embed_texts(texts), tmp_path)
+
+
+def test_bounds_on_runs_change_no_question(monkeypatch):
+    rng = np.random.default_rng(0)
+    parts = [*QUESTIONS, *PREAMBLES.values(), *(create_document(name, size=1000) for name in DOCUMENT_NAMES)]
+    texts = [separator.join(rng.choice(parts, 4)) for separator in (" ", "\n", "\n\n") * 4]
+    ranges = question.find_questions(texts, 256)[1]
+    monkeypatch.setattr(question, "_MAX_RUN_BONUS", 2**50)
+    monkeypatch.setattr(question, "load_question_kernel", lambda kernel=question.load_question_kernel: kernel.interpret)
+    assert question.find_questions(texts, 256)[1].tolist() == ranges.tolist()
