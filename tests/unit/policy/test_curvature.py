@@ -16,11 +16,11 @@ TOPIC_CENTERS, LATENT_BASIS = CENTERS[:TOPIC_COUNT], LATENT_NORM / 0.8 * CENTERS
 NOISE_AXIS = np.linalg.svd(CENTERS)[2][-1]
 
 
-def compute_quality(latents, curvatures):
-    return expit(np.outer(latents[:, 0] ** 2 - 1, curvatures))
+def compute_quality(latents, curvatures, slopes=(0, 0, 0)):
+    return expit(np.outer(latents[:, 0] ** 2 - 1, curvatures) + np.outer(latents[:, 1] + 1.5, slopes))
 
 
-def create_summaries(curvatures, firm_count=48, firm_deviation=0.0):
+def create_summaries(curvatures, firm_count=48, firm_deviation=0.0, slopes=(0, 0, 0)):
     """Each firm splits its queries of each topic by the nearest of a few random points, as k-means would."""
     cooperative, summaries = create_cooperative(topic_count=TOPIC_COUNT), []
     rng = cooperative.rng
@@ -34,7 +34,7 @@ def create_summaries(curvatures, firm_count=48, firm_deviation=0.0):
         sizes = membership.sum(axis=1).astype(np.int64)
         summary = cooperative.create_summary(index, sizes[:, None], np.zeros(len(sizes), int))
         centroids = membership @ (TOPIC_CENTERS[topics] + latents @ LATENT_BASIS) / sizes[:, None]
-        quality_sums = membership @ rng.binomial(1, compute_quality(latents, curvatures))
+        quality_sums = membership @ rng.binomial(1, compute_quality(latents, curvatures, slopes))
         summaries.append(replace(summary, centroids=np.float32(centroids), sizes=sizes, quality_sums=quality_sums))
     return summaries
 
@@ -63,6 +63,12 @@ def latents():
 def test_quadratic_quality_is_recovered_for_single_queries(table, latents):
     expected = compute_quality(latents, [0.3, 0, -0.3])
     assert np.std(estimate_quality(table, latents) - expected) < 0.35 * np.std(expected)
+
+
+def test_spread_of_queries_does_not_flatten_the_estimate_for_an_average_query():
+    slopes, latents = (1, 0, -1), np.zeros((1, LATENT_COUNT))
+    table = build_table(create_summaries([0, 0, 0], slopes=slopes), MODELS)
+    assert_allclose(estimate_quality(table, latents), compute_quality(latents, [0, 0, 0], slopes), atol=0.01)
 
 
 def test_constant_quality_gets_no_curvature():

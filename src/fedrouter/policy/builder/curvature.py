@@ -12,12 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
-from fedrouter.policy.builder.design import Design, sum_cells
+from fedrouter.policy.builder.design import sum_cells
 from fedrouter.policy.builder.regression import Regression
 from fedrouter.policy.builder.shrinkage import Floats, create_covariance
 
 _FOLD_COUNT = 4
-_MAX_FEATURE_COUNT = 16
 # Standard errors by which the folds of firms must agree on a curvature before any is fitted.
 _MIN_SIGNIFICANCE = 5.0
 _SUBSPACE_ITERATION_COUNT, _DIRECTION_ITERATION_COUNT = 5, 15
@@ -25,9 +24,6 @@ _SUBSPACE_ITERATION_COUNT, _DIRECTION_ITERATION_COUNT = 5, 15
 _RIDGE = 0.05
 # Directions fitted to noisy matrices miss part of them. A share of 1 gave 3% more regret at a twentieth of the data.
 _EXPLAINED_SHARE = 0.5
-# A wrong covariance of queries shifts whole regions. It is trusted only if the means over many queries have this many
-# times the size of the others, and sampling noise is this share of the latter's variance in every direction.
-_MIN_SIZE_RATIO, _MIN_SAMPLING_SHARE = 2.0, 0.9
 
 
 class Curvatures(NamedTuple):
@@ -58,7 +54,8 @@ class _Sample(NamedTuple):
 def fit_curvatures(quality: Regression, executor: Executor) -> Curvatures:
     """Return the number of terms that best predicts held-out firms. Unless the evidence is strong, that is 0."""
     group_count, model_count, all_feature_count = quality.slopes.slopes.shape
-    feature_count = min(all_feature_count, _MAX_FEATURE_COUNT)
+    query_covariance = quality.design.spread.covariance
+    feature_count = len(query_covariance)
     term_counts = range(1, min(quality.settings.max_curvature_count, feature_count) + 1)
     empty = Curvatures(np.zeros((group_count, all_feature_count, 0)), np.zeros((group_count, 0, model_count)))
     if not term_counts:
@@ -66,7 +63,7 @@ def fit_curvatures(quality: Regression, executor: Executor) -> Curvatures:
     samples = _select_samples(quality, feature_count)
     folds = _Moments(*(np.stack(arrays, 1) for arrays in zip(*executor.map(_compute_moments, samples), strict=True)))
     covariance = _estimate_covariance(folds)
-    if covariance is None or (query_covariance := _estimate_query_covariance(quality.design, feature_count)) is None:
+    if covariance is None:
         return empty
     total = _Moments(*(array.sum(axis=0) for array in folds))
     training = _Moments(total.sums - folds.sums, total.precisions - folds.precisions)
@@ -165,29 +162,6 @@ def _estimate_covariance(folds: _Moments) -> Floats | None:
     shared_energy = (products.sum() - np.trace(products)) / max(weights.sum() - np.trace(weights), 1e-9)
     shared_energy = np.clip(shared_energy, 0, 0.99 * energy)
     return create_covariance(model_count, shared_energy, energy - shared_energy)
-
-
-def _estimate_query_covariance(design: Design, feature_count: int) -> Floats | None:
-    """Return the covariance [F, F] of single queries' features, or None if differences between firms hide it.
-
-    n times the covariance of a firm's mean over n queries in a region is that of the queries, plus n times that between
-    firms. The means over few and over many queries give two such equations.
-    """
-    labels = design.centroid_firm_regions
-    averaging = create_membership_matrix(labels, labels.max() + 1, design.centroid_shares)
-    distances, sizes = averaging @ design.centroid_mixture_distances, np.bincount(labels, design.centroid_sizes)
-    means = averaging @ design.centroid_features[:, :feature_count]
-    # A centroid that mixes topics is displaced by more than its sampling noise.
-    rows = np.flatnonzero(distances <= np.median(distances))
-    if len(rows) < 2 * feature_count:
-        return None
-    halves = np.array_split(rows[np.argsort(sizes[rows], kind="stable")], 2)
-    small, large = ((means[half].T * sizes[half]) @ means[half] / len(half) for half in halves)
-    small_size, large_size = (sizes[half].mean() for half in halves)
-    if large_size < _MIN_SIZE_RATIO * small_size:
-        return None
-    covariance = small - (large - small) * (small_size / (large_size - small_size))
-    return covariance if np.linalg.eigvalsh(covariance - _MIN_SAMPLING_SHARE * small).min() > 0 else None
 
 
 def _fit_coefficients(moments: _Moments, directions: Floats, grams: Floats, covariance: Floats) -> Floats:

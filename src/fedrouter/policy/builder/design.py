@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.query_spread import QuerySpread, estimate_query_spread
 from fedrouter.policy.builder.regions import Regions, compute_spreads
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.shrinkage import Tree, create_tree
@@ -35,7 +36,7 @@ class Design:
     centroid_sizes: NDArray[np.float64]  # [N]
     centroid_shares: NDArray[np.float32]  # [N]; of the firm's queries in the region.
     centroid_features: NDArray[np.float32]  # [N, F]
-    centroid_mixture_distances: NDArray[np.float32]  # [N]
+    spread: QuerySpread
     block_starts: NDArray[np.intp]  # [G * M + 1]; the first cell of each group and model.
     features: NDArray[np.float32]  # [C, F]; relative to the region's center.
     mixture_distances: NDArray[np.float32]  # [C]; squared distance from the center that features and noise leave.
@@ -126,7 +127,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         centroid_sizes=evidence.sizes,
         centroid_shares=(evidence.sizes / np.bincount(firm_regions, evidence.sizes)[firm_regions]).astype(np.float32),
         centroid_features=features,
-        centroid_mixture_distances=distances,
+        spread=estimate_query_spread(features, distances, evidence.sizes, firm_regions),
         block_starts=np.searchsorted(blocks[order], np.arange((region_groups.max() + 1) * model_count + 1)),
         features=features[centroids],
         mixture_distances=distances[centroids],

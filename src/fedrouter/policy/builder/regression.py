@@ -22,6 +22,8 @@ _MIN_DERIVATIVE = 0.05
 # The iteration does not resolve scores more finely than this variance.
 _MIN_SCORE_VARIANCE = 0.01
 _MIN_NOISE_FREEDOM = 5
+# Normal logits with mean s and variance v have a mean quality of about expit(s / sqrt(1 + _ATTENUATION * v)).
+_ATTENUATION = 0.35
 _MAX_LOGIT_STEP, _MAX_LOG_RATIO = 3.5, 1.25
 
 
@@ -199,7 +201,7 @@ class QualityRegression(Regression):
         self._selection = SelectionModel(design)
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
-        means = expit(scores)
+        means = expit(scores / np.sqrt(1 + _ATTENUATION * self.slopes.query_variances))
         errors = self.design.quality - means
         # Far from the fit, a full Newton step would overshoot and oscillate. Shortening it keeps the solution.
         derivatives = np.maximum(means * (1 - means), np.maximum(np.abs(errors) / _MAX_LOGIT_STEP, _MIN_DERIVATIVE))
@@ -240,7 +242,7 @@ class CostRegression(Regression):
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         # A mean of logarithms is too low and a mean of ratios is not. Far from the fit, only the former converges.
-        log_ratios = self._log_costs - scores
+        log_ratios = self._log_costs - scores - self.slopes.query_variances / 2
         bounded = np.clip(log_ratios, -_MAX_LOG_RATIO, _MAX_LOG_RATIO)
         return np.expm1(bounded) + (log_ratios - bounded), 1 / self.design.counts
 

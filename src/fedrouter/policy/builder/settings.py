@@ -50,12 +50,13 @@ class PolicySettings:
     max_curvature_count: int = 4
 
     # Regression. It ends when an iteration changes the scores by less than `tolerance` standard deviations.
-    tolerance: float = 0.08
+    tolerance: float = 0.05
     max_iteration_count: int = 30
     # In logits. A firm's weight in one region and model is at most the inverse of its square.
     min_firm_deviation: float = 0.03
     # Degrees of freedom of the Student t priors on firm effects.
     firm_freedom: float = 5.0
+    has_query_variance: bool = True
     has_trend: bool = True
     has_grader_scale: bool = True
     has_selection_term: bool = True
