@@ -12,7 +12,7 @@ Uploads must resume within 2 s of losing a coordinator. A killed one refuses con
 | Send a copy to the next URL after 1 s | Not built. When all firms upload at once, replies are late because of load, and copies would triple it |
 | When a reply is late, probe `/readyz`; send a copy only if the probe fails | Chosen |
 
-The first probe comes after 0.3 s and has 0.7 s, so the copy leaves after 1.0 s. The first attempt keeps running and the first final reply counts, so a wrong suspicion costs one duplicate and loses nothing. Duplicates are safe because every request is idempotent. The probe asks for readiness, not liveness, so a coordinator that is cut off from its database is left too. Probes of a slow transfer back off to 0.9 s. A long poll is late only after its `wait_seconds`, so idle nodes send no probes; a node whose coordinator is paused gets a new table up to about 11 s late.
+The first probe comes after 0.3 s and has 0.7 s, so the copy leaves after 1.0 s. The first attempt keeps running and the first final reply counts, so a wrong suspicion costs one duplicate and loses nothing. Duplicates are safe because every request is idempotent. The probe asks for readiness, not liveness, so a coordinator that is cut off from its database is left too. Probes of a slow transfer back off to 0.9 s. Nodes send no probes, and [rely on heartbeats](table-distribution.md#noticing-a-paused-coordinator).
 
 Each attempt runs in a thread, since HTTPX's blocking client cannot be interrupted. With one URL there is no thread and no probe.
 

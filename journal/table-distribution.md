@@ -27,7 +27,7 @@ Each publication moves 482 MB through one process. With tables of several megaby
 
 ## From 1,000 to 8,000 nodes
 
-The next targets were for three coordinators at 1 Gbit/s each and a round trip of 80 ms: a new table everywhere in 10 s, a pool change in 2 s, and at most 3 s more for a paused coordinator, which cost 11 s. [The manual](../docs/performance/rounds.md) has the setup. The pool change meets its target at 1.5 s. The new table misses at 11.7 s, and the paused coordinator at 4.3 s more.
+The next targets were for three coordinators at 1 Gbit/s each and a round trip of 80 ms: a new table everywhere in 10 s, a pool change in 2 s, and at most 3 s more for a paused coordinator, which cost 11 s. [The manual](../docs/performance/rounds.md) has the setup. The first design took 1.5 s for a pool change, 11.7 s for a new table, and 4.3 s more with a paused coordinator. [The second](#the-second-design) takes 1.0 s, 8.2 s and 1.8 s more.
 
 ### Deltas
 
@@ -45,7 +45,7 @@ Ten seconds allow 470 KB per node at the full line rate. For a table of 400 firm
 | Also 11 bits (chosen) | 348 | 303 | 0.07% |
 | Also 8 bits | 315 | 275 | 0.7% |
 
-That experiment had one grid for all centers; the builder scales it per region. The table of 4,000 firms is 670 KB, and 438 KB with gzip. HTTPX decodes gzip by itself, also in old nodes. LZMA would save another 13%, which is about 1.3 s, and needs an encoding of our own. The centers are over a third of the bytes and no decision uses them, so sending them only to builders would meet the target. Release 0.2 requires them in the signed bytes, which rules that out for now.
+That experiment had one grid for all centers; the builder scales it per region. The table of 4,000 firms is 670 KB, and 438 KB with gzip. HTTPX decodes gzip by itself, also in old nodes. The centers are over a third of the bytes and no decision uses them, so sending them only to builders would meet the target. Release 0.2 requires them in the signed bytes, which rules that out for now.
 
 Each coordinator releases its waiting nodes at `--table-mbit-s`. The reason is arithmetic: 2,700 simultaneous downloads exceed any queue on the uplink, and would delay the heartbeats. Its gain was not measured by itself.
 
@@ -63,3 +63,46 @@ A waiting node costs its coordinator 0.15 ms of CPU time per second on loopback,
 ### What the load generator hid
 
 Tails of 5 to 49 s after a price change came from the load machines. First, packing a table ran a QR decomposition on all BLAS threads while it held the interpreter lock, which stalled eight in-process routers on eight cores; it now uses one thread. Then 166 simulated nodes per process gave tails of up to 33 s, and 25 per process gave 1.9 s.
+
+## The second design
+
+All rows used the same two tables and the same machines. The first design's figures above come from other machines, with half as many for the nodes.
+
+| Step | New table, last node | Price change | Price change with a paused coordinator |
+|---|---|---|---|
+| xz inside the poll's stream, one rate for all workers, shuffled URLs; 4 workers | 9.0 s | 0.9 s | 3.8 s |
+| 8 workers | 8.8, 11.3, 9.2 s | 0.7, 0.7, 0.7 s | 2.6, 2.5, 2.7 s |
+| Predicted centers | 7.2, 8.2, 7.3 s | 0.6, 1.3, 1.1 s | 2.8, 2.7, 2.8 s |
+
+The second figure of each row is the larger table. In the run of 11.3 s, the nodes of three load machines came last, and each node decompressed its own copy. The simulated nodes of a process now share that work, so only the smaller table shows the gain of the last step alone.
+
+The three parts of the first row were not measured separately:
+
+- The wait used to end with an empty reply, and the node polled again for the table. Starting nodes and those that had failed over bypassed the rate. Now every download is the end of a stream of heartbeats.
+- Each worker had an equal share of the rate, but the busiest of 12 has about 6% more nodes than the mean.
+- A node started at a random URL but then went through the list in order. All 2,700 nodes of a paused coordinator therefore moved to the same other one, and stayed there. After a rolling restart, one coordinator would have served every node. The order is now random, and a node returns to its first URL after a few minutes.
+
+### Compression
+
+For a warm-started table of 3,200 firms, 503 regions and 760 KB:
+
+| Encoding | KB | Seconds to compress |
+|---|---|---|
+| gzip | 480 | 0.08 |
+| gzip after splitting the bytes into four planes | 433 | |
+| zstd at level 19, without and with the planes | 454, 410 | 0.19 |
+| Brotli at quality 11, which HTTPX can decode | 404 | 1.4 |
+| xz | 399 | |
+| xz, with margins and deviations at 8 significant bits | 392 | |
+| xz, with slopes on an 8-bit grid, which changes 0.5% of the decisions | 372 | |
+| xz, with predicted centers (chosen) | 317 | 0.18 |
+
+A region's vector is its center after a linear map of low rank, so the table holds nearly the same information twice. The centers take 134 KB under xz. As int8 they take 114 KB, as residuals of the region's vector 83 KB, with the mean vector too 77 KB, and with the feature vectors too 36 KB. That last step gains much because the simulator's queries vary along few directions. On RouterBench's real texts, a table of 40 firms still fell from 96 KB under xz to 77 KB. The prediction is in integers, and what it does not reproduce stays in the table as an XOR, so any table is restored exactly.
+
+Centers with 5 bits instead of 7 saved 8% of a table of 400 firms, but moved each center by 5% of its length, and later rounds derive region vectors from them. zstd with the parent table as its dictionary gave 234 KB, against 266 KB with predicted centers. That parent came from the same summaries, which flatters it, and a node without the parent would need a second path.
+
+### What still misses
+
+A paused coordinator adds 3.5 s to a new table, of which 3.3 s follow from having two uplinks instead of three.
+
+When all nodes reconnect, uploads on their coordinators wait up to 1.6 s. A handshake took 2.5 to 3.5 ms of the server's CPU time, and a poll about 0.3 ms. Turning off session tickets changed nothing. The cause is the machines' OpenSSL 3.0 configuration, which prefers P-384; with P-256 a handshake took 0.45 ms. The coordinator does not set the curve, because that would override the operator's policy, including post-quantum groups. With 4 workers, the median upload on a new connection took 1.8 s, and with 8 under 0.2 s. A server cannot tell an upload from a poll before the handshake, so only a separate listener removes the wait. A coordinator that no node uses showed that.

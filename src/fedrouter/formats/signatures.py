@@ -6,6 +6,7 @@ key is its 32 bytes, followed after a rotation by the federation's public key an
 """
 
 import base64
+import functools
 import hashlib
 
 from cryptography.exceptions import InvalidSignature
@@ -90,5 +91,6 @@ def verify_signature(public_key: str, message: bytes, signature: bytes, subject:
         raise SignatureError(f"{subject} is not signed by public_key={public_key}") from error
 
 
+@functools.lru_cache(maxsize=1)  # Loading costs as much as signing, and an import signs one change per firm.
 def _load_private_key(private_key: str) -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(base64.b64decode(private_key)[:_KEY_SIZE])
