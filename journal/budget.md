@@ -85,6 +85,30 @@ On unseen seeds (100 to 119, and 1,000 to 1,199 at 3,000 requests; 2,880 months)
 The margin has a price after the first month. In a second month with the same queries and new arrival times (240 seeds, 3,000 requests), the first controller reached
 99.2%, 98.8%, 98.1% and 96.6%, and exceeded 13 budgets by up to 4.7%. The second reached 99.1%, 98.7%, 97.7% and 95.5%, and exceeded none.
 
+## A third search, which changed nothing
+
+To see more of the rare excesses, the Numba copy paired the queries of seeds 200 to 799 with 13 patterns of arrival each at the tightest budget: 7,800 months
+of 3,000 requests, half of them with strong drift. The second controller exceeded 11. In those, the cheapest model alone needed 59% to 70% of the budget,
+most of it in the second half of the month, because prompts had become longer or requests more frequent. The other budgets ran once per seed.
+
+| Change to the second controller | Over, tightest budget | Worst spend | Quality by budget, % |
+|---|---|---|---|
+| **None** | 11 | 105.9% | 98.7, 98.3, 97.2, 94.7 |
+| `--set growth_factor=1.6` | 1 | 101.7% | 98.4, 97.8, 96.4, 93.4 |
+| `--set growth_factor=1.8 reserve_seconds=86400` | 0 | 99.7% | 98.1, 97.4, 95.8, 92.4 |
+| Margins that rise with the relative weight, up to a factor of 1.6 and 2 days | 2 | 102.8% | 98.8, 98.1, 96.5, 93.0 |
+| Margins that rise with the cheapest model's expected cost | 9 | 106.8% | 99.1, 98.6, 97.3, 94.1 |
+| A reserve of 2.5 days, and a relative weight of at most 0.2 | 44 | 108.5% | 98.6, 98.0, 96.9, 95.8 |
+| A reserve of 2.5 days, and a gain that falls during the month | 15 | 106.3% | 98.0, 97.5, 96.4, 94.4 |
+
+Four runs of CMA-ES over ten such settings ended near the same line: a tenth of the excesses costs about one point at the tightest budget.
+With almost no margin and a window of 14 days, the tightest budget reached 96.8%, and a forecast from the same days of earlier weeks added 0.04 points.
+With the true number of remaining requests it reached 99.2%. Bursts are nearly a third of the simulated traffic, and they hide the trend for most of a month.
+
+The fourth row was also built into the product and run on fresh seeds: 2,000 to 2,399 at 3,000 requests and 2,000 to 2,019 at 100,000, or 5,040 months.
+Neither it nor the second controller exceeded a budget there, and it lost 1.5 to 1.7 points at the tightest. That price would be paid every month to avoid
+an excess of under 1% in one month of 4,000, so the second controller stays.
+
 ## Storing the usage
 
 Feedback needs a request's cost 30 days later from any worker, and the budget needs the month's sum. Only the last of these options was built.

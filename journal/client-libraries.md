@@ -91,3 +91,35 @@ With the changes above, 2 million texts take 34.8 s (28.3 to 36.9) and 1,213 MiB
 1.5 GiB. JSON Lines misses it, with 70.2 and 74.5 s and 1,314 MiB, so the single run of 56 s did not repeat. The process used about
 1.6 cores, probably because decoding JSON holds the GIL. The changes do not seem to be the cause: 250,000 rows took 9.3 and 10.1 s
 with them and 12.4 and 12.1 s without, and the earlier code took 80.4 s for the whole log on three cores.
+
+## A later pass
+
+Most of the miss with JSON Lines was the machine's load. On 4 idle cores, a million rows took 22.2, 22.8 and 23.1 s, and 21.3, 20.3 and 25.6 s
+with the first two changes below. In the last run the host was short of CPU time.
+
+| Change | Result |
+|---|---|
+| Split a block of JSON Lines with `str.split` | `StringIO`, which copies at 4 bytes per character, had held the GIL for 12% of its samples |
+| Convert a column of strings without `maps_as_pydicts` | 0.24 us per row instead of 1.35 |
+| Cut a CSV block into batches of 4,096 rows | 2 million texts peak at 1,325 MiB instead of 1,437, in one run each |
+
+Nothing more was gained for a million vectors. Identical code gave medians of 3.5 to 4.0 s in one series. The calling thread spends about half of
+the pass in PyArrow's decoder, and the operating system has 29% of the CPU time, mostly for new pages and context switches.
+
+| Attempt | Seconds |
+|---|---|
+| No change | 3.4 (3.2 to 4.5), in seven alternating rounds |
+| A thread that only reads the file | 3.9 (3.4 to 4.5) |
+| Tiles of 2,048 rows, and no cast of absent columns | 3.5 (3.0 to 4.0) |
+| Both | 3.8 (3.0 to 4.2) |
+| Arrow's system allocator; jemalloc | 3.5; 3.7, in four other rounds |
+
+**The cold start still misses 10 s.** The embedder's kernels and the ledger's each compile for about 4.7 s, and a warm process needs 2.6 s.
+
+| Attempt | Result |
+|---|---|
+| Compile the embedder's three kernels in three processes, while the client compiles the ledger's by summarizing 500 random rows | 7.0 and 7.5 s on idle cores, where the plain way takes 11 to 12 |
+| Numba's private `no_cfunc_wrapper` on the inlined helpers | 12.3 s against 12.9, in five simultaneous pairs |
+| The same on all kernels, with NumPy's error model and fewer young collections | 12.9 s |
+
+The first met the target, but was removed. It put subprocesses and a summary of invented rows into the client, to save 4 s once per machine.

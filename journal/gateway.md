@@ -171,3 +171,39 @@ same run, against 53% before. The changes explain about a tenth more, and the ma
 
 **With an instant embeddings endpoint, release 0.2.1 is still faster.** Five alternating runs of 0.5 s on the busy machine gave 1,578 against 2,760 whole replies a second, and
 663 against 1,183 streams. That gap for whole replies is wider than the one above, and we did not find out why.
+
+## Work once per event loop iteration
+
+Each figure below is the median ratio of requests per second to that of the code before the change, in 12 to 50 alternating runs of 0.5 or
+1 s on a busy machine. Single runs of one version ranged from 2,000 to 4,800 requests a second, so ratios within about 0.03 of 1 are noise.
+
+| Change | Ratio | Kept |
+|---|---|---|
+| Embed the texts of one iteration in one call, 4.6 on average | 1.08 | Yes |
+| Remove the two yields of the section before last | 1.01 | Yes |
+| Both | 1.07 | Yes |
+| Two more yields, before embedding and before the usage record | 1.00 | No |
+| Wait for 4 iterations, which gives 11 texts per call | 1.02 | No |
+| The same, and yield between deciding and sending | 0.93 | No |
+| Skip the selection of capable models, the lookup of the embedder, one circuit and one copy of the fields, as caches at best would | 1.02 | No |
+| The same, and decide the requests of one iteration together | 1.03 | No |
+| Write no usage record, to see what it costs | 1.02 | No |
+| Put Python's heap in huge pages | 0.99 | No |
+
+Wrong guess: that the steps are slow because they run cold, so that larger batches would help. The steps that take 61 us in a loop
+of their own take about 185 us in the server, but batches of 11 change little. A request makes about 500 function calls, the interpreter has 56%
+of the samples and the operating system 17%. Deciding together would also have let several requests probe one open circuit at once.
+
+For streams, the HTTP parser now appends each chunk to a list without a Python call, and the test for a plain `data:` line takes 63 ns
+instead of 167. On an otherwise idle machine, with the batched embedding, three alternating pairs gave 1,567, 1,499 and 626 streams a second against 1,361,
+1,363 and 1,330. In the third, the host was short of CPU time and nginx halved too. Whole replies gave 2,902, 3,359 and 2,649 against 2,839, 2,961 and 2,293.
+
+## Refused requests and sockets
+
+300 callers were refused for 12 s each time, by a gateway with an embeddings endpoint. Release 0.2.1 had up to 9,195 sockets open.
+
+| Refusal | Replies | Most sockets open | Different sockets seen |
+|---|---|---|---|
+| 503 for `min_table_version` | 60,494 | 605 | 631 |
+| 422 for `max_cost` | 46,106 | 605 | 612 |
+| 422 for `allowed_models`, before embedding | 58,540 | 305 | 305 |

@@ -50,3 +50,10 @@ a cooldown, and the in-place edit of LiteLLM's private candidate list is gone.
   Setting `num_retries` on the exception has no effect by itself, and the deployment's failure hook gets only a copy of the exception. The
   failure log hook gets the real one before the retry decision. Setting its status to 409 there, together with `num_retries`, works in
   all three APIs without configuration. That relies on undocumented order, which the tests pin.
+
+## Unfinished streams
+
+A stream that broke off after its first content had no usage record, so the report and the budget missed its cost. The failure hook now writes an
+estimate. For a stream that its caller closes or drops, the SDK calls no hook at all, and no hook receives the stream before it is read.
+It does release the call's logging object, so a finalizer on that object records the prompt's cost. The finalizer holds only the decision ID, because
+a reference to LiteLLM's own data could keep the object alive. It therefore also counts a stream that was cancelled before its first content.
