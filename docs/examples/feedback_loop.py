@@ -51,7 +51,7 @@ def upload_log(firm):
 
 def send_query(client, text, model, table_version):
     """`min_table_version` makes the client retry until the gateway has the table."""
-    options = {"cost_weight": COST_WEIGHT, "min_table_version": table_version}
+    options = {"cost_weight": COST_WEIGHT, "min_table_version": table_version, "explore": False}
     messages = [{"role": "user", "content": text}]
     return client.chat.completions.create(model=model, messages=messages, extra_body={"fedrouter": options})
 
