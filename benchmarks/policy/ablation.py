@@ -27,10 +27,11 @@ CHANGES = {
     "One slope group": {"max_group_count": 1},
     "One prior for all features": {"slope_freedom": 1e9},
     "No trend between regions": {"has_trend": False},
+    "No spread of queries in the links": {"has_query_variance": False},
     "No curvature": {"max_curvature_count": 0},
     "Grader offset only": {"has_grader_scale": False},
     "No selection term": {"has_selection_term": False},
-    "Equal correlations between models": {"covariance_prior_count": 1000.0},
+    "Equal correlations between slopes": {"covariance_prior_count": 1000.0},
     "One tree": {"tree_count": 1},
     "No smoothing": {"smoothing_scale": 0.0},
     "No whitening": {"whitening_ratio": 1e9},
@@ -63,9 +64,10 @@ def main() -> None:
     parser.add_argument("--cache-directory", type=Path, required=True)
     parser.add_argument("--routerbench", type=Path, help="RouterBench as an .npz file")
     parser.add_argument("--size", choices=SIZES, default="100-firms")
+    parser.add_argument("--families", nargs="+", choices=FAMILIES, default=list(FAMILIES))
     parser.add_argument("--workers", type=int, help="process count; by default one per core")
     arguments = parser.parse_args()
-    cases = [Case(family, arguments.size, TUNING_SEEDS[0]) for family in FAMILIES]
+    cases = [Case(family, arguments.size, TUNING_SEEDS[0]) for family in arguments.families]
     columns = [partial(measure_case, arguments.cache_directory, case) for case in cases]
     if arguments.routerbench:
         columns.append(partial(measure_routerbench, arguments.routerbench))

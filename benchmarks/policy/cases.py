@@ -8,7 +8,7 @@ from fedrouter.simulation.world import World, create_world
 # Size -> (firm count, scale of the logs).
 SIZES = {"100-firms": (100, 0.05), "36-firms": (36, 1.0), "twentieth": (400, 0.05), "full": (400, 1.0)}
 TUNING_SEEDS = (1,)
-REPORTED_SEEDS = (101,)
+REPORTED_SEEDS = (301,)
 
 
 class Case(NamedTuple):

@@ -34,7 +34,6 @@ class PolicySettings:
     # Shrinkage: the number of trees averaged, and the mean number of children of a node.
     tree_count: int = 8
     branching: float = 4.0
-    covariance_prior_count: float = 0.7
     # A well-observed score this many standard deviations from its prediction gets a prior variance of its own.
     outlier_deviations: float = 2.5
     # The smoothing kernel's squared width, as a multiple of the centroids' variance toward neighboring regions.
@@ -46,6 +45,8 @@ class PolicySettings:
     slope_floor: float = 0.1
     # Degrees of freedom of the Student t prior that gives each feature a scale of its own.
     slope_freedom: float = 4.0
+    # Pseudo-observations that pull the slopes' covariance across models toward equal correlations.
+    covariance_prior_count: float = 0.7
     # Quadratic terms per slope group. Validation on held-out firms chooses from 0 to this count.
     max_curvature_count: int = 4
 
