@@ -199,7 +199,8 @@ k-means split a topic along it, the halves were shrunk toward each other.
 
 Replacing parts of the table with the truth shows where the regret is. In `default` with 60 small firms it falls from
 20.6 to 20.3 with the true level of each model, to 12.6 with the true score of each practice area and model, and to 5.0
-with that of each topic. Most of those cells have few samples or none, so better estimators have little left to gain.
+with that of each topic. Most of those cells have few samples or none, so we expected better estimators to gain little.
+[factor-prior.md](factor-prior.md) later found a tenth.
 
 | Tried | Result |
 |---|---|
