@@ -12,9 +12,9 @@ from unittest.mock import patch
 
 from benchmarks.policy.ablation import measure_case
 from benchmarks.policy.cases import TUNING_SEEDS, Case
-from fedrouter.policy.builder.effects import RegionEffects
+from fedrouter.policy.builder.model.effects import RegionEffects
+from fedrouter.policy.builder.model.shrinkage import TreePosterior, update_covariance
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
-from fedrouter.policy.builder.shrinkage import TreePosterior, update_covariance
 from fedrouter.simulation.families import FAMILIES
 
 

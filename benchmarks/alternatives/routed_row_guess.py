@@ -19,8 +19,8 @@ from scipy.special import ndtri
 import fedrouter
 from benchmarks.policy.cache import summarize_firm
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.policy.builder.design import Design
-from fedrouter.policy.builder.regression import QualityRegression
+from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.regression import QualityRegression
 from fedrouter.simulation.scoring import get_model_indices, score_table
 from fedrouter.simulation.workers import create_worker_pool, map_firms
 from fedrouter.simulation.world import create_world

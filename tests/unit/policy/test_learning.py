@@ -7,8 +7,8 @@ import pytest
 
 from fedrouter import ModelSpec
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.policy.builder.contrasts import COST, Observations, PeriodComparison
-from fedrouter.policy.builder.spatial_scan import Contrast, SpatialScan
+from fedrouter.policy.builder.succession.contrasts import COST, Observations, PeriodComparison
+from fedrouter.policy.builder.succession.spatial_scan import Contrast, SpatialScan
 from tests.support.closed_loop import TOPIC_COUNT, ClosedLoop
 
 # A table that knows every topic, but not which queries suit which model, has a regret of 0.06.

@@ -2,7 +2,7 @@ import numpy as np
 from numpy.testing import assert_allclose
 from scipy.linalg import block_diag
 
-from fedrouter.policy.builder.shrinkage import TreeSolver, create_covariance, update_covariance
+from fedrouter.policy.builder.model.shrinkage import TreeSolver, create_covariance, update_covariance
 
 
 def test_unobserved_leaf_takes_the_posterior_of_its_parent():

@@ -1,4 +1,9 @@
-"""The coordinator's merge: from one round's summaries to a table."""
+"""The coordinator's merge: from one round's summaries to a table.
+
+`evidence` stacks the summaries, and `regions` clusters their centroids. `model` fits quality and cost to convergence,
+while `screening` excludes the sources that contradict the others. `bound` computes the margins, and `assembly` the
+table's arrays. `succession` adds what depends on the previous table: changed models, exploration and absent firms.
+"""
 
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -17,17 +22,17 @@ from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
-from fedrouter.policy.builder.carry_over import carry_over_regions
-from fedrouter.policy.builder.design import create_design
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, stack_summaries
-from fedrouter.policy.builder.flags import describe_flags
-from fedrouter.policy.builder.prices import compute_list_prices, separate_input_costs
+from fedrouter.policy.builder.model.design import create_design
+from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, fit_regressions
 from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
-from fedrouter.policy.builder.regression import CostRegression, QualityRegression, fit_regressions
 from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import find_inverted_firms
+from fedrouter.policy.builder.screening.flags import describe_flags
+from fedrouter.policy.builder.screening.prices import compute_list_prices, separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.succession import Succession
+from fedrouter.policy.builder.succession.carry_over import carry_over_regions
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
 

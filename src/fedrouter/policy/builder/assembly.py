@@ -10,14 +10,14 @@ from numpy.typing import NDArray
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.bound import compute_bounds
-from fedrouter.policy.builder.curvature import fit_curvatures
-from fedrouter.policy.builder.effects import ROOT_VARIANCE
-from fedrouter.policy.builder.prices import InputCosts, complete_costs
+from fedrouter.policy.builder.model.curvature import fit_curvatures
+from fedrouter.policy.builder.model.effects import ROOT_VARIANCE
+from fedrouter.policy.builder.model.regression import QualityRegression, Regression
+from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
+from fedrouter.policy.builder.model.smoothing import Smoother
 from fedrouter.policy.builder.regions import Metric, Regions
-from fedrouter.policy.builder.regression import QualityRegression, Regression
 from fedrouter.policy.builder.screening import SUSPECT_COUNT
-from fedrouter.policy.builder.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
-from fedrouter.policy.builder.smoothing import Smoother
+from fedrouter.policy.builder.screening.prices import InputCosts, complete_costs
 from fedrouter.policy.table.reference import invert_quality_link
 
 # A query is unfamiliar if its score is below this share of the mean score of its region's queries.

@@ -10,15 +10,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.policy.builder.design import Design, sum_cells
-from fedrouter.policy.builder.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
-from fedrouter.policy.builder.joint_fit import Contributions, fit_jointly
-from fedrouter.policy.builder.regression import QualityRegression
+from fedrouter.policy.builder.model.design import Design, sum_cells
+from fedrouter.policy.builder.model.effects import ROOT_VARIANCE
+from fedrouter.policy.builder.model.joint_fit import Contributions, fit_jointly
+from fedrouter.policy.builder.model.regression import QualityRegression
+from fedrouter.policy.builder.model.shrinkage import Floats
+from fedrouter.policy.builder.model.smoothing import Smoother
 from fedrouter.policy.builder.screening import SUSPECT_COUNT, LevelPrior, predict_from_other_models
 from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.shrinkage import Floats
-from fedrouter.policy.builder.smoothing import Smoother
 
 # Thin evidence is at most this share of all samples, because it is all that most regions of a small cooperative have.
 _MAX_THIN_SHARE = 0.08

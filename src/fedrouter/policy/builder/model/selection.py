@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import create_membership_matrix
-from fedrouter.policy.builder.design import Design, sum_cells
+from fedrouter.policy.builder.model.design import Design, sum_cells
 
 # A centroid's counts are scaled to at most this total, because shares also vary for reasons other than difficulty.
 _MAX_TOTAL_COUNT = 200

@@ -9,9 +9,9 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import LinearOperator, cg
 
-from fedrouter.policy.builder.design import Design, sum_cells
-from fedrouter.policy.builder.effects import ROOT_VARIANCE, RegionEffects
-from fedrouter.policy.builder.shrinkage import Floats, TreePosterior, TreeSolver
+from fedrouter.policy.builder.model.design import Design, sum_cells
+from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
+from fedrouter.policy.builder.model.shrinkage import Floats, TreePosterior, TreeSolver
 
 _MAX_ITERATION_COUNT, _RELATIVE_TOLERANCE = 15, 1e-5
 

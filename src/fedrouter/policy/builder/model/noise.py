@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fedrouter.policy.builder.design import Design
-from fedrouter.policy.builder.effects import Cells
+from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.effects import Cells
 from fedrouter.policy.builder.screening import compute_medians
 
 # A firm's or a source's own residual variance gets half the weight once it has this many cells.

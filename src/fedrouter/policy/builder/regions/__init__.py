@@ -15,8 +15,8 @@ from fedrouter.numerics.clustering import (
     fit_clusters,
     run_on_chunks,
 )
-from fedrouter.policy.builder.discovery import find_missed_centers
 from fedrouter.policy.builder.evidence import Evidence, merge_centroids
+from fedrouter.policy.builder.regions.discovery import find_missed_centers
 from fedrouter.policy.builder.settings import PolicySettings
 
 MIN_REGION_FIRM_COUNT = 3

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.policy.builder.regression import CostRegression, QualityRegression
+from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression
 from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, Screening
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.

@@ -8,9 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.builder.design import Design
-from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.shrinkage import (
+from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.shrinkage import (
     LEVEL_COUNT,
     MIN_VARIANCE,
     Deviations,
@@ -20,6 +19,7 @@ from fedrouter.policy.builder.shrinkage import (
     create_covariance,
     update_covariance,
 )
+from fedrouter.policy.builder.settings import PolicySettings
 
 # One float32 per cell.
 Cells = NDArray[np.floating[Any]]

@@ -11,12 +11,12 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.changes import ChangeAnalysis
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
-from fedrouter.policy.builder.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.regions import Metric
-from fedrouter.policy.builder.residuals import TableResiduals
-from fedrouter.policy.builder.sequential import add_new_estimates, update_scores
+from fedrouter.policy.builder.succession.changes import ChangeAnalysis
+from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
+from fedrouter.policy.builder.succession.residuals import TableResiduals
+from fedrouter.policy.builder.succession.sequential import add_new_estimates, update_scores
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
 _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3

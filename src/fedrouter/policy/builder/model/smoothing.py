@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from scipy.special import expit, logit
 
 from fedrouter.numerics.clustering import compute_squared_norms
+from fedrouter.policy.builder.model.regression import Regression
+from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.regions import Regions, normalize_rows
-from fedrouter.policy.builder.regression import Regression
-from fedrouter.policy.builder.shrinkage import Floats
 
 _NEIGHBOR_COUNT = 3
 _MAX_ROW_COUNT = 8192

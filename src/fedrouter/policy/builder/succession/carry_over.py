@@ -16,10 +16,10 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.clustering import run_on_chunks
 from fedrouter.policy.builder.assembly import quantize_regions
-from fedrouter.policy.builder.design import MIN_COST, sum_cells
 from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.model.design import MIN_COST, sum_cells
+from fedrouter.policy.builder.model.regression import Regression
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, compute_merge_distances, count_firms
-from fedrouter.policy.builder.regression import Regression
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.derivation import select_models
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link

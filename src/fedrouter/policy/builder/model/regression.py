@@ -7,15 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit, logit
 
-from fedrouter.policy.builder.design import MIN_COST, Design, sum_cells
-from fedrouter.policy.builder.effects import Cells, RegionEffects, SlopeEffects
-from fedrouter.policy.builder.firm_effects import FirmEffects
-from fedrouter.policy.builder.joint_fit import Contributions, JointFit, fit_jointly
-from fedrouter.policy.builder.noise import NoiseModel
+from fedrouter.policy.builder.model.design import MIN_COST, Design, sum_cells
+from fedrouter.policy.builder.model.effects import Cells, RegionEffects, SlopeEffects
+from fedrouter.policy.builder.model.firm_effects import FirmEffects
+from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit, fit_jointly
+from fedrouter.policy.builder.model.noise import NoiseModel
+from fedrouter.policy.builder.model.selection import SelectionModel
+from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, FittedLevels, Screening, SourceMeans, screen_sources
-from fedrouter.policy.builder.selection import SelectionModel
 from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.shrinkage import Floats
 
 # Bounds the working response of a cell whose fitted quality is near 0 or 1.
 _MIN_DERIVATIVE = 0.05

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import compute_cluster_means, compute_squared_norms
-from fedrouter.policy.builder.shrinkage import Floats
+from fedrouter.policy.builder.model.shrinkage import Floats
 
 # The estimate needs means over many queries that have this many times the size of the others. It is reliable if
 # sampling noise is this share of the latter's variance in every direction.

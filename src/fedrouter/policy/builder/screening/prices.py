@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.policy.builder.design import Design
+from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import SUSPECT_COUNT
-from fedrouter.policy.builder.shrinkage import Floats
 from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT
 
 # A firm's cells in one region and model count as at most this many prompts.

@@ -5,12 +5,12 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.builder.design import Design
-from fedrouter.policy.builder.effects import ROOT_VARIANCE, Cells
-from fedrouter.policy.builder.joint_fit import SourcePrior
+from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, Cells
+from fedrouter.policy.builder.model.joint_fit import SourcePrior
+from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import SourceMeans
 from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.shrinkage import Floats
 
 _SELECTION_VARIANCE, _SOURCE_PRIOR_VARIANCE = 0.1, 0.02
 # A stretch near -1 would cancel the scores that a firm helps to fit, and backfitting would diverge.

@@ -5,9 +5,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.builder.design import Design
-from fedrouter.policy.builder.effects import Cells
-from fedrouter.policy.builder.shrinkage import Floats
+from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.effects import Cells
+from fedrouter.policy.builder.model.shrinkage import Floats
 
 # With fewer firms, there is no majority to contradict.
 MIN_SCREENED_FIRM_COUNT = 3

@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
-from fedrouter.policy.builder.design import sum_cells
-from fedrouter.policy.builder.regression import Regression
-from fedrouter.policy.builder.shrinkage import Floats, create_covariance
+from fedrouter.policy.builder.model.design import sum_cells
+from fedrouter.policy.builder.model.regression import Regression
+from fedrouter.policy.builder.model.shrinkage import Floats, create_covariance
 
 _FOLD_COUNT = 4
 # Standard errors by which the folds of firms must agree on a curvature before any is fitted.

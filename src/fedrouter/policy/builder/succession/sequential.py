@@ -10,10 +10,10 @@ import numpy as np
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.carry_over import CELL_ARRAYS, join_tables, project_features, split_costs
-from fedrouter.policy.builder.contrasts import QUALITY
 from fedrouter.policy.builder.regions import Metric
-from fedrouter.policy.builder.residuals import TableResiduals, find_new_topics, find_regions
+from fedrouter.policy.builder.succession.carry_over import CELL_ARRAYS, join_tables, project_features, split_costs
+from fedrouter.policy.builder.succession.contrasts import QUALITY
+from fedrouter.policy.builder.succession.residuals import TableResiduals, find_new_topics, find_regions
 from fedrouter.policy.table.reference import apply_quality_link
 
 # The variance that a score gains in each round, so that old evidence slowly loses its weight.

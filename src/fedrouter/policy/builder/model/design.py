@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
-from fedrouter.policy.builder.query_spread import QuerySpread, estimate_query_spread
+from fedrouter.policy.builder.model.query_spread import QuerySpread, estimate_query_spread
+from fedrouter.policy.builder.model.shrinkage import Tree, create_tree
 from fedrouter.policy.builder.regions import Regions, compute_spreads
 from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.shrinkage import Tree, create_tree
 
 MIN_COST = 1e-9
 _REGIONS_PER_GROUP = 10
