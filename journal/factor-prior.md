@@ -95,6 +95,7 @@ features for pooled cells changed regret by under 1%.
 | Tried | Result |
 |---|---|
 | The factor prior for slopes, along directions rotated to the fitted slopes | -1.4% in our simulator, but five times the regret in `tests/support/closed_loop.py`, where the rotation takes in noise |
+| At most one feature per 20 centroids | +0.0004 on RouterBench, but +2% with 1 to 5 firms. With 3 firms, the few slopes could grow until a model of one source won the other firms' topics. |
 | One average-linkage tree, cut by distance, instead of eight k-means trees | -1.6% in the simulator, -0.001 on RouterBench |
 | Choosing by quality plus 0.6 standard deviations once feedback flows | +1% and -4% over ten rounds. It would also explore on requests that refuse to. |
 | 30 or 60 queries per centroid instead of 40 | -3% and +3% in rounds 4 and 8, not in every world; 30 gains nothing on RouterBench |

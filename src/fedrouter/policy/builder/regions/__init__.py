@@ -27,7 +27,7 @@ _MIN_SEED_COUNT = 32
 # Smaller squared distances are rounding errors.
 _MIN_DISTANCE = 1e-6
 _MAX_WHITENED_COUNT = 64
-_MIN_FEATURE_GAIN, _CENTROIDS_PER_FEATURE = 0.3, 20
+_MIN_FEATURE_GAIN = 0.3
 # Centroids of more queries than this weigh the same in the choice of features.
 _MAX_FEATURE_WEIGHT = 500
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
@@ -197,8 +197,7 @@ def _select_features(
     variances, directions = _compute_residual_spectrum(centroids, clustering, weights)
     query_variance = float(np.average(compute_spreads(centroids), weights=weights)) / centroids.shape[1]
     gains = variances**2 / (variances**2 + (settings.slope_floor * query_variance) ** 2 + 1e-20)
-    max_count = min(settings.max_feature_count, (len(centroids) - len(clustering.centers)) // _CENTROIDS_PER_FEATURE)
-    kept = slice(min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), max_count))
+    kept = slice(min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), settings.max_feature_count))
     return Features(directions[kept], np.sqrt(variances[kept]), gains[kept].astype(np.float32))
 
 
