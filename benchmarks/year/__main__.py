@@ -19,7 +19,6 @@ from benchmarks.year.bandit import score_bandit
 from benchmarks.year.loop import DEFAULT_EXPLORATION_RATE, Run, simulate_rounds
 from benchmarks.year.refitted import RefittedBaselines
 from benchmarks.year.report import CHANGE_PERIOD, compute_figures, summarize_round
-from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT
 from fedrouter.simulation.events import EVENTS, WHOLE_YEAR_FIELDS, Event
 from fedrouter.simulation.families import FAMILIES
 from fedrouter.simulation.workers import create_worker_pool
@@ -41,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--baselines", nargs="*", choices=BASELINES, help="also score these; all if none is named")
     parser.add_argument("--no-blend", action="store_true")
     parser.add_argument("--exploration-rate", type=float, default=DEFAULT_EXPLORATION_RATE)
-    parser.add_argument("--expired-rounds", type=int, default=DEFAULT_EXPIRED_ROUND_COUNT)
+    parser.add_argument("--expired-rounds", type=int)
     parser.add_argument("--old-firm-share", type=float, default=0.0, help="share of firms that act as in release 0.2.1")
     parser.add_argument("--workers", type=int)
     parser.add_argument("--output", type=Path, help="append one JSON line per year to this file")

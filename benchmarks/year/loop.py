@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 import fedrouter
-from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT, ReleaseSettings
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.policy.table.kernels import FLAG_EXPLORED
 from fedrouter.policy.table.routing_table import create_parameters, set_row_parameters
 from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
@@ -33,7 +33,7 @@ class Run:
     round_count: int = 16
     has_blend: bool = True
     exploration_rate: float = DEFAULT_EXPLORATION_RATE
-    expired_round_count: int = DEFAULT_EXPIRED_ROUND_COUNT
+    expired_round_count: int | None = None
     # These firms act as in release 0.2.1: no blend, no exploration, no marks on routed rows and no table in a summary.
     old_firm_share: float = 0.0
 

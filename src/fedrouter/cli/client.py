@@ -17,7 +17,7 @@ from fedrouter.cli import client_blend
 from fedrouter.cli.client_calibration import calibrate_models
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
-from fedrouter.client.settings import DEFAULT_EXPIRED_ROUND_COUNT, ReleaseSettings
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidInputError, NotFoundError
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
@@ -41,7 +41,7 @@ CellFloorOption = Annotated[
     int, typer.Option("--min-cell-size", min=MIN_CELL_SIZE, help="Distinct queries per quality or cost sum.")
 ]
 ExpiredRoundsOption = Annotated[
-    int, typer.Option("--expired-rounds", min=0, help="Uploads that repeat a sum after its rows were rotated out.")
+    int | None, typer.Option("--expired-rounds", min=0, help="Limit the uploads that repeat a sum of rotated rows.")
 ]
 RetryOption = Annotated[float, typer.Option("--retry-seconds", min=0, help="How long to retry one request.")]
 
@@ -63,7 +63,7 @@ class _ProgressPrinter:
 
 
 def _create_settings(
-    min_centroid_size: int, min_cell_size: int, max_age_days: float | None, expired_round_count: int
+    min_centroid_size: int, min_cell_size: int, max_age_days: float | None, expired_round_count: int | None
 ) -> ReleaseSettings:
     return ReleaseSettings(
         min_centroid_size=min_centroid_size,
@@ -87,7 +87,7 @@ def upload_summary(
         str | None, typer.Option(help="Consent to the federation's new embedder, by the name of its space.")
     ] = None,
     max_age_days: MaxAgeOption = None,
-    expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
+    expired_rounds: ExpiredRoundsOption = None,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     retry_seconds: RetryOption = 60,
@@ -135,7 +135,7 @@ def preview_summary(
     models: Annotated[str | None, typer.Option(help="Comma-separated pool, to preview without a coordinator.")] = None,
     log_config: LogConfigOption = None,
     max_age_days: MaxAgeOption = None,
-    expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
+    expired_rounds: ExpiredRoundsOption = None,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     as_json: JsonOption = False,
@@ -183,7 +183,7 @@ def run_client(
     poll_seconds: Annotated[float, typer.Option(min=0.05, help="Longest interval between checks for a round.")] = 10,
     max_rounds: Annotated[int | None, typer.Option(min=1, help="Exit after joining this many rounds.")] = None,
     max_age_days: MaxAgeOption = None,
-    expired_rounds: ExpiredRoundsOption = DEFAULT_EXPIRED_ROUND_COUNT,
+    expired_rounds: ExpiredRoundsOption = None,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     data_directories: client_blend.NodeDirectoriesOption = None,

@@ -8,7 +8,6 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.numerics.cores import count_usable_cores
 
-DEFAULT_EXPIRED_ROUND_COUNT = 26
 _MAX_DEFAULT_THREAD_COUNT = 8
 _DAY_MS = 86_400_000
 
@@ -24,8 +23,9 @@ class ReleaseSettings:
     has the same effect, and a default would silently drop an archive. Set it for a log that is never rotated. See
     journal/release-ledger.md.
 
-    `expired_round_count` is the number of uploads that repeat a released sum after a log with routed rows has dropped
-    its rows by rotation.
+    `expired_round_count` limits the uploads that repeat a released sum after a log with routed rows has dropped its
+    rows by rotation. It is off by default because routed rows cannot replace those sums. Set it if a retention rule
+    also covers aggregates. See journal/expiring-logs.md.
 
     `accepted_embedding_space` is the firm's consent to the federation's new embedder: the name of its space. Only the
     first upload after a change needs it.
@@ -38,7 +38,7 @@ class ReleaseSettings:
     max_centroid_count: int = MAX_CENTROID_COUNT
     queries_per_centroid: int = 40
     max_age_days: float | None = None
-    expired_round_count: int = DEFAULT_EXPIRED_ROUND_COUNT
+    expired_round_count: int | None = None
     accepted_embedding_space: str | None = None
     thread_count: int | None = None
     report_progress: ProgressCallback | None = None

@@ -96,6 +96,17 @@ def test_changes_are_found_again_without_the_previous_table(loop):
     assert [change.since_version for change in loop.table.header.model_changes] == [10, 30]
 
 
+def test_removal_of_a_firm_long_after_the_first_logs_expired_keeps_the_regret_low(loop):
+    drop_first_logs(loop, has_fresh_ledgers=False)
+    for ledger in loop.ledgers:
+        ledger.evaluations.values["absent_pass_count"] *= 1000
+    loop.logs.pop()
+    loop.publish_table(has_previous=False)
+
+    assert loop.measure_regret() < 0.003
+    assert loop.table.estimate_models(None)["unused"].quality == pytest.approx(0.58, abs=0.02)
+
+
 def test_model_that_recovers_gets_its_traffic_back(loop):
     for change in (-0.3, 0.3):
         loop.quality[:, 0] += change

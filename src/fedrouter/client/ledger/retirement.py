@@ -4,8 +4,8 @@ Erasure is permanent. Every other retirement is decided anew in each pass: relea
 nothing, so a pass over an incomplete or wrong log loses no evidence.
 
 Routed rows hold only the chosen model, so they cannot replace the rows that a rotation drops. In a ledger that has
-any, the released sums of the oldest rows therefore expire instead of retiring: for a limited number of rounds they
-stay in the uploads, outside the totals. See journal/expiring-logs.md.
+any, the released sums of the oldest rows therefore expire instead of retiring: they stay in the uploads,
+outside the totals. See journal/expiring-logs.md.
 """
 
 from collections.abc import Collection, Sequence
@@ -75,12 +75,13 @@ class LogCoverage:
     A sum retires if it is erased, if a member is too old, or if most members are deleted or edited.
     """
 
-    def __init__(self, ledger: Ledger, is_edited: Array, min_time_ms: int, expired_round_count: int) -> None:
+    def __init__(self, ledger: Ledger, is_edited: Array, min_time_ms: int, expired_round_count: int | None) -> None:
         self._ledger, self._is_edited, self._min_time_ms = ledger, is_edited, min_time_ms
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
         self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
-        self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
+        if expired_round_count is not None:
+            self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
         self._is_query_rotated = self._find_queries(self._is_evaluation_rotated)
 

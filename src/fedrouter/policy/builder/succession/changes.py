@@ -23,10 +23,10 @@ from fedrouter.policy.builder.succession.residuals import TableResiduals
 # The prior odds that one model changes in one period.
 _CHANGE_LOG_ODDS = np.log(0.05)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
-_MIN_RECORDED_LOG_BAYES_FACTOR = 10.0
-# Its step is at most this size plus the second per unit of the log Bayes factor. That brings an improved model the
-# traffic that settles the question, and costs little if it is wrong.
-_MAX_UNRECORDED_STEP, _STEP_PER_LOG_BAYES_FACTOR = 0.2, 0.06
+_MIN_RECORDED_LOG_BAYES_FACTOR = 9.0
+# Log Bayes factors, and the largest steps of such a change at them. A small step brings an improved model the traffic
+# that settles the question, and costs little if it is wrong.
+_UNRECORDED_STEP_LIMITS = (0.0, 4.0, 7.0), (0.2, 0.45, 1.1)
 # The latest improvement is applied at this many standard errors above its estimate: feedback soon corrects an overrated
 # model, but not an underrated one. A standard error counts as at most the second number times the step.
 _OPTIMISM, _MAX_RELATIVE_ERROR = 2.0, 1 / 3
@@ -183,7 +183,7 @@ class _ModelHistory:
         steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * self._estimate_steps(tests[best])
         if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
             return candidates[best], steps, True
-        limit = _MAX_UNRECORDED_STEP + _STEP_PER_LOG_BAYES_FACTOR * log_factors[best]
+        limit = np.interp(log_factors[best], *_UNRECORDED_STEP_LIMITS)
         return candidates[best], np.clip(steps, -limit, limit), False
 
     def _estimate_changes(self) -> None:
