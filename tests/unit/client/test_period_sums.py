@@ -82,14 +82,14 @@ def test_offset_does_not_identify_the_member_with_an_extreme_prediction():
     """Each of 20 candidate queries has a region with its own cost. The other four members have cost 1e-4."""
     candidates, others = create_routed_rows(20, topics=[0]), create_routed_rows(4, 101, topics=[0])
     vectors = np.rint(400 * np.vstack([candidates.embedding, get_topic_centers(1)]))
-    costs = 1e-4 * np.append(np.geomspace(2, 2000, 20), [1, 1])[:, None]
+    costs = 1e-4 * np.append(np.geomspace(3, 2000, 20), [1, 1])[:, None]
     data = create_table_data(101, MODELS, region_count=21)
     table = RoutingTable(change_table(data, region_vectors=vectors, min_region_scores=0, cost_slopes=0, costs=costs))
     rows = create_rows(20, topics=[0], models=["small"]) + others
     for index in (0, 10, 19):
         (entry,) = summarize_rows(rows + candidates[index : index + 1], table=table).period_sums
-        # log((4 + exp(0.25)) / 5) = 0.055, which rounds to one step.
-        assert entry["cost_offset"] == 5 / 16
+        # log((4 + exp(1)) / 5) = 0.295, which rounds to 5 / 16.
+        assert entry["cost_offset"] == 5 * 5 / 16
 
 
 def test_totals_are_the_same_with_and_without_a_table():

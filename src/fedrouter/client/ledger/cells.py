@@ -19,9 +19,9 @@ from fedrouter.numerics.arrays import Array
 
 # A cell's offsets are rounded to this step. With the table, exact ones could identify the regions of its members.
 OFFSET_STEP = 1 / 16
-# A member's score counts up to these distances from the other members' range and from their median. Otherwise a table
-# with an extreme prediction for each of many candidate queries would show which of them a cell holds.
-_MAX_RANGE_DISTANCE, _MAX_MEDIAN_DISTANCE = 0.25, 1.5
+# The limits of one member's offsets in quality and cost. Without them, a table with an extreme prediction for each of
+# many candidate queries would show which of them a cell holds.
+_MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 
 
 class CurrentValues(NamedTuple):
@@ -145,25 +145,17 @@ class CellCutter:
             cells["flags"][is_pooled] |= SumFlag.POOLED.value
         if self._center_scores is None:
             return
-        scores = self._center_scores[clusters, evaluations["model"][members]] + evaluations["offsets"][members]
+        member_offsets = np.clip(evaluations["offsets"][members], -_MAX_MEMBER_OFFSETS, _MAX_MEMBER_OFFSETS)
+        scores = self._center_scores[clusters, evaluations["model"][members]] + member_offsets
         offsets = _average_scores(scores, member_cells) - self._center_scores[cell_clusters, cells["model"]]
         cells["offsets"] = np.rint(np.clip(offsets, -MAX_OFFSET, MAX_OFFSET) / OFFSET_STEP) * OFFSET_STEP
         cells["offsets"] *= sizes[:, None]
 
 
-def _winsorize_scores(scores: Array, member_cells: Array) -> Array:
-    """Clip the `scores` [member_count] that are extreme within their cell."""
-    sizes, ordered = np.bincount(member_cells), scores[np.lexsort((scores, member_cells))]
-    ends = np.cumsum(sizes)
-    lows, medians, highs = (ordered[ends - ranks][member_cells] for ranks in (sizes - 1, (sizes + 1) // 2, 2))
-    scores = np.clip(scores, lows - _MAX_RANGE_DISTANCE, highs + _MAX_RANGE_DISTANCE)
-    return np.asarray(np.clip(scores, medians - _MAX_MEDIAN_DISTANCE, medians + _MAX_MEDIAN_DISTANCE))
-
-
 def _average_scores(scores: Array, member_cells: Array) -> Array:
     """Return the scores [cell_count, 2] of the mean predicted quality and cost of each cell."""
     sizes = np.bincount(member_cells)
-    logits, log_costs = (_winsorize_scores(column, member_cells) for column in scores.T.astype(np.float64))
+    logits, log_costs = scores.T
     quality = np.bincount(member_cells, 1 / (1 + np.exp(-logits))) / sizes
     cost = np.bincount(member_cells, np.exp(log_costs)) / sizes
     return np.log(np.stack([quality / (1 - quality), cost], axis=1))

@@ -21,7 +21,7 @@ from fedrouter.policy.builder.succession.contrasts import COST, QUALITY, Contras
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 
 # The prior odds that one model changes in one period.
-_CHANGE_LOG_ODDS = np.log(0.05)
+_CHANGE_LOG_ODDS = np.log(0.1)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
 _MIN_RECORDED_LOG_BAYES_FACTOR = 9.0
 # Log Bayes factors, and the largest steps of such a change at them. A small step brings an improved model the traffic
