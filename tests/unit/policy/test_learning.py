@@ -1,6 +1,7 @@
 """Tables follow the truth from the feedback on their own decisions."""
 
 import copy
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,8 +9,11 @@ import pytest
 from fedrouter import ModelSpec
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.policy.builder.succession.contrasts import COST, Observations, PeriodComparison
+from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
+from fedrouter.policy.builder.succession.residuals import Topics
 from fedrouter.policy.builder.succession.spatial_scan import Contrast, SpatialScan
 from tests.support.closed_loop import TOPIC_COUNT, ClosedLoop
+from tests.support.samples import change_table, create_table_data
 
 # A table that knows every topic, but not which queries suit which model, has a regret of 0.06.
 MAX_REGRET = 0.015
@@ -173,6 +177,22 @@ def test_two_firms_cannot_invent_a_change(loop):
 def test_model_without_traffic_gets_the_largest_monitoring_bonus(running_loop):
     first, second, unused = running_loop.table.data.arrays.monitoring_bonuses[:-1].T
     assert np.maximum(first, second).max() < 0.1 < unused.min()
+
+
+def test_large_cooperative_monitors_a_part_of_its_regions_and_probes_a_model_without_rows():
+    arrays = change_table(create_table_data(region_count=100), region_weights=0.01).arrays
+    topics = Topics(np.zeros(100, int), np.ones(1), *np.zeros((2, 1, 3)), SpatialScan(np.ones((1, 2)), np.ones(1)))
+    zeros, counts = np.zeros(2, int), np.array([249_900, 100])
+    evidence = SimpleNamespace(firms=zeros, cell_centroids=zeros, cell_models=np.arange(2), cell_counts=counts)
+    residuals = SimpleNamespace(
+        table=SimpleNamespace(arrays=arrays), topics=topics, evidence=evidence, periods=[0, 10], cell_periods=zeros + 1,
+        cell_regions=zeros,
+    )  # fmt: skip
+    bonuses = compute_monitoring_bonuses(arrays, residuals, np.zeros((3, 1)))
+
+    # sqrt(25,000 / 250,000) of the traffic is monitored, and 5,000 / 250,000 of it is probed.
+    assert np.count_nonzero(bonuses[:, 2]) == 32
+    assert np.count_nonzero(bonuses > 2, axis=0).tolist() == [0, 0, 2]
 
 
 def test_one_extreme_cell_is_no_evidence_although_other_firms_deviate_more_elsewhere():

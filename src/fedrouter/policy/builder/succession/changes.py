@@ -21,7 +21,7 @@ from fedrouter.policy.builder.succession.contrasts import COST, QUALITY, Contras
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 
 # The prior odds that one model changes in one period.
-_CHANGE_LOG_ODDS = np.log(0.1)
+_CHANGE_LOG_ODDS = np.log(0.05)
 # A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
 _MIN_RECORDED_LOG_BAYES_FACTOR = 9.0
 # Log Bayes factors, and the largest steps of such a change at them. A small step brings an improved model the traffic
@@ -150,7 +150,8 @@ class _ModelHistory:
         first_version = max((change.since_version for change in self.changes), default=0)
         candidates = [period for period in candidates if self._periods[period] >= first_version]
         spans = [range(period, len(self._periods)) for period in candidates]
-        tests = [self._comparison.compare_with_table(self._model, span, has_table_error=True) for span in spans]
+        variances = self._topics.variances[:, self._model] * (self._comparison.metric is QUALITY)
+        tests = [self._comparison.compare_with_table(self._model, span, variances) for span in spans]
         period, steps, is_significant = self._select_change(candidates, tests)
         if is_significant:
             change = self._describe_change(int(self._periods[period]), self._version, steps)
@@ -160,7 +161,8 @@ class _ModelHistory:
                 size = latest.size + change.size * (1 + latest.size * (change.metric == "cost"))
                 change = msgspec.structs.replace(latest, size=size)
             self._record_change(change)
-        return steps
+        # The table would keep a doubtful step, which a new fit estimates again in each round.
+        return steps * is_significant
 
     def _record_change(self, change: ModelChange) -> None:
         self.changes = sorted([*self.changes, change], key=lambda entry: entry.since_version)[-_MAX_CHANGES_PER_MODEL:]

@@ -111,10 +111,10 @@ class PeriodComparison:
         sides = self._merge_sides(rows._replace(predicted=predicted), period)
         return partial(self._contrast_sides, sides, is_in_table)
 
-    def compare_with_table(self, model: int, periods: range, *, has_table_error: bool = False) -> ContrastFunction:
-        """Compare `periods` with their predictions, which count as exact unless `has_table_error`."""
+    def compare_with_table(self, model: int, periods: range, variances: Array | None = None) -> ContrastFunction:
+        """Compare `periods` with their predictions, which count as exact without `variances`."""
         sides = self._merge_sides(self._select_rows(model, periods), periods.start)
-        return partial(self._contrast_with_table, sides, _TABLE_ERROR_VARIANCE * has_table_error)
+        return partial(self._contrast_with_table, sides, 0 if variances is None else _TABLE_ERROR_VARIANCE + variances)
 
     def _contrast_sides(self, sides: Observations, is_in_table: bool, trimmed_topics: Array | bool) -> Contrast:
         levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
@@ -126,7 +126,9 @@ class PeriodComparison:
             levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
         return self._create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors)
 
-    def _contrast_with_table(self, sides: Observations, variance: float, trimmed_topics: Array | bool) -> Contrast:
+    def _contrast_with_table(
+        self, sides: Observations, variance: Array | float, trimmed_topics: Array | bool
+    ) -> Contrast:
         levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
         return self._create_contrast(levels[1], 1 / precisions[1] + variance, errors)
 

@@ -18,9 +18,9 @@ _MAX_FIRM_SAMPLE_COUNT = 100
 # Added to a window's evaluations per period. It bounds the expected delay of a detection.
 _PRIOR_SAMPLE_COUNT = 30
 # A bonus saturates at _MAX_BONUS logits, and is half of that at this value of an evaluation.
-_HALF_BONUS_VALUE, _MAX_BONUS, _BONUS_STEP = 0.4, 1.2, 1 / 32
+_HALF_BONUS_VALUE, _MAX_BONUS, _BONUS_STEP = 0.25, 0.9, 1 / 32
 # A topic is followed up if its Bayes factor for an improvement and its bonus exceed these.
-_MIN_FOLLOW_UP_FACTOR, _MIN_FOLLOW_UP_BONUS = 1.5, 1.0
+_MIN_FOLLOW_UP_FACTOR, _MIN_FOLLOW_UP_BONUS = 2.0, 0.8
 # A larger cooperative needs no more rows than one with this many evaluations per period. It monitors fewer regions.
 _SUFFICIENT_PERIOD_SIZE = 25_000
 # A model with almost no evaluations is too far behind for these bonuses. One such model gets _PROBE_BONUS in regions

@@ -34,6 +34,7 @@ class Topics(NamedTuple):
     region_topics: Array
     query_shares: Array
     quality: Array  # [topic_count, model_count]
+    variances: Array  # [topic_count, model_count]; of the quality's logit.
     scan: SpatialScan
 
 
@@ -97,7 +98,10 @@ def _group_regions(table: TableData) -> Topics:
     memberships = (clustering.labels == np.arange(len(clustering.centers))[:, None]) * weights / weights.sum()
     shares = memberships.sum(axis=1)
     quality = memberships @ expit(arrays.quality_scores[:-1]) / shares[:, None]
+    deviations = arrays.quality_deviations / QUALITY.compute_derivative(expit(arrays.quality_scores))
     # Directions from the mean: a center that averages several topics is short, and would be near every other.
     directions = clustering.centers - centers.mean(axis=0)
     directions /= np.linalg.norm(directions, axis=1, keepdims=True) + 1e-9
-    return Topics(clustering.labels, shares, quality, SpatialScan(directions, shares))
+    return Topics(
+        clustering.labels, shares, quality, memberships @ deviations[:-1] ** 2, SpatialScan(directions, shares)
+    )
