@@ -123,8 +123,7 @@ class _ModelHistory:
         for period in reversed(candidates):
             if self.changes and self._periods[period] < self.changes[-1].since_version:
                 break
-            levels = self._comparison.compare_with_table(self._model, range(period, period + 1))(True)
-            if not levels.precisions @ (levels.differences - step / 2) * step > 1:
+            if not self._shows_steps(range(period, period + 1), step):
                 break
             since_version = int(self._periods[period])
         change = self._describe_change(since_version, self._version, np.full(self.shifts.shape[1], step), True)
@@ -160,9 +159,17 @@ class _ModelHistory:
                 latest = self.changes.pop()
                 size = latest.size + change.size * (1 + latest.size * (change.metric == "cost"))
                 change = msgspec.structs.replace(latest, size=size)
+            elif self._shows_steps(range(candidates[0], period), steps):
+                # The table was wrong before `period` too, so the model has not changed.
+                return steps
             self._record_change(change)
         # The table would keep a doubtful step, which a new fit estimates again in each round.
         return steps * is_significant
+
+    def _shows_steps(self, periods: range, steps: Array | float) -> bool:
+        """Return whether the results of `periods` are clearly more likely with `steps` added to the table."""
+        levels = self._comparison.compare_with_table(self._model, periods)(True)
+        return bool(levels.precisions @ ((levels.differences - steps / 2) * steps) > 1)
 
     def _record_change(self, change: ModelChange) -> None:
         self.changes = sorted([*self.changes, change], key=lambda entry: entry.since_version)[-_MAX_CHANGES_PER_MODEL:]

@@ -25,7 +25,8 @@ class Metric(NamedTuple):
 
     `tolerance` is the standard deviation of the apparent change of an unchanged model in one topic, in quality
     points or relative cost. It arises because the table predicts the effect of routing only approximately.
-    `variance_factor` gives the contrasts of unchanged models standard scores with a variance near 1.
+    The nominal variance of a contrast is right for binary scores, and too large for finer ones. It is multiplied by the
+    root of the dispersion, within `min_variance_factor` and 1.
     """
 
     name: Literal["quality", "cost"]
@@ -35,7 +36,7 @@ class Metric(NamedTuple):
     compute_information: Callable[[Array], Array]
     compute_derivative: Callable[[Array], Array]
     tolerance: float
-    variance_factor: float
+    min_variance_factor: float
 
 
 def _compute_binomial_variances(means: Array) -> Array:
@@ -49,7 +50,7 @@ QUALITY = Metric(
     _compute_binomial_variances,
     _compute_binomial_variances,
     0.02,
-    0.7,
+    0.65,
 )
 COST = Metric("cost", lambda means: np.log(np.maximum(means, 1e-12)), np.exp, np.ones_like, np.asarray, 0.12, 1.0)
 # The share of the tolerance that all topics have in common.
@@ -133,7 +134,8 @@ class PeriodComparison:
         return self._create_contrast(levels[1], 1 / precisions[1] + variance, errors)
 
     def _create_contrast(self, differences: Array, variances: Array, errors: Array) -> Contrast:
-        precisions = 1 / (self.metric.variance_factor * variances + errors**2)
+        factor = np.clip(self._dispersion**0.5, self.metric.min_variance_factor, 1)
+        precisions = 1 / (factor * variances + errors**2)
         return Contrast(differences, precisions, _SHARED_TOLERANCE_SHARE * errors)
 
     def _select_rows(self, model: int, periods: range) -> Observations:
