@@ -227,7 +227,10 @@ alone. The rows below ran one after another:
 | The same, with coalescing factor 1 | 10.5 | 49 | 4.3, 52 | 16.5 |
 | **Chosen** | 8.0 | 35 | 3.5, 24 | 17.4 |
 
-So longer coalescing gains nothing above the noise, although we had blamed the few requests per read.
+So the few requests per read, which we had blamed, cost little. On slower Zen 3 machines, with the power loss and the new table, waiting
+4 ms did help a little: p99.9 was 76 and 50 ms, against 95 and 63 ms in alternating runs with 1 ms. nginx had 37, 23, 39 and 27 ms. A
+first run with 1 ms, on more contended hosts, had 203 ms against 122. The wait is now half of the mean latency, from 1 to 4 ms, which
+leaves fast networks unchanged.
 
 A worker also loaded its table and embedder only for its first request. Meanwhile the one worker that `/readyz` had reached took most
 connections, and stayed 97% busy beside two at 62%. Workers now load the table as soon as it exists. They then differed by less than

@@ -31,9 +31,10 @@ _BUSY_CALL_COUNT = 8
 # `_RUN_UNIT_SIZE` bytes, so that large ones are spread over the nodes.
 _MAX_RUN_LENGTH = 32
 _RUN_UNIT_SIZE = 2048
-# While many calls are in flight, new ones wait for each other until they are half as many, or for one timer tick.
-# That limits a client to a few writes per round trip, so a slow network or node gets fewer and larger packets.
+# While many calls are in flight, new ones wait for each other until they are half as many, or for a share of the mean
+# latency. That limits a client to a few writes per round trip, so a slow network or node gets fewer and larger packets.
 _COALESCING_FACTOR = 2
+_COALESCING_LATENCY_SHARE, _MAX_COALESCING_SECONDS = 0.5, 0.004
 # The resolution of the event loops' timers.
 _MIN_TIMER_SECONDS = 0.001
 
@@ -119,7 +120,8 @@ class Dispatcher:
             self._schedule_dispatch()
         elif not self._is_coalescing:
             self._is_coalescing = True
-            self.loop.call_later(_MIN_TIMER_SECONDS, self._end_coalescing)
+            seconds = _COALESCING_LATENCY_SHARE * self._pool.mean_latency_ratio * self._pool.hedge_seconds
+            self.loop.call_later(min(max(_MIN_TIMER_SECONDS, seconds), _MAX_COALESCING_SECONDS), self._end_coalescing)
 
     def _end_coalescing(self) -> None:
         self._is_coalescing = False
