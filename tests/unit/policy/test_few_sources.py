@@ -157,6 +157,14 @@ def test_other_models_decide_which_of_the_disagreeing_sources_are_right(source_c
     assert flags.keys() <= {f"firm-{index:02d}" for index in range(false_count)}
 
 
+def test_two_sources_and_an_imprecise_third_get_no_firm_flagged():
+    summaries = create_pool_summaries(4, 1, quality_shift=-0.3)
+    assert list(build_with_flags(summaries, POOL)[1]) == ["firm-00"]
+    summaries[3].counts[:, 5], summaries[3].quality_sums[:, 5] = [10, 0, 0, 0], [7, 0, 0, 0]
+    summaries[3].cost_sums[:, 5] = summaries[3].counts[:, 5] * POOL_PRICES[5]
+    assert build_with_flags(summaries, POOL)[1] == {}
+
+
 @pytest.mark.parametrize(("source_count", "false_count", "cost_factor"), [(4, 2, 10.0), (8, 7, 0.1)])
 def test_list_price_decides_which_of_the_disagreeing_sources_pay_in_full(
     cooperative, source_count, false_count, cost_factor

@@ -7,12 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression
-from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, Screening
+from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, Regression
+from fedrouter.policy.builder.model.shrinkage import Floats
+from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, SUSPECT_COUNT, Screening
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.
 _MIN_COST_RATIO = 5.0
-_MIN_QUALITY_ERROR, _MIN_STANDARD_SCORE = 0.75, 7.0
+_MIN_QUALITY_ERROR, _MIN_STANDARD_SCORE, _MIN_CONFIRMING_SCORE = 0.75, 7.0, 5.0
 
 
 def describe_flags(
@@ -28,11 +29,8 @@ def describe_flags(
         return {}
     is_paid, ((errors, precisions), firm_errors, source_errors) = cost.sources.precisions > 0, screening
     # One or two sources do not prove that those which they contradict are wrong.
-    is_quality_known, is_price_known = (
-        fit.get_included_sources().count_sources() >= MIN_SCREENED_FIRM_COUNT for fit in (quality, cost)
-    )
-    quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2) * is_quality_known
-    cost_errors = source_errors * is_price_known
+    quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2) * _is_confirmed(errors, quality)
+    cost_errors = source_errors * _is_confirmed(source_errors, cost)
     cost_errors += firm_errors * is_paid * (np.abs(firm_errors) > np.log(MAX_FIRM_COST_RATIO))
     sources_by_reason = {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
@@ -54,3 +52,9 @@ def describe_flags(
             ratio = np.exp(cost_errors[firm, np.abs(cost_errors[firm]).argmax()])
             reasons.setdefault(firm_ids[firm], []).append(reason.format(models=models, ratio=ratio))
     return {firm_id: ". Also, ".join(reasons[firm_id]) for firm_id in sorted(reasons)}
+
+
+def _is_confirmed(errors: Floats, regression: Regression) -> NDArray[np.bool_]:
+    """Return whether more included sources than could be false are precise enough to show each of `errors`."""
+    precisions = np.sort(regression.estimate_levels().precisions * ~regression.is_excluded, axis=0)[-1 - SUSPECT_COUNT]
+    return np.asarray(errors**2 * precisions > _MIN_CONFIRMING_SCORE**2)
