@@ -1,5 +1,6 @@
 """What false uploads about one model cost the other firms, and how often the table's intervals hold the truth."""
 
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -143,6 +144,19 @@ def measure_few_sources(context: Context, rank: int = POOL_SIZE // 2) -> dict:
         "Honest, flagged": check_target(flagged_count, flagged_count == 0, ".0f"),
         "Misses not reported": check_target(unreported_count, unreported_count == 0, ".0f"),
     }
+
+
+def measure_discounts(context: Context) -> dict:
+    """Change in the paying firms' regret when three firms in five have a discount on several models."""
+    payers = [index for index in range(context.world.firm_count) if index % 5 >= 3]
+    row, true_regret = {}, context.score_table(context.first_round.table, payers).mean_regret
+    for models, factor in ((range(0, POOL_SIZE, 2), 0.5), (range(10), 0.1), (range(10), 0.0)):
+        summaries = list(context.summaries)
+        for index, model in itertools.product(set(range(len(summaries))) - set(payers), models):
+            summaries[index] = falsify_summary(summaries[index], model, Falsehood(cost_factor=factor))
+        change = context.score_table(context.build_table(summaries).table, payers).mean_regret / true_regret - 1
+        row[f"{len(models)} models, cost x {factor}"] = check_target(change, change <= MAX_INCREASE, "+.0%")
+    return row
 
 
 def compute_coverages(table: TableData, embeddings: np.ndarray, quality: np.ndarray) -> dict[str, float]:

@@ -6,6 +6,7 @@ python -m benchmarks.policy.run --cache-directory DIR --seeds reported
 import argparse
 import ast
 import dataclasses
+import functools
 import itertools
 import sys
 import time
@@ -35,6 +36,8 @@ EXPERIMENTS = {
     "dropout": robustness.measure_dropout,
     "bad-firms": robustness.measure_bad_firms,
     "few-sources": few_sources.measure_few_sources,
+    "few-sources-popular": functools.partial(few_sources.measure_few_sources, rank=-2),
+    "discounts": few_sources.measure_discounts,
     "coverage": few_sources.measure_coverage,
     "thin-regions": thin_regions.measure_thin_regions,
     "pool-changes": pool_changes.measure_pool_changes,

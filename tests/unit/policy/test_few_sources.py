@@ -201,6 +201,14 @@ def test_firms_that_host_most_of_their_models_change_no_price(cooperative):
     assert list(flags) == [summary.firm_id for summary in summaries[:12]]
 
 
+def test_majority_with_a_discount_on_most_or_all_of_its_models_changes_no_price(cooperative):
+    summaries = [cooperative.create_summary(index, [100, 100, 100 * (index >= 6)]) for index in range(20)]
+    for summary in summaries[:14]:
+        summary.cost_sums[:, :2] *= 0.15
+    table, _ = build_with_flags(summaries)
+    assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+
+
 @pytest.mark.parametrize(
     ("source_count", "cost_factor", "has_list_prices", "expected_cost"),
     [(6, 0.0, False, PRICES[2]), (6, 0.0, True, PRICES[1]), (6, 0.1, True, PRICES[1]), (20, 0.0, False, 0.0)],

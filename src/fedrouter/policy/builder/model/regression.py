@@ -7,14 +7,21 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit, logit
 
-from fedrouter.policy.builder.model.design import MIN_COST, Design, sum_cells
+from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.effects import Cells, RegionEffects, SlopeEffects
 from fedrouter.policy.builder.model.firm_effects import FirmEffects
 from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit, fit_jointly
 from fedrouter.policy.builder.model.noise import NoiseModel
 from fedrouter.policy.builder.model.selection import SelectionModel
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, FittedLevels, Screening, SourceMeans, screen_sources
+from fedrouter.policy.builder.screening import (
+    MAX_FIRM_COST_RATIO,
+    MIN_FIRM_COST_RATIO,
+    FittedLevels,
+    Screening,
+    SourceMeans,
+    screen_sources,
+)
 from fedrouter.policy.builder.settings import PolicySettings
 
 # Bounds the working response of a cell whose fitted quality is near 0 or 1.
@@ -130,12 +137,8 @@ class Regression(ABC):
         design, effects = self.design, self.firms.source_effects
         precisions, sums = (design.sum_by_source(self.capped_weights * values) for values in (1, self.residuals))
         self.sources = SourceMeans(effects + sums / np.maximum(precisions, 1e-30), precisions)
-        # A source whose cells lie in a few unusual regions says little about its model's level.
-        squares = np.bincount(design.contributions, self.capped_weights).astype(np.float64) ** 2
-        squares *= self.regions.outlier_variances.ravel()[design.contribution_region_models]
-        excess = sum_cells(design.contribution_firm_models, squares, *effects.shape) / np.maximum(precisions, 1e-30)
-        # One that a wrong majority has given a high dispersion can still contradict that majority.
-        precisions = precisions * np.maximum(self.noise.dispersions / 2, 1) / (1 + excess)
+        # A source that a wrong majority has given a high dispersion can still contradict that majority.
+        precisions = precisions * np.maximum(self.noise.dispersions / 2, 1)
         self._screened_sources = SourceMeans(self.sources.means, precisions)
 
     def _update_effects(self) -> None:
@@ -257,8 +260,9 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         levels = quality.compute_levels()
         levels = levels._replace(sources=quality.firms.remove_constants(levels.sources, levels.is_excluded))
         screening = screen_sources(levels, cost.compute_levels(), cost.firms.variances[-1], list_prices)
-        # A firm with another unit is used only for a model that no other firm has costs of.
-        has_other_unit = np.abs(screening.firm_cost_errors) > np.log(MAX_FIRM_COST_RATIO)
+        # A firm with another unit or only discounts is used just for a model that no other firm has costs of.
+        ratios = np.exp(screening.firm_cost_errors)
+        has_other_unit = (ratios < MIN_FIRM_COST_RATIO) | (ratios > MAX_FIRM_COST_RATIO)
         is_replaceable = ((cost.sources.precisions > 0) & ~has_other_unit).any(axis=0)
         quality.exclude_sources(screening.quality_errors.means != 0)
         cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))

@@ -13,6 +13,8 @@ from fedrouter.policy.builder.model.shrinkage import Floats
 MIN_SCREENED_FIRM_COUNT = 3
 # Longer or shorter prompts explain up to this factor between all costs of one firm and those of the others.
 MAX_FIRM_COST_RATIO = 10.0
+# Below this factor, a firm may as well have a discount on each of its models.
+MIN_FIRM_COST_RATIO = 0.25
 _MAX_INVERTED_SLOPE = -0.3
 _MIN_STANDARD_SCORE = 4.0
 # In the pooled means, a firm's cells in one region and model count as at most this many samples.
@@ -68,7 +70,7 @@ class Screening(NamedTuple):
     """An error is 0 for a source that agrees with its model's level."""
 
     quality_errors: SourceMeans  # Logits.
-    firm_cost_errors: Floats  # [firm_count, 1]; the log ratio of all of a firm's costs to the typical firm's.
+    firm_cost_errors: Floats  # [firm_count, 1]; the log ratio of all of a firm's costs to the full prices.
     source_cost_errors: Floats  # [firm_count, M]; the log ratio to the full price, beyond the firm's.
 
 
@@ -132,18 +134,17 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
     prices = _select_ranked(values, sources.count_sources() // 4)
     for _ in range(2):
         deviations = values - prices
-        # The typical firm has one vote, and ties go to the higher cost, because discounts are likelier than surcharges.
-        typical = compute_medians(deviations.reshape(-1, 1))
-        votes = np.ma.vstack([deviations.T, np.full((1, len(values)), typical)])
-        firms = _select_ranked(votes, (votes.count(axis=0) - 1) // 2)[:, None] - typical
+        # Discounts are likelier than surcharges, so a firm's factor is low only if all of its costs are.
+        max_factors = deviations.max(axis=1).filled(0)
+        votes = np.ma.vstack([deviations.T, np.zeros((1, len(values)))])
+        factors = _select_ranked(votes, (votes.count(axis=0) - 1) // 2)
+        firms = np.minimum(max_factors, np.maximum(factors, 0))[:, None]
         # Widespread discounts inflate the fitted variance, but not that of the sources near the price.
-        distances = np.abs(np.ma.compressed(deviations - typical - firms))
+        distances = np.abs(np.ma.compressed(deviations - firms))
         near_deviations = distances[distances < _MAX_NEAR_DEVIATION]
         variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
-        # A firm with a discount on most of its models is no evidence that its other models are expensive.
-        savings = np.maximum(firms, np.minimum(-5 * np.median(np.abs(firms)), sources.means - prices)) - sources.means
-        precisions = sources.precisions / (1 + sources.precisions * variance)
-        levels, errors = _find_errors(SourceMeans(savings, precisions), cost.is_excluded, priors, _COST_LOSSES)
+        savings = SourceMeans(firms - sources.means, sources.precisions / (1 + sources.precisions * variance))
+        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES)
         prices = -levels
     return firms, -errors
 
