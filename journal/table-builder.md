@@ -161,35 +161,39 @@ one of 4,000 firms 29, 30 and 36 s against 29, 31 and 36 s.
 
 | Change | Regret, geometric mean | Largest rise | RouterBench |
 |---|---|---|---|
-| Defaults | +0.0% | +0% (default) | 0.7288 |
-| Another clustering seed | -1.0% | +3% (drift) | 0.7289 |
-| No slopes | +112.2% | +316% (confounded) | 0.7291 |
-| One slope group | +3.8% | +46% (nonlinear) | 0.7288 |
-| One prior for all features | +1.2% | +4% (anisotropic) | 0.7288 |
-| No trend between regions | -0.0% | +0% (flat) | 0.7288 |
-| No curvature | +0.0% | +0% (default) | 0.7288 |
-| Grader offset only | +8.6% | +22% (rare-topics) | 0.7288 |
-| No selection term | +7.1% | +98% (confounded) | 0.7289 |
-| Equal correlations between models | +8.4% | +41% (graders) | 0.7289 |
-| One tree | +7.9% | +40% (discrete) | 0.7282 |
-| No smoothing | -0.0% | +0% (default) | 0.7263 |
-| No whitening | +2.1% | +7% (graders) | 0.7288 |
-| No merging | +4.8% | +11% (confounded) | 0.7285 |
-| No search for missed topics | -0.4% | +3% (rare-topics) | 0.7285 |
-| No outlier variances | -0.4% | +0% (nonlinear) | 0.7287 |
-| No firm left out | -2.3% | -0% (confounded) | 0.7288 |
-| No thin evidence left out | -3.3% | -0% (heterogeneous) | 0.7288 |
-| No variance in the margin | -1.2% | +6% (discrete) | 0.7289 |
+| Defaults | +0.0% | +0% (default) | 0.7301 |
+| Another clustering seed | -0.8% | +1% (graders) | 0.7299 |
+| No slopes | +128.5% | +343% (confounded) | 0.7305 |
+| One slope group | +4.1% | +50% (nonlinear) | 0.7301 |
+| One prior for all features | +0.7% | +2% (anisotropic) | 0.7303 |
+| No trend between regions | -0.1% | +0% (graders) | 0.7302 |
+| No spread of queries in the links | +1.5% | +6% (drift) | 0.7301 |
+| No curvature | +0.0% | +0% (default) | 0.7301 |
+| Grader offset only | +9.2% | +38% (flat) | 0.7305 |
+| No selection term | +7.6% | +109% (confounded) | 0.7302 |
+| Equal correlations between slopes | +3.1% | +8% (anisotropic) | 0.7304 |
+| One tree | +2.3% | +8% (flat) | 0.7298 |
+| No smoothing | +0.0% | +0% (anisotropic) | 0.7273 |
+| No whitening | +5.0% | +12% (drift) | 0.7301 |
+| No merging | +7.0% | +16% (flat) | 0.7305 |
+| No search for missed topics | -0.4% | +3% (rare-topics) | 0.7302 |
+| No outlier variances | -0.3% | +1% (graders) | 0.7302 |
+| No limit on two firms | -0.5% | +0% (default) | 0.7301 |
+| No limit on all sources | +0.0% | +0% (default) | 0.7301 |
+| No thin evidence left out | -1.9% | -0% (drift) | 0.7301 |
+| No variance in the margin | -0.0% | +6% (discrete) | 0.7300 |
 
-Five parts gain little or nothing here. We kept each for a case that these worlds lack.
+This run has the [factor prior](factor-prior.md). Six parts gain little or nothing in these families. We tried to remove
+each, and kept it for a case that they lack.
 
 | Part | Where it pays | Without it |
 |---|---|---|
-| Curvature | `nonlinear` with 400 firms | +23% regret |
-| Search for missed topics | `rare-topics` with 400 firms | +16% |
-| Trend between regions | 24 topics in 64 dimensions with 4 strong directions; the 8 topics of `tests/support/closed_loop.py` | +14%; 5.6 times the regret |
-| A prior per feature | The same two | +3%; 2.7 times |
-| Outlier variances | A model with 0.75 in one of 200 regions and 0.3 elsewhere, on 200 samples | Estimated at 0.43 instead of 0.77 |
+| Curvature | `nonlinear` with 400 firms | +21% regret |
+| Search for missed topics | `rare-topics` with 400 firms, two clustering seeds | +19% and +25% |
+| Trend between regions | The 8 topics of `tests/support/closed_loop.py` | 7 times the regret |
+| A prior per feature | The same, measured before the factor prior | 2.7 times |
+| Outlier variances | A model with 0.75 in one of 200 regions and 0.3 elsewhere, on 200 samples | Estimated at 0.33 |
+| Smoothing | RouterBench. On a synthetic continuum it lowers the squared error by 9% for widely scattered queries, but raises it by 22% for queries near their topic. | 0.003 less |
 
 The trend and the prior per feature came from a world that shares no code with our simulator. There, regret jumped
 between 1 and 39 with the clustering seed. One real direction was shrunk together with 31 directions of noise, and where

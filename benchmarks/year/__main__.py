@@ -25,8 +25,15 @@ from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import World, create_world
 from fedrouter.simulation.year import create_year
 
-# Size -> (firm count, scale of the first logs). The logs of a year take 0.3, 0.7, 5, 23 and 460 GB.
-SIZES = {"tiny": (24, 0.01), "small": (60, 0.01), "medium": (60, 0.08), "twentieth": (400, 0.05), "full": (400, 1.0)}
+# Size -> (firm count, scale of the first logs). The logs of a year take 0.3, 0.7, 5, 5, 23 and 460 GB.
+SIZES = {
+    "tiny": (24, 0.01),
+    "small": (60, 0.01),
+    "medium": (60, 0.08),
+    "hundredth": (400, 0.01),
+    "twentieth": (400, 0.05),
+    "full": (400, 1.0),
+}
 BASELINES = ("own", "pooled", "bandit")
 
 
