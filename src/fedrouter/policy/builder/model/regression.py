@@ -264,7 +264,7 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         ratios = np.exp(screening.firm_cost_errors)
         has_other_unit = (ratios < MIN_FIRM_COST_RATIO) | (ratios > MAX_FIRM_COST_RATIO)
         is_replaceable = ((cost.sources.precisions > 0) & ~has_other_unit).any(axis=0)
-        quality.exclude_sources(screening.quality_errors.means != 0)
+        quality.exclude_sources(screening.quality_errors != 0)
         cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))
         if quality.is_converged and cost.is_converged:
             break

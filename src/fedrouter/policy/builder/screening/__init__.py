@@ -69,7 +69,7 @@ class LevelPrior(NamedTuple):
 class Screening(NamedTuple):
     """An error is 0 for a source that agrees with its model's level."""
 
-    quality_errors: SourceMeans  # Logits.
+    quality_errors: Floats  # [firm_count, M]; logits.
     firm_cost_errors: Floats  # [firm_count, 1]; the log ratio of all of a firm's costs to the full prices.
     source_cost_errors: Floats  # [firm_count, M]; the log ratio to the full price, beyond the firm's.
 
@@ -123,8 +123,7 @@ def screen_sources(quality: FittedLevels, cost: FittedLevels, cost_variance: flo
     errors = _find_errors(quality.sources, quality.is_excluded, [quality_prior], _QUALITY_LOSSES)[1]
     max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, SUSPECT_COUNT))
     errors *= np.count_nonzero(errors, axis=0) <= max_count
-    cost_errors = _find_cost_errors(cost, cost_variance, cost_priors)
-    return Screening(SourceMeans(errors, quality.sources.precisions), *cost_errors)
+    return Screening(errors, *_find_cost_errors(cost, cost_variance, cost_priors))
 
 
 def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[LevelPrior]) -> tuple[Floats, Floats]:

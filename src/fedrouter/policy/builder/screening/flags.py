@@ -13,7 +13,7 @@ from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.
 _MIN_COST_RATIO = 5.0
-_MIN_QUALITY_ERROR, _MIN_STANDARD_SCORE, _MIN_CONFIRMING_SCORE = 0.75, 7.0, 5.0
+_MIN_QUALITY_ERROR, _MIN_STANDARD_SCORE = 0.75, 5.0
 
 
 def describe_flags(
@@ -27,10 +27,9 @@ def describe_flags(
     """Return the reason for each flagged firm, by firm ID."""
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
         return {}
-    is_paid, ((errors, precisions), firm_errors, source_errors) = cost.sources.precisions > 0, screening
-    # One or two sources do not prove that those which they contradict are wrong.
-    quality_errors = errors * (errors**2 * precisions > _MIN_STANDARD_SCORE**2) * _is_confirmed(errors, quality)
-    cost_errors = source_errors * _is_confirmed(source_errors, cost)
+    is_paid, firm_errors = cost.sources.precisions > 0, screening.firm_cost_errors
+    quality_errors = _confirm_errors(screening.quality_errors, quality)
+    cost_errors = _confirm_errors(screening.source_cost_errors, cost)
     cost_errors += firm_errors * is_paid * (np.abs(firm_errors) > np.log(MAX_FIRM_COST_RATIO))
     sources_by_reason = {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
@@ -54,7 +53,12 @@ def describe_flags(
     return {firm_id: ". Also, ".join(reasons[firm_id]) for firm_id in sorted(reasons)}
 
 
-def _is_confirmed(errors: Floats, regression: Regression) -> NDArray[np.bool_]:
-    """Return whether more included sources than could be false are precise enough to show each of `errors`."""
-    precisions = np.sort(regression.estimate_levels().precisions * ~regression.is_excluded, axis=0)[-1 - SUSPECT_COUNT]
-    return np.asarray(errors**2 * precisions > _MIN_CONFIRMING_SCORE**2)
+def _confirm_errors(errors: Floats, regression: Regression) -> Floats:
+    """Keep the `errors` of the sources that differ beyond doubt from more included sources than could be false."""
+    means, precisions = regression.estimate_levels()
+    variances, confirmed = 1 / (precisions + 1e-30), errors.copy()
+    for firm, model in np.argwhere(errors):
+        squares = (means[:, model] - means[firm, model]) ** 2 / (variances[:, model] + variances[firm, model])
+        is_contradicting = (squares > _MIN_STANDARD_SCORE**2) & ~regression.is_excluded[:, model]
+        confirmed[firm, model] *= np.count_nonzero(is_contradicting) > SUSPECT_COUNT
+    return confirmed
