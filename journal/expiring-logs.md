@@ -12,7 +12,7 @@ models, the same window gave 3.4.
 | Update the previous table with each new period, by a Kalman filter | Regions and slopes are frozen. Absorbed evidence cannot be erased, and removing a firm loses all of it. |
 
 The last two are built. The client's repetition keeps one estimator, and keeps erasure and the removal of a firm exact.
-It is limited to 26 uploads, so the sequential update takes over afterwards, and whenever firms opt out.
+The sequential update takes over when firms opt out.
 
 These runs have 60 firms at a hundredth of the full size, a window of 2 rounds and no blend. Cells are the mean regret
 x 1,000 of rounds 5 to 8, for seed 1 and, where given, seed 2. The first table has 19 to 20.
@@ -36,3 +36,16 @@ matter, retire as before. So does everything in a ledger without routed rows.
 **When the update is sequential.** A table stores the peak of the sum over firms of the root of their unrouted samples.
 The root keeps one large firm from deciding, and the peak shrinks with the number of firms, so that absence is not taken
 for expiry. Below 80% of the peak, with at least a third of the rows routed, the update is sequential.
+
+## Could one mechanism serve?
+
+We tried to delete each. With a window of 6 rounds and no repetition, the regrets of rounds 8 to 13 were 9.0 to 10.8 with the
+sequential update, and 14 to 38 without it, with 7 false alarms (two worlds; the first tables had 20 and 23). A federation
+whose firms set `--max-age-days` therefore needs it. But with it alone, every removal of a firm gives that second result, and
+erasure never reaches the table.
+
+So both stay, and only one acts by default. The repetition was limited to 26 uploads, after which every federation that
+rotates its logs became sequential. It now has no default limit. The sequential update joins its tables with the function
+that carries regions over, instead of its own two. With a window of 2 rounds, the regrets of round 8 before and after were
+15.5 and 15.4 unchanged, 18.6 and 17.8 with a good new model, and 19.1 and 20.8 with new topics (three worlds; exploration
+became about 0.3 cheaper in between).

@@ -76,16 +76,43 @@ offsets, which lowered the regret of rounds 5 to 8 from 16.8 to 14.7 (four seeds
 A new topic's first cells mix subtopics that later tables route differently, which looked like a change of a model in
 about one run of five. Such topics now have four times the tolerance.
 
-## What is still open
+## Calibrating the detector
 
-- An improvement of a rarely used model in one practice area is followed in one round with four times the small size's
-  rows, but hardly at all at the small size. Exploration has one priority per model, and none per model and area.
-- Improvements of one logit were often measured as 0.6 to 0.8 at first. A table routes to a weak model where its estimate
-  is too high, and rows from before the change share the first cells. Pooling the latest period alone first gained
-  nothing (16.4 against 16.3, five worlds).
-- In the reported runs, 12 of 512 rounds in four families at the small size had a false alarm, one of them in an
-  unchanged world. With the builder's later priors, the four unchanged years had none. The cause was not found, and the
-  other years were not repeated in full.
+The first version missed improvements in one practice area, measured one logit as 0.6 to 0.8, and had false alarms in 12
+of 512 small rounds. [Exploration](routing-exploration.md) has the closed-loop figures of the changes below.
+
+**It was too cautious and too credulous at once.** In unchanged worlds, the standard scores of recent periods had a root
+mean square of 0.6, which wastes over half of the rows. Lower caps on a firm's weight gave 0.7, and a factor of 0.6 on the
+variance gave 1.0. That factor was wrong for binary scores: RouterBench had 1.1 to 1.3, and one false step there raised a
+round's regret by 18. The factor now follows the fitted dispersion, and is 1 for purely binary noise.
+
+**Windows are the nodes of a tree.** There were about 600 neighborhoods with equal priors. An average-linkage tree has 127
+nodes, and with priors by traffic and branch length, the busiest area has 0.09 to 0.17.
+
+**False alarms had two causes.**
+
+- One cell of 5 rows with a heavy-tailed cost was reported as a rise of 440%. The two trimmed firms were those that
+  deviated most over all topics, and two others had larger outliers elsewhere. They are now chosen within the best window.
+  Trimming only when there is evidence also saves most of its time.
+- In `confounded`, the first logs really are biased for the cheapest model, so all routed periods differ from them. That
+  gives log Bayes factors of 5 to 9.5. The threshold is now 9 instead of 6. In 300 rounds, the largest factor of an
+  unchanged model exceeded 4 in 21, 6 in 8, and 8 in one.
+
+A doubtful change is still applied, with a limit that grows from 0.2 logits to 1.1 at a log Bayes factor of 7. With prior
+odds of 0.1, such steps cost 0.2 in rounds 5 to 8 of 12 unchanged worlds (11.3 against 11.1), so the odds stay at 0.05. A
+sequential table takes no doubtful step, because it would keep it.
+
+**Steps are underestimated even with thousands of rows**, at 0.79 to 0.98 of a logit. We suspect the graders' additive
+offsets and the averaging of unlike queries, but did not isolate the cause. Traffic corrects an overrated model and not an
+underrated one, so the latest improvement is applied two standard errors higher. The reported size includes that.
+
+## Offsets as a channel
+
+A table with a different extreme cost for each of 100 candidate queries read from one cost offset which of them a cell held,
+in 20 of 20 cells. Winsorizing the members around their median failed: two decoy regions make the target the median, which
+named it in 35 of 100 cells. Each member's offset is now clipped against its cluster's center, which no member moves. We did
+not measure the clip alone. The run before it had regrets of 12.8, 12.4 and 11.7 in rounds 4 to 6, and the one after it,
+whose exploration cost 0.16 less, had 12.5, 11.8 and 11.3.
 
 ## Without a previous table
 

@@ -106,3 +106,17 @@ without the wider prior. With 36 firms at 0.3 of full size and a tenth more rows
 
 So unmarked rows, as from a client of release 0.2.1, still help at this size, and the guess would gain a further 9% to 12%.
 We did not repeat the full-size case, where the uncorrected bias was largest.
+
+## Unmarked rows over many rounds
+
+These closed loops have 60 firms. Old firms send version 1 summaries, and neither blend nor explore.
+
+| Old firms | Their nodes use the prompt's length | Size | First table | Highest later regret |
+|---|---|---|---|---|
+| All | No, as in release 0.2.1 | Medium, 7 rounds | 10.6 and 8.0 | 7.8 and 7.2 |
+| Half | Yes | Small, 12 rounds | 20.1 and 16.2 | 17.9 and 13.8 |
+| All | Yes | Small, 14 rounds | 19.6 and 15.7 | 18.5 and 20.5 |
+| All | Yes | Medium, 6 rounds | 10.5 | 13.3 |
+
+The two figures are for `default` and `confounded`. Regret rose only when every firm routed by length and uploaded no token
+sums, which takes new nodes and old clients in all firms. The guess concerns quality and not length, so we did not restore it.
