@@ -19,12 +19,42 @@ The centralized baseline was also too weak. It had regret 16.4 where ridge on th
 | Exploration's cost | The expected regret of both choices on fixed test requests, weighted by the rate | The routed traffic itself: a small firm has about 20 requests per round |
 | A firm's own router | Fitted to the log that the firm really has, with fedrouter's routed rows | Its first log alone, which is weaker: it never sees the models that the federation found |
 | Pooled baseline | Shrunk cluster means with ridge slopes, of which plain ridge is one candidate | Plain ridge alone |
-| Bandit | Our vectorized LinUCB with forgetting, 36 settings at once | The `paretobandit` package was not run; ours follows the paper's method without its budget pacer |
+| Bandit | Our vectorized LinUCB with forgetting, 36 settings at once | The `paretobandit` package, which is no stronger and much slower; see below |
 
 With the earlier builder, 24 firms and a model that gets worse, mean regret over 7 rounds was 55, against 35 for pooled
 ridge and 64 for the bandit. So the benchmark did show the problem.
 
-The price of real files is size: a year of 400 firms at full scale needs 460 GB, and has not been run.
+## The bandit against the published package
+
+`python -m benchmarks.year.bandit_package --seeds 301 302 303` runs the policy class of `paretobandit` 0.1.1 on the same
+features, requests and grades: 24 firms, 16 rounds, no event. It learns from each grade at once, where ours learns 20 times
+per round. It gets each request's weighted cost as its penalty, because its own router knows only a list price. Both are
+tuned, over 12 and 36 settings, and both chose the same one in every world: width 0.3, no forgetting, penalty 300.
+
+| Seed | Ours | The package |
+|---|---|---|
+| 301 | 51.5 | 51.8 |
+| 302 | 40.4 | 42.2 |
+| 303 | 36.3 | 35.7 |
+
+Ours is 1% stronger on average, so the benchmark keeps it. Neither uses the budget pacer, since firms have a cost weight.
+
+## The cost of the benchmark
+
+A small year took 7 CPU-minutes. Its profile is flat: summaries 40%, blends 28%, routing with the compilation of kernels 21%,
+and builds 7%. No function of the product has over 5% by itself, so the savings came from not repeating work.
+
+| Change | Gain alone |
+|---|---|
+| Events share rounds 1 to 3 | 3 rounds per further event, with the same regrets |
+| Pooled ridge keeps its clusters and adds the new rows, unless topics change or rows expire | It reads each row once, not twice per round |
+| Pooled ridge is scored on at most 60,000 requests | Its predictions need no more memory with 400 firms than with 60 |
+| The bandit's 36 settings run in 12 firms, and the best 5 in all | A third of the runs with 60 firms, and a sixth with 400 |
+
+Real files would take 460 GB for 400 firms at full size. `benchmarks.year.streamed` writes none: a ledger needs only the new
+segment, a blend's sample can be merged, and a period's summary uses the table that routed it, so one task can route, grade,
+summarize and discard. Over three tiny rounds, its regrets equal those of the file-based loop in every digit.
+Generating the logs again on demand was not built, because each round's blend would read all of them.
 
 ## A check in another world
 

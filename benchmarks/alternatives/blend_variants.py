@@ -26,6 +26,7 @@ from fedrouter.simulation.world import create_world
 from fedrouter.simulation.year import create_year
 
 compute_prior_covariance = quality._compute_prior_covariance
+solve_margins = risk._solve_margins
 
 
 def compute_untried_margins(table, firm_blend, errors: risk.PreferenceErrors, risk_aversion: float) -> np.ndarray:
@@ -53,6 +54,11 @@ VARIANTS = {
     "outliers count in full": (quality, "_EXCESS_SHARE", 1),
     "no risk margins": (risk, "_MAX_DEVIATIONS", 1e-9),
     "equal margins if untried": (risk, "_solve_margins", compute_untried_margins),
+    "risk aversion with feedback": (
+        risk,
+        "_solve_margins",
+        lambda *values: solve_margins(*values[:3], max(values[3], 6)),
+    ),
     "more risk aversion": (risk, "_MAX_RISK_AVERSION", 200.0),
     "less risk aversion": (risk, "_MAX_RISK_AVERSION", 10.0),
 }

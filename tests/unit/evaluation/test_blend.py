@@ -159,7 +159,8 @@ def test_uncertain_model_gets_a_limited_share_until_there_is_feedback(blend_tabl
     shared_share, first_share, feedback_share = (
         table.route_batch(np.stack(rows.embedding)).models.count("untried") / len(rows) for table in tables
     )
-    assert 0.03 < first_share < 0.5 * shared_share < feedback_share < shared_share
+    assert 0.03 < first_share < 0.5 * shared_share
+    assert feedback_share == pytest.approx(shared_share, abs=0.03)
 
 
 def test_uncertain_model_without_traffic_gets_no_margin(blend_table):
@@ -196,7 +197,7 @@ def test_format_version_2_gives_the_recorded_table():
     assert blend.to_bytes() == (FIXTURE_DIRECTORY / "blend-v2.blend").read_bytes()
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
-    assert compute_digest(np.array(values).tobytes())[:16] == "208139411c0505ba"
+    assert compute_digest(np.array(values).tobytes())[:16] == "47a3adff14824de4"
 
 
 @pytest.mark.parametrize("row_count", [60, 3000])

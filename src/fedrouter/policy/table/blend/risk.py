@@ -18,9 +18,9 @@ from fedrouter.policy.table.blend.regression import center_covariance
 from fedrouter.policy.table.blend.rows import Blend
 from fedrouter.policy.table.reference import apply_quality_link, compute_estimates
 
-# Log-odds of margin per unit of the derivative, without feedback and with much of it. Feedback ends a poor choice
-# after one round. The value is halfway at `_FEEDBACK_ROW_COUNT` graded rows per period.
-_MAX_RISK_AVERSION, _MIN_RISK_AVERSION, _FEEDBACK_ROW_COUNT = 40.0, 2.0, 5.0
+# Log-odds of margin per unit of the derivative, without feedback. `_FEEDBACK_ROW_COUNT` graded rows per period halve
+# it, and more remove it: feedback ends a poor choice after one round, whereas a margin delays finding a good one.
+_MAX_RISK_AVERSION, _FEEDBACK_ROW_COUNT = 40.0, 5.0
 # With this many graded rows per period, exploration aims at half of a preference's error. With far fewer, it would
 # take the same share of the traffic for hardly any grade.
 _EXPLORATION_ROW_COUNT = 100
@@ -58,7 +58,7 @@ def add_preference_errors(table: TableData, blend: Blend, errors: PreferenceErro
         quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(explored_deviations)),
     )
     feedback = period_row_count / _FEEDBACK_ROW_COUNT
-    risk_aversion = _MIN_RISK_AVERSION + (_MAX_RISK_AVERSION - _MIN_RISK_AVERSION) / (1 + feedback * feedback)
+    risk_aversion = _MAX_RISK_AVERSION / (1 + feedback * feedback)
     risks = _solve_margins(TableData(table.header, arrays), blend, errors, risk_aversion).astype(np.float32)
     losses = np.maximum(quality - apply_quality_link(arrays.quality_scores - risks), 0)
     return TableData(table.header, replace(arrays, quality_margins=arrays.quality_margins + losses))
