@@ -1,6 +1,7 @@
 """Fixtures that any test can use."""
 
 import contextlib
+import gc
 import itertools
 import os
 
@@ -74,3 +75,8 @@ def pytest_collection_modifyitems(items):
     items[:] = [item for item in items if item not in campaigns]
     for index, campaign in enumerate(campaigns):
         items.insert(index * share_size, campaign)
+
+
+def pytest_collection_finish():
+    """A full garbage collection over every imported module can outlast a store transaction's idle timeout of 1 s."""
+    gc.freeze()
