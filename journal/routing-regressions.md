@@ -57,14 +57,14 @@ queries arrive. Together, those took a raw row from 2.85 µs (2.67 to 3.84) to 2
 
 ## What remains against 0.2.1
 
-| Path, in alternating runs | 0.2.1 | Now |
+| Path, in three alternating runs on an idle Zen 3 machine | 0.2.1 | Now |
 | --- | --- | --- |
-| `Router.route` on one vector, µs, five runs | 8.2 (7.9 to 8.6) | 11.0 (10.7 to 16.1) |
-| Restart, seconds, five runs | 0.91 (0.84 to 1.18) | 1.43 (1.19 to 1.53) |
-| Raw batches of 256 on an idle Zen 3 core, µs per row | 1.81; 1.77; 1.77 | 3.73; 2.98 |
+| `Router.route` on one vector, µs | 15.8 (15.7 to 16.2) | 24.7 (22.9 to 37.7) |
+| Restart, seconds | 0.84 (0.72 to 0.92) | 1.07 (1.05 to 1.09) |
+| Raw batches of 256, µs per row | 1.90 (1.80 to 1.90) | 2.55 (2.54 to 2.88) |
 
-So raw batches are still well behind. In the faster run, the region search, the model choice and the audit record cost
-about what they did in 0.2.1. The likely remainder is encrypting and sending 540 more bytes per row, and the slices.
+A raw row now has 540 more bytes to encrypt and send. `Router.route` has no large part to remove: of 12 µs in a loop on Zen 5, the
+audit record and counters take 4.6, the decision 3.4 and the ID 2.5.
 
 ## Restart
 
