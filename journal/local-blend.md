@@ -153,4 +153,85 @@ lose have under 200 graded rows per round for about ten untried models, so they 
 
 Where the few firms that tried a model overrate it by 0.3, the shared table recovers but their blends believe them: mean
 regret is 13.3 against 9.8 in round 8. A normal prior gives 12.6. Their rows are the same as those of a firm for which the
-model really is better, so we left it.
+model really is better. The last section returns to this.
+
+## Margins that grow with a model's traffic
+
+In four `heterogeneous` tuning worlds, 20 of 240 firms lost to their own router in round 1, and 25 in round 3. With the true
+preferences in place of the fitted ones, none lost, and regret was 14.8 and 8.6 instead of 51.4 and 22.4. So the whole gap is
+the learning of 14 numbers per firm. The firms that lost were of three kinds:
+
+1. In round 1, about half had tried a very good model, and lost only by the cost of exploration, which was 2 to 6.
+2. The margin on untried models ended with the first feedback. One model without grades then took up to 38% of the traffic.
+3. The same margin had kept the firm's best model from getting any grades.
+
+An error in a preference is the same on every query. The variance of a firm's mean utility is therefore `s' C s`, for traffic
+shares `s` and the posterior covariance `C`, centered on the mix that the firm would choose among its tried models. The
+derivative `C s` gives each model's margin: little for its first few percent, and much for a large share.
+
+The next table is from a loop per firm on fixed shared tables, without exploration. Its own routers were fitted to the logs that
+the first rule produced, which can overstate the later losses of the others. Parentheses hold the firms, of 240, that lose, then
+those that lose significantly. "Factor a, b" is the factor on `C s` before and after the first feedback.
+
+| Rule | Round 1 | Round 2 | Round 3 | Round 4 |
+|---|---|---|---|---|
+| Equal margins on untried models, until feedback | 51.4 (10, 6) | 33.6 (38, 32) | 22.4 (19, 14) | 18.6 (17, 11) |
+| No such margins | 45.4 (37, 30) | 28.7 (19, 15) | 20.9 (15, 12) | 17.7 (15, 10) |
+| Factor 25, 2 | 51.3 (7, 2) | 31.4 (28, 21) | 22.2 (16, 12) | 18.4 (18, 13) |
+| The same, with the table's margins added in quadrature | 50.0 (7, 2) | 30.0 (27, 21) | 21.3 (17, 7) | 17.8 (16, 11) |
+| That, with a bonus of up to 2 deviations for each model's first rows | 48.5 (18, 11) | 28.2 (25, 19) | 20.3 (15, 8) | 17.7 (16, 11) |
+| Factor 40, 2, in quadrature, at most 2 deviations | 50.8 (5, 2) | 30.4 (26, 21) | 21.0 (18, 9) | 17.8 (18, 9) |
+| The same, with 2% exploration by an upper bound of 2 deviations | 51.6 (13, 5) | 30.1 (27, 22) | 20.9 (12, 6) | 18.0 (13, 8) |
+
+Exploration aimed at preferences only recovers its cost, because 2% of a small firm's traffic is under one grade per round. The
+blend now passes a preference's error to exploration in proportion to `n / (n + 100)`, for `n` grades per round. In the full
+loop, that alone took the firms that lose in round 1 from 17 to 12, and the significant ones from 8 to 5. Letting a firm's rows
+explain all of the table's variance in a region, and not half, took mean regret in `flat` from 10.5 to 10.4.
+
+These gained nothing in round 1, against 50.8 (7, 3) with a fixed factor of 25:
+
+- A factor chosen per firm, so that its expected lead is 4 standard deviations: 49.6 (8, 5).
+- A factor that grows with the log's size: 50.7 (8, 3).
+- The firm's true cost weight in place of three typical ones: 51.1 (5, 2).
+- Centering on the rows of the log instead of the best tried models: 50.2 (13, 9).
+
+Four rounds hid a cost of keeping the factor after feedback, so the last choice was made in the full loop, with exploration and
+a later builder. Each cell is the mean of seeds 1 to 3, and counts firms of 180.
+
+| Rule | Round 1 | Round 3 | Mean of rounds 5 to 8 | Mean of all 8 |
+|---|---|---|---|---|
+| Equal margins on untried models, until feedback | 50.5 (9, 5) | 21.1 (16, 12) | 12.6 | 21.0 |
+| **Factor 40, falling to 0 with the grades per round (chosen)** | 49.6 (4, 2) | 19.9 (19, 13) | 12.6 | 20.6 |
+| Falling to 2 | the same | 20.1 (16, 12) | 13.6 | 21.1 |
+| Falling to 6 | the same | 20.2 (10, 9) | 13.6 | 21.2 |
+| Divided by about 5 in each round | the same | 20.4 (14, 9) | 13.0 | 21.1 |
+| Falling to 6, and the small eigenvalues of the firms' covariance made equal | 50.7 (3, 1) | 20.6 (9, 7) | 13.5 | 21.2 |
+
+A lasting factor halves the firms that lose in round 3, but raises every later round's regret by 8%, and still does not win
+every firm. We chose the lowest regret. `benchmarks.alternatives.blend_variants` keeps the first rule and the lasting factor.
+
+### Why some firms still lose
+
+Six more worlds had 8 significant losses among 360 firms in round 1. In five, an untried model was 0.8 to 1.9 log-odds worse for
+the firm than its estimate. Doubling the factor cost 4 of regret and did not lower that count. Later, the own router has the
+same grades, and is the best of 63 estimators by the truth of the test queries. One that believes 15 good grades is picked if the
+model really is good, and a cautious one otherwise. None of the rules above beats that choice in every firm.
+
+## A model that a firm's grader overrates
+
+An overrating of 0.3 is a preference of 1.0 in log-odds, where the other firms differ by 0.03. The rows cannot tell a biased
+grader from a real preference, so we scored both truths: mean regret in round 6 of the four firms that believed their grader.
+
+| Preference that counts | If the grader is biased | If the preference is real |
+|---|---|---|
+| All of it | 68 | 3 |
+| 0.7 | 44 | 7 |
+| 0.4 | 25 | 17 |
+| 0.1 | 14 | 33 |
+
+The first step saves 24 and risks 4, so it pays if one such firm in seven has a biased grader. The blend now counts half of a
+positive preference beyond 0.35 plus three standard deviations of the firms' preferences. A hard limit would lose far more on a
+large real preference. In round 6 of that world, regret without exploration went from 13.7 to 12.1, against 9.9 for the shared
+table. Where firms differ, the threshold is near 1.8 and hardly ever applies.
+
+In the closed loop on RouterBench (two seeds, six rounds), the blend is between 0.3 better and 1.2 worse than the shared table.
