@@ -8,7 +8,7 @@ import safetensors.numpy
 from fedrouter import RoutingTable
 from fedrouter.errors import InvalidTableError, SignatureError
 from fedrouter.formats.signatures import SIGNATURE_SIZE, derive_public_key, generate_private_key
-from fedrouter.formats.table import TableData, convert_to_version_2, decode_table
+from fedrouter.formats.table import ARRAY_SPECS, TableData, convert_to_version_2, decode_table
 from fedrouter.policy.table.routing_table import load_table
 from tests.support.samples import add_input_costs, create_table_data
 
@@ -68,6 +68,8 @@ def test_version_2_fixture_gives_the_recorded_decision_bit_for_bit():
 
 def test_version_3_fixture_gives_the_recorded_decisions_bit_for_bit():
     table, query = load_table(FIXTURE_PATH.with_name("table-v3.table")), [1, -2, 3, 4, 0, 1, -1, 2]
+    assert table.data.to_bytes() == FIXTURE_PATH.with_name("table-v3.table").read_bytes()
+    assert all(getattr(table.data.arrays, name).any() for name, spec in ARRAY_SPECS.items() if spec.is_optional)
     decision = table.route(query, input_tokens=30_000)
     assert (decision.model, decision.expected_quality, decision.expected_cost) == (
         "b",

@@ -11,7 +11,9 @@ import pytest
 from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.router.audit.explanation import explain_decision
+from fedrouter.router.audit.label_lists import find_label_lists
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
@@ -100,6 +102,11 @@ def test_feedback_of_both_versions_is_recognized_and_a_stored_key_decrypts_its_i
 def test_feedback_directory_is_an_evaluation_log():
     (batch,) = open_log(DATA_DIRECTORY / "feedback").read_batches(["a", "b", "c"], EmbeddingSpace(dimension=6))
     assert (batch.quality.tolist(), batch.embeddings.shape) == ([0.75], (1, 6))
+
+
+def test_label_lists_open():
+    label_hashes = find_label_lists(FIXTURE_DIRECTORY / "data-v2", {hash_identifier("client", "Beta")})
+    assert label_hashes == {hash_identifier("client", "Acme; Beta")}
 
 
 def test_feedback_index_opens(tmp_path):
