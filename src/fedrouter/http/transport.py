@@ -15,6 +15,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from types import TracebackType
 from typing import Self, TypeVar
@@ -219,6 +220,7 @@ class CoordinatorConnection:
         is_tls = any(url.startswith("https") for url in self._urls)
         context = _get_shared_tls_context(is_tls, credentials.ca_certificate)
         self._clients = {url: httpx.Client(transport=_create_transport(url, context)) for url in self._urls}
+        self._mutex, self._request_count, self._is_closed = threading.Lock(), 0, False
 
     def send_request(
         self,
@@ -244,9 +246,12 @@ class CoordinatorConnection:
 
         def send_attempt(url: str, on_data: Callable[[], None]) -> _Outcome:
             try:
-                with self._clients[url].stream(
-                    method, url + path, content=content, headers=headers, params=parameters, timeout=timeout
-                ) as response:
+                with (
+                    self._use_client(url) as client,
+                    client.stream(
+                        method, url + path, content=content, headers=headers, params=parameters, timeout=timeout
+                    ) as response,
+                ):
                     assert isinstance(response.stream, httpx.SyncByteStream)
                     if response.is_success:  # An error must not end an attempt that another coordinator answers.
                         response.stream = _ObservedStream(response.stream, on_data)
@@ -295,7 +300,8 @@ class CoordinatorConnection:
 
     def _is_ready(self, url: str) -> bool:
         try:
-            return self._clients[url].get(f"{url}/readyz", timeout=PROBE_TIMEOUT_SECONDS).is_success
+            with self._use_client(url) as client:
+                return client.get(f"{url}/readyz", timeout=PROBE_TIMEOUT_SECONDS).is_success
         except httpx.RequestError:
             return False
 
@@ -323,8 +329,27 @@ class CoordinatorConnection:
             log.save(path)
 
     def close(self) -> None:
-        for client in self._clients.values():
-            client.close()
+        """Close the sockets once no request uses them.
+
+        A thread that still waits for a TLS reply would otherwise write to the next file that gets its descriptor.
+        """
+        self._is_closed = True
+        self._change_request_count(0)
+
+    @contextmanager
+    def _use_client(self, url: str) -> Iterator[httpx.Client]:
+        self._change_request_count(1)
+        try:
+            yield self._clients[url]
+        finally:
+            self._change_request_count(-1)
+
+    def _change_request_count(self, change: int) -> None:
+        with self._mutex:
+            self._request_count += change
+            if self._is_closed and not self._request_count:
+                for client in self._clients.values():
+                    client.close()
 
     def __enter__(self) -> Self:
         return self
