@@ -27,13 +27,14 @@ from fedrouter.router.feedback.files import list_feedback_files
 
 LATENCY_RATE = 15_000
 _MAX_FEEDBACK_RATE = 80_000
+_SEED = 301
 
 
 class TextSuite(NodeLoad):
     def __init__(self, federation, arguments):
         super().__init__(federation, arguments.seconds)
         self._baseline_python = arguments.baseline_python
-        self.texts = sample_texts(arguments.texts, sample_queries(federation.world, 32768, 0, "topics"), 0)
+        self.texts = sample_texts(arguments.texts, sample_queries(federation.world, 32768, _SEED, "topics"), _SEED)
         self.traffic = TextTraffic(self.texts, federation.embedder)
         self.vector_traffic = Traffic(self.traffic.embeddings)
 
