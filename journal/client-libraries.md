@@ -114,7 +114,9 @@ the pass in PyArrow's decoder, and the operating system has 29% of the CPU time,
 | Both | 3.8 (3.0 to 4.2) |
 | Arrow's system allocator; jemalloc | 3.5; 3.7, in four other rounds |
 
-**The cold start still misses 10 s.** The embedder's kernels and the ledger's each compile for about 4.7 s, and a warm process needs 2.6 s.
+On the final code, 2 million vectors took 8.1 s (7.7 to 8.2) against 2.7 s (2.6 to 3.1) for release 0.2.1, in three alternating pairs.
+
+**The cold start still misses 10 s.** It took 11.7 s (11.5 to 14.5) beside one other benchmark, and 17.6 s (17.4 to 18.8) beside four. The embedder's kernels and the ledger's each compile for about 4.7 s, and a warm process needs 2.6 s.
 
 | Attempt | Result |
 |---|---|

@@ -11,13 +11,13 @@ seed 0; these figures are from seed 100.
 
 | Rule | 100 tokens | 3,000 tokens | 20,000 tokens |
 |---|---|---|---|
-| Never stay | 0.6561; 163 | 0.6216; 133 | 0.5367; 89 |
-| Always stay | 0.6304; 0 | 0.6185; 0 | 0.5469; 0 |
-| **Credit the current model with its cache saving** (chosen) | 0.6580; 123 | 0.6281; 52 | 0.5480; 3 |
-| Also credit it with its confidence margin | 0.6577; 110 | 0.6280; 45 | 0.5480; 2 |
+| Never stay | 0.6566; 159 | 0.6228; 132 | 0.5388; 86 |
+| Always stay | 0.6287; 0 | 0.6193; 0 | 0.5480; 0 |
+| **Credit the current model with its cache saving** (chosen) | 0.6581; 122 | 0.6287; 54 | 0.5493; 4 |
+| Also credit it with its confidence margin | 0.6582; 119 | 0.6288; 51 | 0.5494; 3 |
 
 Always staying is worse than no rule unless the prompt is long. We first built the last rule, expecting that it would avoid
-switches caused by noise. It lost up to 0.0005 on both seeds, so the simpler one stayed. A tool exchange is held
+switches caused by noise. With earlier margins it lost up to 0.0005 on both seeds, and now it gains 0.0001, so the simpler one stayed. A tool exchange is held
 unconditionally.
 
 ## Recognizing a conversation

@@ -198,6 +198,9 @@ For streams, the HTTP parser now appends each chunk to a list without a Python c
 instead of 167. On an otherwise idle machine, with the batched embedding, three alternating pairs gave 1,567, 1,499 and 626 streams a second against 1,361,
 1,363 and 1,330. In the third, the host was short of CPU time and nginx halved too. Whole replies gave 2,902, 3,359 and 2,649 against 2,839, 2,961 and 2,293.
 
+On the final code, with an instant embeddings endpoint, five alternating runs gave 2,279 (1,710 to 2,528) whole replies a second against 3,309 (3,057 to 3,670) for
+release 0.2.1, and 1,105 (958 to 1,135) streams against 1,788 (1,324 to 1,903). The profile shows no single cause. That release has no conversations, circuits or usage record.
+
 ## Refused requests and sockets
 
 300 callers were refused for 12 s each time, by a gateway with an embeddings endpoint. Release 0.2.1 had up to 9,195 sockets open.
