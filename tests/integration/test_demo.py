@@ -1,11 +1,15 @@
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 
+SEEDING_DIRECTORY = Path(__file__).parents[1] / "support" / "seeded_exploration"
 
-def test_demo_runs_every_step_and_cleans_up(tmp_path):
+
+def test_demo_runs_every_step_and_cleans_up(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(SEEDING_DIRECTORY), prepend=":")
     arguments = ["demo", "--firms", "20", "--scale", "0.03", "--output-directory", str(tmp_path), "--json"]
     output = subprocess.run([sys.executable, "-m", "fedrouter", *arguments], stdout=subprocess.PIPE, check=True).stdout
     result = json.loads(output)
