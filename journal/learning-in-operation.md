@@ -106,6 +106,9 @@ sequential table takes no doubtful step, because it would keep it.
 offsets and the averaging of unlike queries, but did not isolate the cause. Traffic corrects an overrated model and not an
 underrated one, so the latest improvement is applied two standard errors higher. The reported size includes that.
 
+**On fresh seeds**, 3 of 279 small rounds and 1 of 186 others had a false alarm. Three were in `confounded`. We did not
+inspect them, but the bias of its first logs is the likely cause, and it is not removed.
+
 ## Offsets as a channel
 
 A table with a different extreme cost for each of 100 candidate queries read from one cost offset which of them a cell held,
