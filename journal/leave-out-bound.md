@@ -1,16 +1,116 @@
 # A bound that no few firms control
 
 Regrets are times 1,000. "2 of 5" means that five firms of 100 tried a model and the two largest upload false data.
-Percentages are changes in regret against true uploads, in worlds of 60 topics on tuning seeds unless stated.
-`python -m benchmarks.policy.run --experiments few-sources` repeats the main cases.
+`python -m benchmarks.policy.run --experiments few-sources,few-sources-popular,discounts,coverage` repeats the cases.
 
 ## The problem
 
-The margin was 0.3 posterior standard deviations, plus four rules for thin evidence. It assumed that every upload is
-true. When the only source of a model added 0.3 to its scores, the model went from 0% to 70% of everyone's traffic, and
-regret from 7 to 167. When 12 of 23 sources reported zero costs, regret rose to 189, because the price was the median's.
+The first margin was 0.3 posterior standard deviations, plus four rules for thin evidence. It assumed that every upload
+is true. When the only source of a model added 0.3 to its scores, the model went from 0% to 70% of everyone's traffic,
+and regret from 7 to 167. When 12 of 23 sources reported zero costs, regret rose to 189.
 
-## Options
+The second design, described at the end, solved the regression four times and had separate rules for disputed models,
+rare models, qualities and prices. On a wider set of false uploads it always sided with low scores and high prices. It
+flagged the truthful firms 28 times in 20 worlds when 2 of 4 sources lowered a model, and believed 7 of 8 sources that
+paid a tenth of the price.
+
+## The present design
+
+1. **One screening rule for quality and price.** Each source's mean is a candidate for the model's level. A candidate's
+   loss counts the sources that contradict it, plus its negative log prior from the other models' cost-quality line and
+   from the list price.
+2. **One limit on influence.** What a set of sources adds to a model's scores, as a root mean square over the traffic, is
+   believed up to a limit. The harm of an overrating grows about with its square, so this bounds the harm. True uploads
+   of two firms seldom reach the limit, because a firm covers few topics.
+
+Figures below are geometric means over 20 worlds: ten families, with the median model on seed 1 and the second most used
+one on seed 2. Both columns use the regression before the factor prior, and the second comes from runs during tuning.
+
+| Uploads | Second design | Present design |
+|---|---|---|
+| True, 100 firms | 9.97 | 9.48 |
+| True: 2, 5, 24, 36, 60 and 400 firms | 73.8, 53.3, 36.1, 17.9, 23.1, 7.55 | 70.9, 53.0, 36.1, 16.7, 21.9, 7.30 |
+| RouterBench score, whole and with 500 rows per firm | 0.7293, 0.7166 | 0.7293, 0.7161 |
+| 2 of 4, ten times the cost | 15.0 | 12.8 |
+| 2 of 6, three times the cost | 14.3 | 12.0 |
+| 2 of 5, routed rows with offsets of 8 | 15.0 | 12.8 |
+| 7 of 8, a tenth of the cost | 26.8 | 11.9 |
+| Cases of 440 above +25% against true uploads | 82 | 63 |
+| The same against the false firms withholding the model | 19 | 3 |
+
+### What each part gains
+
+Each row changes one part. The rows come from several runs, so only the figures within a row compare.
+
+| Part | With | Without | Kept |
+|---|---|---|---|
+| Limit on the two dominant sources: cases of 440 above +25% against withholding | 3, worst +52% | 13, worst +124% | Yes |
+| A further solution without the two most favorable sources: the same | 3 | 3 | No |
+| Any solution without two sources: the same | 3 | 44, worst +405% | |
+| Choosing the dominant sources as a pair: cases of 160 | 3 | 4 | Yes; one false source hid behind a large true one |
+| Limit on all sources: 5 of 5 add 0.3 | 15.1 | 65.8 | Yes |
+| The same: a model that is truly better by 0.15, with 5 true sources | 28.9 | 14.4 | The price of the row above |
+| Counting an excluded favorable source as a suspect: cases of 440 against true uploads | 48 | 63 | Yes |
+| Counting an excluded unfavorable source too: cases of 180 against withholding | 21, worst +370% | 7, worst +129% | No |
+| Penalty on the level's variance without the pair: worst case of a poor model | +69% | +208% | Yes |
+| The same on the regions' variances | 14.52 | 14.51 | No |
+| Subtracting the median model's gain | 13.55 | 13.57 | No |
+| Shrinking every level toward the line, true uploads | 9.698 | 9.696 | No |
+| Margin applied at 2.5 logits at most: 5 of 5 add 0.3 | 14.9 | 19.6 | Yes |
+| Limiting downward influence too | 11.98 | 11.98 | No |
+| Restoring noisy sources' weights in the solution without the pair | 12.02 | 11.98 | No |
+| Limit by the square of two firms' share instead of the share: 36 firms, true | 16.7 | 17.6 | Yes |
+| Variance in the margin: 5 firms and 100 firms, true | 53.0, 9.36 | 53.7, 9.31 | Yes |
+| Spread of the sources near the price: 60 firms pay half on 7 models | 13.6 | 18.5 | Yes |
+| Less precision for a source in unusual regions, true uploads | 9.003 | 9.003 | No |
+
+Limits of 0.14, 0.2 and none give 9.36, 9.23 and 9.17 on true uploads. Under false uploads 0.18 also beat 0.14 (11.88
+against 11.98), although more cases exceeded +25%, because the reference fell further. We chose by regret, not by that
+count. A bound that never believed two firms would meet +25% everywhere, by losing their evidence when it is true.
+
+Two rules changed no simulated world and stay for the cases that they name: the bound of 0 for a model tried on under 2%
+of the traffic, and keeping a group of over an eighth of the firms that rates a model differently.
+
+### Why two low sources still remove a model of four
+
+Screening excludes them, but the two true sources that remain are then limited like any pair. Believing those would be
+right here and wrong in the mirror case, in which two false firms report an ordinary quality for a poor model. The uploads
+of the two cases are the same. The first error loses a model, and the second cost up to +370%. In a closed loop the model
+has enough sources after one round.
+
+Raising scores that two firms lower did not help there either. With scores 0.15 too low on half the topics, the table of
+round 6 had a regret of 8.46 with it and 8.48 without.
+
+### What went wrong
+
+- **Verdicts alternated.** A source at the edge of its tolerance kept the fit running for all 30 iterations. An excluded
+  source now has 0.8 of the tolerance. When the price's prior used the screened quality and the reverse, "poor and cheap"
+  and "good and expensive" took turns. The price's prior now uses the third lowest source's quality.
+- **A level between two groups excluded both.** Candidates are now the sources' own means.
+- **A firm's cost factor absorbed its discounts.** It was the median over the firm's models. When 60 firms paid a tenth
+  on 10 models, mean regret went from 12.3 to 29.8, and 4.3 paying firms were flagged. With the factor low only if all of
+  a firm's costs are, the figures are 17.7 and 0.2. Without the firms below a quarter of the prices, regret is 15.7. The
+  rest is one world in which a model has two payers and no list price.
+
+## Coverage
+
+Two standard deviations covered 33% to 95% of the true region means in 20 tuning worlds. The mean error of all estimates
+followed the simulated graders' mean bias: -0.036 against -0.042 in `graders`, and -0.016 against -0.014 in a `discrete`
+world. No upload reveals it and no decision depends on it. Net of it, `graders` rose from 39% and 34% to 82% and 90%.
+
+- The deviation understated the sampling error of that mean. It used the scale of a Student t prior, 0.17 logits, where
+  the firms' spread was 0.21. It now uses the spread.
+- On RouterBench the check was wrong. The "true" mean has a standard error of 0.039 beside a stated deviation of 0.052.
+  Allowing for it, coverage is 92% instead of 84%.
+- In `drift`, a first table averages a skill that moved during the log. Net of each model's mean error, 67% becomes 92%.
+- A region can mix subjects. With 500 rows per firm, the chosen model's quality is overstated by 0.008 over all
+  RouterBench queries, but by 0.18 on its law questions.
+
+## The second design
+
+Percentages are changes in regret against true uploads, in worlds of 60 topics on tuning seeds unless stated.
+
+### Options
 
 | Option | Result |
 |---|---|
@@ -24,7 +124,7 @@ to 10, and by less beyond. So it is a mild lower bound on true uploads, and the 
 formula per region would be cheaper, but firms specialize, and most of a false level then moves into the regions'
 scores. Only a joint solution shows that. The four solutions take 0.13 s at 400 firms.
 
-## What each step gains
+### What each step gains
 
 | Step | Case | Before | After |
 |---|---|---|---|
@@ -57,7 +157,7 @@ Four things went wrong on the way.
   margins from the second round on, regret was 9.3 instead of 10.4, and 15.6 instead of 17.8 with new topics. The terms
   for variance and thin evidence now fade where routed answers are graded. The terms against false sources stay.
 
-## What the bound costs on true uploads
+### What the bound costs on true uploads
 
 | Choice | Change in regret |
 |---|---|
@@ -71,7 +171,7 @@ nine families, and gave it 3.7% in `confounded`, where the prior overrates cheap
 the remaining variance brought that to 0.4%. Applied everywhere, it cost 3% with small logs and 0.005 on RouterBench with
 500 rows per firm. It now applies in full only to a generally weaker model, and fades where most evidence is thin.
 
-## Prices
+### Prices
 
 A zero cost is treated as missing. For the rest, the two errors are not alike. A price that is too low sends everyone's
 traffic to an expensive model, and one that is too high loses one model. So the price is the highest that enough firms
@@ -80,10 +180,3 @@ that pay in full, and we side with them.
 
 When 12 of 20 firms hosted two of three models, the fitted spread between firms grew until no discount was
 significant. The test now uses the spread of the sources near the price if that is smaller.
-
-## What remains
-
-If two firms hold nearly all evidence on a model that matters, no design recovers it once they lie. In the worst
-reported case, regret was 8.7 with their false data, 8.8 with their data withheld, and 5.1 with their true data. With 3
-or 4 sources, two that report low scores or high costs remove the model: +180% to +200% for a model with much traffic,
-again the same as withholding.

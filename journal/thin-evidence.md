@@ -1,6 +1,6 @@
 # Thin evidence
 
-These were the first rules for thin evidence. `leave-out-bound.md` describes the bound that replaced them.
+The last section describes the present rule, which is part of the bound in `leave-out-bound.md`.
 
 A cheap, poor model that looks best on 15 samples from 2 firms may get at most 1% of that region's traffic. Shrinkage
 and a margin of 0.3 standard deviations gave it 67% to 95% in the benchmark's trials. Their regions are far from all
@@ -90,3 +90,23 @@ residual of 0.24 against all other evidence, and of 1.79 against the trusted evi
 
 The reported seed was run again after this change, so it has now prompted two changes of the rule, and is no longer
 fully independent of it.
+
+## One term instead of three
+
+The bound solves the regression without thin evidence. It had three terms in the rise that this evidence causes. These
+figures are from 20 tuning worlds of 100 firms with 40 trials each.
+
+| Margin | Regret | Lucky share, mean |
+|---|---|---|
+| None | 9.29 | 41% |
+| Third power, rise times variance, and added variance | 9.70 | 0.32% |
+| Without the third power | 9.59 | 0.83% |
+| Without the rise times the variance | 9.45 | 0.52% |
+| Without the added variance | 9.62 | 0.33% |
+| Third power alone, with a smaller scale | 9.57 | 0.24% |
+| The same for every model, not only generally weaker ones | 9.62 | 0.35% |
+| Fifth power alone | 9.48 | 0.39% |
+
+We kept one term, the fourth power. Fading it where most evidence is thin gains 0.0024 on RouterBench with 500 rows per
+firm. With the factor prior and 140 trials per world, scales of 0.55, **0.45** and 0.35 give regrets of 9.00, 9.08 and
+9.27, and a lucky share above 1% in 3, 2 and 1 of the 20 worlds. The last of them, in `rare-topics`, has 1.6% at every scale.

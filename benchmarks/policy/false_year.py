@@ -69,7 +69,7 @@ def main() -> None:
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--rounds", type=int, default=16)
-    parser.add_argument("--scale", type=float, default=0.02, help="of the first logs; 1 is 20,000 to 2 million rows")
+    parser.add_argument("--scale", type=float, default=0.01, help="of the first logs; 1 is 20,000 to 2 million rows")
     parser.add_argument("--workers", type=int)
     options = parser.parse_args()
     with create_worker_pool(options.workers) as executor:
