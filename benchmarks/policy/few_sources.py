@@ -97,7 +97,8 @@ def create_uploads(context: Context, model: int, scenario: Scenario) -> Uploads:
         return [change(entry, model, *arguments) if index in firms else entry for index, entry in enumerate(summaries)]
 
     false_count, source_count, falsehood, is_invented, is_smallest, true_shift = scenario
-    counts = np.array([summary.counts[:, model].sum() for summary in context.summaries])
+    entry_lists = map(Summary.list_entries, context.summaries)
+    counts = np.array([entries["count"] @ (entries["model"] == model) for entries in entry_lists])
     kept, dropped = np.split(np.flatnonzero(counts), [source_count - is_invented * false_count])
     limited = change_firms(context.summaries, dropped, falsify_summary, WITHHOLDING)
     true = claimed = change_firms(limited, kept, falsify_summary, Falsehood(true_shift))
