@@ -180,3 +180,10 @@ that pay in full, and we side with them.
 
 When 12 of 20 firms hosted two of three models, the fitted spread between firms grew until no discount was
 significant. The test now uses the spread of the sources near the price if that is smaller.
+
+## What remains
+
+Seed 302 prompted no change to the builder. It showed a fault in the benchmark, which kept firms with only pooled sums as
+sources. On it, 11 of 540 cases exceed +25% against withholding. Six are uploads that put the model on the cost-quality
+line, as poor and cheap or as ordinary when it is outstanding, so the prior cannot object to them. Two are three times the
+cost from 2 of 6 sources. We have not traced the other three, of which the worst is +193% for invented cells.
