@@ -63,6 +63,8 @@ queries arrive. Together, those took a raw row from 2.85 µs (2.67 to 3.84) to 2
 | Restart, seconds | 0.84 (0.72 to 0.92) | 1.07 (1.05 to 1.09) |
 | Raw batches of 256, µs per row | 1.90 (1.80 to 1.90) | 2.55 (2.54 to 2.88) |
 
+Single vectors over HTTP reached 0.93, 0.93 and 1.11 times the rate of 0.2.1 in three alternating pairs, the first two on a busy host.
+
 A raw row now has 540 more bytes to encrypt and send. `Router.route` has no large part to remove: of 12 µs in a loop on Zen 5, the
 audit record and counters take 4.6, the decision 3.4 and the ID 2.5.
 
