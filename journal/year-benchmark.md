@@ -75,3 +75,4 @@ On the real data, feedback neither helped much nor hurt, and no change was repor
 One full-size year (`--event better --seed 301`) took 38 minutes with 6 processes, and each build 7 to 12 s. Its regret by round
 was 1.9, 1.9, 1.9, 11.1, 2.3, 2.0, and then 1.8 to 2.0. At this size the blend is up to 0.09 worse than the shared table, which
 probably comes from the noise of its sample of 32,768 rows. The improved model was reported in round 5, and again in round 9.
+That run had a `thin_scale` of 0.55 in the builder, and was not repeated with the present 0.45.
