@@ -104,6 +104,11 @@ features for pooled cells changed regret by under 1%.
 In round 8, cells without any floor would lower regret by 12% to 21%, and clusters fitted anew to all rows by a further 2% to
 11%. Both are what the release ledger forbids.
 
+## On a fresh seed
+
+On seed 301, first-round regret over ten families of 100 firms is 8.7% below that of release 0.2.1, from 21% below on `flat`
+to 2.6% above on `heterogeneous`. Every second firm was scored.
+
 ## The build at 4,000 firms
 
 The regression runs on two threads and took most of the wall time, on 3.6 million cells. Three changes took the CPU time from

@@ -20,7 +20,8 @@ First-round regret times 1,000 for 60 firms, on seeds 201 to 203, from
 | `medium`, 8 times the rows | 13.6; 14.2; 19.0 | 5.3; 6.1; 7.8 | 5.3; 6.0; 7.8 | 61%; 58%; 59% | From 66 to 86%, to under 1% |
 
 The target was a reduction of 40%. The gain is 8 to 11 at both sizes, so small logs miss it: most of their regret comes
-from errors in quality.
+from errors in quality. With the [factor prior](factor-prior.md), seeds 301 to 305 give reductions of 63%, 39%, 47%, 40% and
+35% at the small size, and seeds 301 to 303 give 73%, 61% and 57% at the medium size.
 
 ## Without token counts or list prices
 
