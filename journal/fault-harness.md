@@ -404,6 +404,28 @@ Ten bugs were planted together in one copy of the product, and each new check re
   had been refused or a second embedder served. It now continues until the minima are reached. A routing scenario that failed
   under load had the same flaw, and now waits for the choices that it asserts.
 
+### The runs on separate machines
+
+One schedule of 425 s ran three times on 12 machines, with `--raw-firms 385` and `--requests-per-second 2000`. For the first
+time it restored all three disks of the replicated store at once. Two rehearsals and two `--extended` campaigns of 20 faults
+on one machine had shown neither of the two faults below.
+
+| Commit | Decisions | Result |
+|---|---|---|
+| a544af6 | 3,350,873 | One answer of the closed loop's gateway had no usage record, with no fault on that machine |
+| 49f5b87 | 3,329,474 | `audit replay` reported one damaged record |
+| 49f5b87 plus the fix of the erasure | 3,301,100 | No violation |
+
+**The lost record.** A hedged request to a slow coordinator outlived its `CoordinatorConnection`, whose `close` freed the
+socket's descriptor. When the late reply woke that thread, OpenSSL wrote an alert of 24 bytes to whichever file had that number
+by then. A test with two coordinators reproduced this in four unrelated files. The run's spool file was gone, so the link to the
+record is an inference: it was lost just after an outage of the store, in which the judge had opened and closed many
+connections. A stress test of the spool alone lost none of 5,000 records. The connection now closes after its last request.
+The campaigns on one machine use no TLS to the coordinators, so they could not show it.
+
+**The damaged record.** A power loss had torn a record, whose trailing zeros made it a gap. The erasure of its client then
+overwrote those zeros, and every later replay failed. An erasure now leaves bytes of 0.
+
 ### Tests that their authors had changed
 
 | Change | Verdict |
@@ -415,6 +437,9 @@ Ten bugs were planted together in one copy of the product, and each new check re
 | The tests of a configurable shedding ratio and of a warm-up without the compiler are gone | So are those features |
 | A block on a stopped, restored node no longer returns the later blocks | The decision is still asserted, and is right. The command's output is incomplete |
 | The changes in the fifth review's table | That review's verdicts stand |
+
+The smoothing test now compares with the truth again, for scattered queries. Both assertions of the learning tests are back,
+and the test without a change allows a regret of 0.003.
 
 ## Not covered
 
