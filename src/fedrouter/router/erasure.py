@@ -212,7 +212,9 @@ def _read_audit_log(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]
 def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
     def erase_record(index: int) -> None:
         record, status = records[index : index + 1].copy(), os.fstat(file.fileno())
-        record["query"][:, : header.dimension] = QUERY_ZERO_POINT
+        query = record["query"][:, : header.dimension]
+        # Bytes of 0 stay: they mark a record that a power loss has torn, which a replay lists as a gap.
+        query[query != 0] = QUERY_ZERO_POINT
         if header.format_version > 1:
             record["context"]["client"] = record["context"]["matter"] = 0
         load_checksum_update()(record.view(np.uint32)[None])

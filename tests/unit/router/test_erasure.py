@@ -195,3 +195,16 @@ def test_feedback_files_expire_only_with_a_retention(open_router, publisher, tmp
         (directory / names[age]).touch()
     router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)
     assert sorted(path.name for path in directory.iterdir()) == [names[age] for age in expected_ages]
+
+
+def test_record_that_a_power_loss_has_torn_stays_a_gap_after_its_erasure(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    directory = tmp_path / "data"
+    with open_router() as router:
+        router.route(NEW_EMBEDDINGS[0], client="Acme")
+    path = list_segments(directory)[0].get_path(directory)
+    path.write_bytes(path.read_bytes()[:-100] + bytes(100))
+    request = ErasureRequest(frozenset([hash_identifier("client", "Acme")]), lambda rows: np.zeros(len(rows), bool))
+    assert erase_node_records([directory], request, dry_run=False).audit_record_count == 1
+    assert replay_directory(publisher, directory) == (True, 0, [(0, 1, "crash")])
+    assert path.read_bytes().endswith(b"\x80" * 156 + bytes(100))
