@@ -112,13 +112,16 @@ def join_tables(
 ) -> TableArrays:
     """Return the kept regions of `current` and the carried ones of `previous`, which has the same features."""
     old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
-    nearest = (metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T).argmax(axis=1)
+    cosines = metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
+    nearest = cosines.argmax(axis=1)
     renewed = _estimate_at_centers(current, old_centers, nearest)
     carried, kept = np.flatnonzero(is_carried), np.flatnonzero(is_kept)
     is_renewed = is_model_renewed | (
         (previous.quality_margins[carried] >= NO_EVIDENCE_MARGIN) & (current.sample_counts[-1] > 0)
     )
-    is_renewed |= (previous.sample_counts[carried] == 0) & (renewed["sample_counts"][carried] >= _MIN_RENEWAL_COUNT)
+    # Unless two regions are nearest to each other, the samples of the current one belong to another topic.
+    new_counts = renewed["sample_counts"][carried] * (cosines.argmax(axis=0)[nearest[carried]] == carried)[:, None]
+    is_renewed |= (previous.sample_counts[carried] == 0) & (new_counts >= _MIN_RENEWAL_COUNT)
 
     def join_rows(values: NDArray[Any], carried_values: NDArray[Any]) -> NDArray[Any]:
         return np.concatenate([values[kept], carried_values.astype(values.dtype), values[len(new_centers) :]])
