@@ -76,3 +76,11 @@ One full-size year (`--event better --seed 301`) took 38 minutes with 6 processe
 was 1.9, 1.9, 1.9, 11.1, 2.3, 2.0, and then 1.8 to 2.0. At this size the blend is up to 0.09 worse than the shared table, which
 probably comes from the noise of its sample of 32,768 rows. The improved model was reported in round 5, and again in round 9.
 That run had a `thin_scale` of 0.55 in the builder, and was not repeated with the present 0.45.
+
+## A year on real text
+
+`benchmarks/year/routerbench.py` runs the loop on RouterBench's texts and answers. Its first run showed two faults that the
+simulator had hidden: exploration cost 2.0 thousandths, and a model without traffic that gained 0.2 was not found in five
+rounds. With bonuses per region and model, on three new seeds, exploration costs 0.6 to 0.9 and that model takes three to six
+rounds. Feedback still does not improve an unchanged world there. Single tables vary by about 2 thousandths, and the pooled
+ridge, whose settings are chosen on the test queries, leads by 0.8 to 3.6. The cause of that variation was not found.
