@@ -1,10 +1,13 @@
 """The identifiers by which a firm excludes and erases records: query IDs, clients and matters."""
 
+import contextlib
+import itertools
 import re
 import unicodedata
 from functools import lru_cache
 from typing import Literal
 
+import msgspec
 import xxhash
 
 IdentifierKind = Literal["query_id", "client", "matter"]
@@ -15,6 +18,12 @@ HASH_PREFIX = "fedrouter-hash:"
 MULTIPLE_LABELS_HASH = 1
 
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
+_LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
+# NumPy separates quoted strings and numbers by spaces.
+_ENTRY_PATTERN = re.compile(r"""\s*(?:'([^']*)'|"([^"]*)"|([\d.]+)(?=(?: +[\d.]+){0,99} *$)|([^,\s][^,]*))""")
+_NOTE_PATTERN = re.compile(r"^[\[{(][^]})]*[]})]\s*(?=\S)")
+# Of one name, as in `Dewey, Cheatem, Howe, LLP`.
+_MAX_COMMA_COUNT = 3
 # Word processors replace quotes and hyphens while the user types. Variation selectors are invisible.
 _PLAIN_PUNCTUATION = str.maketrans(
     "\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2012\u2013\u2014\u2212", "'''\"\"------", "\ufe0e\ufe0f"
@@ -57,14 +66,37 @@ def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
 
 
 def split_label(text: str) -> list[str]:
-    """Return `text`, and each label that it lists as in `Acme; Beta`."""
-    return list(dict.fromkeys([text, *map(str.strip, re.split(r"[;|\n]", text))]))
+    """Return the labels that `text` names.
+
+    These are the entries of a list as JSON, Python or PostgreSQL writes it. Other text names itself, each part of
+    `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
+    """
+    if not _LIST_PATTERN.fullmatch(text := text.strip()):
+        parts = [part.strip() for part in re.split(r"[;|\n]", text)]
+        return list(dict.fromkeys([text, *parts, *(_NOTE_PATTERN.sub("", part) for part in parts)]))
+    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        return [str(entry) for entry in msgspec.json.decode(text, type=list) if entry is not None]
+    entries = ["".join(groups).strip() for groups in _ENTRY_PATTERN.findall(text[1:-1])]
+    # Without quotes, text such as `[Acme, Inc.]` can also be one label.
+    return entries if re.fullmatch(r"""(?s).(['"].*['"],?)?.""", text) else list(dict.fromkeys([text, *entries]))
+
+
+def list_possible_labels(text: str) -> list[str]:
+    """Return `split_label`, and the parts between commas or brackets. Only exclusion may use the latter.
+
+    `Acme, Beta` can be two labels, and `Smith, John` is one.
+    """
+    labels = split_label(text)
+    for parts in [re.split(r"[][{}(),]", label) for label in labels]:
+        for start, length in itertools.product(range(len(parts)), range(1, _MAX_COMMA_COUNT + 2)):
+            labels.append(",".join(parts[start : start + length]).strip())
+    return list(dict.fromkeys(labels))
 
 
 @lru_cache(maxsize=1 << 14)
 def hash_label_entries(kind: IdentifierKind, label: str | None) -> tuple[int, ...]:
     """Return the hash of `label`, and then those of the labels that it lists."""
-    return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in split_label(label or "") if entry))
+    return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in (label, *split_label(label or "")) if entry))
 
 
 def format_hash(value: int) -> str:

@@ -2,20 +2,27 @@
 
 import tempfile
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch
 from fedrouter.client.logs.config import JoinSettings, LogConfig
+from fedrouter.client.logs.model_names import ModelResolver
+from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.readers import find_files, list_segments, map_batches
 from fedrouter.client.logs.report import Problem, mark_rows, select_printable_names
 from fedrouter.client.logs.scalars import (
+    convert_to_text,
     encode_categories,
     hash_identifiers,
+    map_cells,
     match_labels,
     parse_numbers,
     parse_timestamps,
@@ -25,7 +32,11 @@ from fedrouter.errors import InvalidLogError
 from fedrouter.formats.files import create_private_directory
 
 KEY_COLUMNS = ("request_id", "id", "query_id")
-_SCORE_DTYPE = np.dtype([("key", "u8"), ("trace", "u8"), ("id", "u8"), ("time", "i8"), ("quality", "f8")])
+_SCORE_DTYPE = np.dtype(
+    [("key", "u8"), ("model", "u8"), ("trace", "u8"), ("id", "u8"), ("time", "i8"), ("quality", "f8")]
+)
+# How spreadsheets and pandas write an integer that has too many digits for them.
+_ROUNDED_ID_PATTERN = r"^\d[.,]\d+[eE]\+\d\d$"
 
 
 def parse_quality(cells: Any, score_range: tuple[float, float]) -> NDArray[np.float64]:
@@ -39,6 +50,28 @@ def find_keys(sorted_keys: NDArray[np.uint64], keys: NDArray[np.uint64]) -> tupl
     """Return the index of each key in `sorted_keys`, and whether it is there. The missing key 0 never is."""
     indices = np.minimum(np.searchsorted(sorted_keys, keys), max(len(sorted_keys) - 1, 0))
     return indices, (sorted_keys[indices] == keys) & (keys != 0) if len(sorted_keys) else np.zeros(len(keys), np.bool_)
+
+
+def _hash_keys(batch: RawBatch, field_name: str) -> NDArray[np.uint64]:
+    """Return `hash_identifiers` of a field. A rounded ID is refused, because it matches the rows of other IDs."""
+    cells = batch.get_cells(field_name)
+    if pa.types.is_floating(cells.type):
+        is_rounded = pc.greater(pc.abs(cells), 2.0 ** (np.finfo(f"f{cells.type.byte_width}").nmant + 1))
+    else:
+        is_rounded = pc.match_substring_regex(convert_to_text(cells), _ROUNDED_ID_PATTERN)
+    if (row := pc.index(is_rounded, True).as_py()) >= 0:
+        raise InvalidLogError(
+            f"{batch.path}:{batch.row_numbers[row]}: the ID was rounded to a floating-point number; export it as text"
+        )
+    return hash_identifiers(cells)
+
+
+def _find_shared_keys(keys: NDArray[np.uint64], model_hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """Return the sorted keys that occur with several nonzero `model_hashes`."""
+    keys, model_hashes = keys[model_hashes != 0], model_hashes[model_hashes != 0]
+    order = np.argsort(keys)
+    keys, model_hashes = keys[order], model_hashes[order]
+    return np.unique(keys[1:][(keys[1:] == keys[:-1]) & (model_hashes[1:] != model_hashes[:-1])])
 
 
 class _MeanScores:
@@ -58,16 +91,26 @@ class _MeanScores:
 
 
 class ScoreJoin:
-    """Scores by row ID. In a Langfuse export, a trace's score also applies to the trace's only generation."""
+    """Scores by row ID, and also by model where several models share the ID.
+
+    In a Langfuse export, a trace's score also applies to the trace's only generation.
+    """
 
     def __init__(
-        self, paths: Sequence[Path], settings: JoinSettings, config: LogConfig, shared_traces: NDArray[np.uint64]
+        self,
+        paths: Sequence[Path],
+        settings: JoinSettings,
+        config: LogConfig,
+        shared_traces: NDArray[np.uint64],
+        resolver: ModelResolver,
     ) -> None:
+        self._preset, self._hash_model = PRESETS[config.preset], lru_cache(maxsize=1024)(resolver.hash_name)
         is_langfuse, path_names = config.preset == "langfuse", ", ".join(map(str, paths))
         segments = list_segments(file for path in paths for file in find_files(path))
         candidates = {
             "key": [settings.key] if settings.key else ["observation_id"] if is_langfuse else KEY_COLUMNS,
             "score": [settings.column] if settings.column else ["quality", "score", "value"],
+            "model": [config.columns.get("model", "model"), "model"],
         }
         if is_langfuse or settings.name:
             candidates |= {"name": ["name"]}
@@ -80,7 +123,8 @@ class ScoreJoin:
         for batch in map_batches(segments, request, config.encoding, RawBatch.check_rows):
             found_fields.update(batch.cells)
             scores = np.zeros(len(batch.row_numbers), _SCORE_DTYPE)
-            for name in ("key", "trace", "id"):
+            scores["key"], scores["model"] = _hash_keys(batch, "key"), self._hash_models(batch)
+            for name in ("trace", "id"):
                 scores[name] = hash_identifiers(batch.get_cells(name))
             scores["time"] = parse_timestamps(batch.get_cells("time"))
             scores["quality"] = np.where(
@@ -107,16 +151,35 @@ class ScoreJoin:
         scores = scores[np.lexsort((scores["time"], scores["id"]))]
         scores = scores[(scores["id"] == 0) | (scores["id"] != np.append(scores["id"][1:], np.uint64(0)))]
         self._row_scores = _MeanScores(scores["key"], scores["quality"])
+        self._model_scores = _MeanScores(scores["key"] ^ scores["model"], scores["quality"])
+        self._shared_keys = _find_shared_keys(scores["key"], scores["model"])
         trace_scores = scores[scores["key"] == 0]
         self._trace_scores = _MeanScores(trace_scores["trace"], trace_scores["quality"])
         self._shared_traces = shared_traces
 
+    def find_shared_keys(self, log_batches: Iterable[RawBatch]) -> None:
+        """Note the IDs that several models answered in the log. Call this before `get_quality`."""
+        key_parts, model_parts = [np.empty(0, np.uint64)], [np.empty(0, np.uint64)]
+        for batch in log_batches:
+            self._preset.apply_filters(batch, problems := np.zeros(len(batch.row_numbers), np.uint8))
+            key_parts.append(_hash_keys(batch, "score_key")[problems == Problem.NONE])
+            model_parts.append(self._hash_models(batch)[problems == Problem.NONE])
+        shared_keys = _find_shared_keys(np.concatenate(key_parts), np.concatenate(model_parts))
+        self._shared_keys = np.union1d(self._shared_keys, shared_keys)
+
+    def _hash_models(self, batch: RawBatch) -> NDArray[np.uint64]:
+        return map_cells(batch.get_cells("model"), self._hash_model, np.uint64)
+
     def get_quality(self, batch: RawBatch) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
         """Return the result of `parse_quality` for each row, and whether its score is ambiguous."""
-        quality = self._row_scores.get_quality(hash_identifiers(batch.get_cells("score_key")))
+        keys = hash_identifiers(batch.get_cells("score_key"))
+        quality, has_shared_key = self._row_scores.get_quality(keys), find_keys(self._shared_keys, keys)[1]
+        model_quality = self._model_scores.get_quality(keys ^ self._hash_models(batch))
+        is_ambiguous = has_shared_key & np.isnan(model_quality) & ~np.isnan(quality)
+        quality = np.where(has_shared_key & ~is_ambiguous, model_quality, quality)
         traces = hash_identifiers(batch.get_cells("trace_id"))
         trace_quality, is_shared = self._trace_scores.get_quality(traces), find_keys(self._shared_traces, traces)[1]
-        is_ambiguous = np.isnan(quality) & ~np.isnan(trace_quality) & is_shared
+        is_ambiguous |= np.isnan(quality) & ~np.isnan(trace_quality) & is_shared
         return np.where(np.isnan(quality), trace_quality, quality), is_ambiguous
 
 
@@ -136,7 +199,7 @@ class EmbeddingJoin:
         self.dimension = dimension
 
         def convert_batch(batch: RawBatch) -> tuple[NDArray[np.uint64], NDArray[np.float32], NDArray[np.uint8]]:
-            keys = hash_identifiers(batch.check_rows().get_cells("key"))
+            keys = _hash_keys(batch.check_rows(), "key")
             return keys, *parse_embeddings(batch.get_cells("embedding"), dimension)
 
         key_parts, problem_parts = [], []
@@ -157,7 +220,7 @@ class EmbeddingJoin:
 
     def get_embeddings(self, batch: RawBatch) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
         """Return the result of `parse_embeddings` for each row."""
-        indices, is_found = find_keys(self._keys, hash_identifiers(batch.get_cells("embedding_key")))
+        indices, is_found = find_keys(self._keys, _hash_keys(batch, "embedding_key"))
         problems = np.where(is_found, self._problems[self._rows[indices]], 0).astype(np.uint8)
         mark_rows(problems, ~is_found, Problem.MISSING_EMBEDDING)
         return self._values[self._rows[indices]], problems

@@ -1,7 +1,7 @@
 """Finds the clients and matters of each row, wherever a log keeps them, and applies `[exclude]`."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -13,7 +13,13 @@ from fedrouter.client.logs.columns import RawBatch, decode_json_cell, normalize_
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.scalars import NULL_SPELLINGS, encode_labels
-from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, normalize_label, split_label
+from fedrouter.formats.identifiers import (
+    IdentifierKind,
+    list_identifier_hashes,
+    list_possible_labels,
+    normalize_label,
+    split_label,
+)
 
 LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 _NAME_SUFFIXES = ("", "_id", "_name", "_number")
@@ -70,27 +76,37 @@ def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
 
 
 def read_labels(batch: RawBatch) -> RowLabels:
-    parts: dict[str, list[Labels]] = {role: [] for role in (*LABEL_KINDS, "possible")}
+    certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
+    possible_parts = []
+    for role, texts, rows, indices in _read_label_texts(batch):
+        possible_parts.append(_hash_texts(role, texts, rows, indices, is_certain=False))
+        if role in LABEL_KINDS:
+            certain_parts[role].append(_hash_texts(role, texts, rows, indices, is_certain=True))
+    return RowLabels({kind: join_labels(parts) for kind, parts in certain_parts.items()}, join_labels(possible_parts))
+
+
+def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray[np.intp], NDArray[np.integer]]]:
+    """Yield a role, texts, and pairs of a row index and an index into those texts."""
     for field_name, cells in batch.cells.items():
         role, separator, _ = field_name.partition(":")
         if separator and role == "metadata":
-            for found_role, labels in _search_metadata(cells).items():
-                parts[found_role].append(labels)
-        elif separator and role in parts:
-            texts, indices = encode_labels(cells)
-            lists = pa.array([_hash_cell(role, text) for text in texts], pa.list_(pa.uint64())).take(indices)
-            parts[role].append(Labels(lists.value_parent_indices().to_numpy(), lists.flatten().to_numpy()))
-    by_kind = {kind: join_labels(parts[kind]) for kind in LABEL_KINDS}
-    return RowLabels(by_kind, join_labels([*by_kind.values(), *parts["possible"]]))
+            pairs: dict[str, list[tuple[int, str]]] = {}
+            for row, cell in enumerate(cells.to_pylist(maps_as_pydicts="lossy")):
+                for found_role, text in dict.fromkeys(_iterate_labels(cell)):
+                    pairs.setdefault(found_role, []).append((row, text))
+            for found_role, entries in pairs.items():
+                rows, texts = zip(*entries, strict=True)
+                yield found_role, list(texts), np.array(rows, np.intp), np.arange(len(rows))
+        elif separator and role in (*LABEL_KINDS, "possible"):
+            distinct_texts, indices = encode_labels(cells)
+            yield role, distinct_texts, np.arange(len(indices)), indices
 
 
-def _search_metadata(cells: pa.Array) -> Mapping[str, Labels]:
-    pairs: dict[str, list[tuple[int, int]]] = {}
-    for row, cell in enumerate(cells.to_pylist(maps_as_pydicts="lossy")):
-        for role, text in dict.fromkeys(_iterate_labels(cell)):
-            pairs.setdefault(role, []).extend((row, value) for value in _hash_cell(role, text))
-    arrays = {role: np.array(entries, np.uint64).reshape(-1, 2) for role, entries in pairs.items()}
-    return {role: Labels(array[:, 0].astype(np.intp), array[:, 1]) for role, array in arrays.items()}
+def _hash_texts(
+    role: str, texts: list[str], rows: NDArray[np.intp], indices: NDArray[np.integer], is_certain: bool
+) -> Labels:
+    lists = pa.array([_hash_cell(role, text, is_certain) for text in texts], pa.list_(pa.uint64())).take(indices)
+    return Labels(rows[lists.value_parent_indices().to_numpy()], lists.flatten().to_numpy())
 
 
 def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
@@ -122,20 +138,7 @@ def _get_role(key: str) -> str | None:
 
 
 @lru_cache(maxsize=1 << 14)
-def _hash_cell(role: str, text: str) -> tuple[int, ...]:
+def _hash_cell(role: str, text: str, is_certain: bool) -> tuple[int, ...]:
     kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
-    labels = filter(normalize_label, _split_labels(text))
+    labels = filter(normalize_label, split_label(text) if is_certain else list_possible_labels(text))
     return tuple(value for label in labels for kind in kinds for value in list_identifier_hashes(kind, label))
-
-
-def _split_labels(text: str) -> list[str]:
-    """Return the entries of a list as JSON, PostgreSQL (`{a,b}`) or Python (`['a', 'b']`) writes it, or else `text`."""
-    if text[:1] not in ("[", "{", "("):
-        return split_label(text)
-    if isinstance(value := decode_json_cell(text), list):
-        return [str(entry) for entry in value if entry is not None]
-    labels = ["".join(match) for match in re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'" ]+)""", text)]
-    # Unquoted text such as `[Old] Acme` or `[Acme Ltd, Beta]` can also be one label, or labels with spaces.
-    if re.fullmatch(r"""(?s).['"].*['"],?[]})]""", text):
-        return labels
-    return list(dict.fromkeys([text, *labels, *map(str.strip, text[1:-1].split(","))]))

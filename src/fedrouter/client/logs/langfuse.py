@@ -36,7 +36,7 @@ class LangfuseIndex:
     """The result of a first pass over an export. `shared_traces` are the sorted traces with several generations."""
 
     def __init__(self, observation_files: Sequence[Path], trace_files: Sequence[Path], config: LogConfig) -> None:
-        names = ("id", "trace_id", "type", "level", "updated_at")
+        names = ("id", "trace_id", "type", "updated_at")
         request = FieldRequest({name: (name,) for name in names} | request_label_fields(config), ["id"])
         file_indices = {path: index for index, path in enumerate(observation_files)}
         excluded_hashes = np.array(config.exclude.list_hashes(), np.uint64)
@@ -104,7 +104,6 @@ def _describe_observations(batch: RawBatch, traces: NDArray[np.uint64], file_ind
     records["time"] = parse_timestamps(batch.get_cells("updated_at"))
     records["file"], records["row"] = file_index, batch.row_numbers
     records["is_generation"] = match_labels(batch.get_cells("type"), ["", "generation"])
-    records["is_generation"] &= ~match_labels(batch.get_cells("level"), ["error"])
     return records
 
 

@@ -4,13 +4,17 @@ import fnmatch
 import re
 from collections.abc import Mapping, Sequence
 
+import xxhash
+
 from fedrouter.client.logs.report import Problem
 from fedrouter.formats.identifiers import normalize_label
 
 # What `*` may stand for without changing the model: a provider's prefix, or a date or revision such as
-# `-2024-08-06`, `-0613`, `@20240620`, `-v1:0` or `-latest`. `-mini`, `.1`, `-5` and `-v2` name other models.
+# `-2024-08-06`, `-0613`, `@20240620`, `-v1:0` or `-latest`. `-mini`, `.1`, `-5`, `-v2` and `-8192` may name others.
 _PROVIDER_PATTERN = r"(?:.*/)?(?:[a-z]+\.)*"
-_REVISION_PATTERN = r"(?:[-_@:]?(?:\d{3,8}(?:-\d\d){0,2}|\d\d-\d\d(?:\d\d)?|v\d+:\d+|latest))*+"
+_YEAR, _MONTH, _DAY = r"(?:20)?[23]\d", r"(?:0[1-9]|1[0-2])", r"(?:0[1-9]|[12]\d|3[01])"
+_DATE_PATTERN = rf"{_YEAR}-?{_MONTH}(?:-?{_DAY})?|{_MONTH}-?{_DAY}|{_MONTH}-20[23]\d|20[23]\d"
+_REVISION_PATTERN = rf"(?:[-_@:]?(?:(?:{_DATE_PATTERN}|0\d\d)(?!\d)|v\d+:\d+|latest))*+"
 
 
 class ModelResolver:
@@ -44,6 +48,12 @@ class ModelResolver:
         candidates += [(len(model), index) for model, index in self._indices.items() if _is_revision(key, f"*{model}*")]
         best_indices = {index for length, index in candidates if length == max(candidates)[0]} & {*matches.values()}
         return best_indices.pop() if len(best_indices) == 1 else -Problem.AMBIGUOUS_MODEL
+
+    def hash_name(self, name: str) -> int:
+        """Return a hash that is equal for the names of one model, or 0 if `name` names no model."""
+        if (index := self.resolve_name(name)) in (-Problem.MISSING_MODEL, -Problem.ROUTER_ALIAS):
+            return 0
+        return xxhash.xxh3_64_intdigest(repr(index if index >= 0 else normalize_label(name)).encode())
 
     def _find_index(self, name: str) -> int:
         return self._indices.get(name, self._indices.get(normalize_label(name), -Problem.MODEL_NOT_IN_POOL))

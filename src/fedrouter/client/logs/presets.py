@@ -1,11 +1,17 @@
 """Column names and row filters of the standard layout and of other tools' exports."""
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import get_args
 
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.logs.columns import RawBatch
 from fedrouter.client.logs.config import Role
-from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.report import Problem, mark_rows
+from fedrouter.client.logs.scalars import map_cells
 
 
 @dataclass(frozen=True)
@@ -25,6 +31,12 @@ class Preset:
     filters: tuple[RowFilter, ...] = ()
     metadata_columns: tuple[str, ...] = ()
     owner_columns: tuple[str, ...] = ()
+
+    def apply_filters(self, batch: RawBatch, problems: NDArray[np.uint8]) -> None:
+        for row_filter in self.filters:
+            if (cells := batch.cells.get(f"filter:{row_filter.column}")) is not None:
+                pattern = re.compile(f"(?=.)(?:{row_filter.pattern})", re.IGNORECASE)
+                mark_rows(problems, map_cells(cells, pattern.fullmatch, np.bool_), row_filter.problem)
 
 
 _STANDARD_COLUMNS: dict[str, tuple[str, ...]] = {

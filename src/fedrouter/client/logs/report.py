@@ -82,7 +82,10 @@ DESCRIPTIONS = {
     Problem.ROUTER_ALIAS: "model is 'auto', which names a router and not the model that answered",
     Problem.MODEL_NOT_IN_POOL: "model is not in the pool; map other spellings in [aliases] of the log config",
     Problem.MISSING_QUALITY: "the row has no score",
-    Problem.AMBIGUOUS_SCORE: "the only score covers a trace with several generations",
+    Problem.AMBIGUOUS_SCORE: (
+        "the only score covers a trace with several generations, or an ID that several models answered; "
+        "for the latter, add a column `model` to the scores"
+    ),
     Problem.UNKNOWN_COST: "cost is empty or zero, which means unknown; see [default_costs] of the log config",
     Problem.MISSING_EMBEDDING: "the row has no embedding",
     Problem.MISSING_TEXT: "the row has no query text to embed, or JSON that is no known kind of request",

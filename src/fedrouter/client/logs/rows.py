@@ -1,6 +1,5 @@
 """Turns the cells of a batch into evaluation rows, and decides which rows are usable."""
 
-import re
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -199,10 +198,7 @@ class RowConverter:
             mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
         if self.langfuse_index:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
-        for row_filter in PRESETS[self.config.preset].filters:
-            if (cells := batch.cells.get(f"filter:{row_filter.column}")) is not None:
-                pattern = re.compile(f"(?=.)(?:{row_filter.pattern})", re.IGNORECASE)
-                mark_rows(problems, scalars.map_cells(cells, pattern.fullmatch, np.bool_), row_filter.problem)
+        PRESETS[self.config.preset].apply_filters(batch, problems)
         return problems
 
     def convert_models(
@@ -221,7 +217,7 @@ class RowConverter:
     def convert_quality(self, batch: RawBatch, problems: NDArray[np.uint8]) -> NDArray[np.float64]:
         if self.score_join:
             quality, is_ambiguous = self.score_join.get_quality(batch)
-            mark_rows(problems, is_ambiguous, Problem.AMBIGUOUS_SCORE)
+            mark_rows(problems, is_ambiguous & (not self.accepts_any_model), Problem.AMBIGUOUS_SCORE)
         else:
             quality = parse_quality(batch.get_cells("quality"), self.config.score_range)
         mark_rows(problems, np.isnan(quality), Problem.MISSING_QUALITY)

@@ -23,8 +23,9 @@ INVALID_TIMESTAMP = -2
 NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "n/a", "#N/A", "-")
 _BOOLEANS = {"true": 1.0, "t": 1.0, "yes": 1.0, "false": 0.0, "f": 0.0, "no": 0.0}
 _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s*(\$|usd|%)?")
-# 1,234 is 1.234 in one locale and 1234 in another.
-_AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2},\d{3}")
+# 1,234 is 1.234 in one locale and 1234 in another. So is 1.234, in a column that has decimal commas.
+_AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
+_DECIMAL_COMMA_PATTERN = re.compile(r"\d,(?!\d{3}\b)\d|\b0,\d")
 _GROUPED_PATTERN = r"^[1-9]\d{0,2}([.,'\p{Zs}]\d{3})+$"
 _FIXED_DECIMALS_PATTERN = r"^\d+[.,]000$"
 # Unix times from 1973 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
@@ -69,7 +70,9 @@ def parse_numbers(cells: pa.Array, percent_scale: float = np.inf) -> NDArray[np.
     try:
         numbers: NDArray[np.float64] = convert_type(cells, pa.float64()).to_numpy(zero_copy_only=False)
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        return map_cells(cells, lambda text: _parse_number(text, percent_scale), np.float64)
+        texts, indices = encode_categories(cells)
+        has_decimal_comma = any(map(_DECIMAL_COMMA_PATTERN.search, texts))
+        return np.array([_parse_number(text, percent_scale, has_decimal_comma) for text in texts], np.float64)[indices]
     return numbers
 
 
@@ -83,10 +86,10 @@ def parse_integers(cells: pa.Array) -> NDArray[np.float64]:
     return parse_numbers(cells)
 
 
-def _parse_number(text: str, percent_scale: float) -> float:
+def _parse_number(text: str, percent_scale: float, has_decimal_comma: bool) -> float:
     text = unicodedata.normalize("NFKC", text).casefold()
     match = _NUMBER_PATTERN.fullmatch(text)
-    if match is None or _AMBIGUOUS_NUMBER_PATTERN.fullmatch(match[1]):
+    if match is None or (_AMBIGUOUS_NUMBER_PATTERN.fullmatch(match[1]) and (has_decimal_comma or "," in text)):
         return _BOOLEANS.get(text, np.inf) if text else np.nan
     try:
         return float(match[1].replace(",", ".")) * (percent_scale / 100 if match[2] == "%" else 1)

@@ -21,7 +21,9 @@ from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
+from fedrouter.client.logs.feedback_files import is_feedback_file
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
+from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.report import LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
@@ -38,7 +40,7 @@ from fedrouter.formats.files import PathLike
 logger = logging.getLogger(__name__)
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 3
+_READER_VERSION = 4
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
@@ -158,8 +160,8 @@ class FileLog:
             config, is_langfuse = part.config, part.config.preset == "langfuse"
             joined_paths = filter(None, [*part.score_paths, config.embeddings.path if config.embeddings else None])
             joined_files = [file for path in joined_paths for file in readers.find_files(path)]
-            if is_langfuse:
-                # Any other file can supersede a row, label it, or make the score of its trace ambiguous.
+            if is_langfuse or config.scores:
+                # Any other file can supersede a row, label it, or make its score ambiguous.
                 joined_files += [*part.files, *part.trace_files]
             erased_hashes = list(self.erased_hashes) if config.exclude.get_labels() else []
             settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
@@ -301,7 +303,16 @@ class FileLog:
         if embedding_join:
             space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
         index = langfuse.LangfuseIndex(part.files, part.trace_files, config) if config.preset == "langfuse" else None
-        shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
+        score_join = None
+        if config.scores:
+            shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
+            resolver = ModelResolver(models, config.aliases)
+            score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, resolver)
+            if not index:
+                candidates = create_field_request(config).candidates
+                names = [name for name in candidates if name in ("score_key", "model") or name.startswith("filter:")]
+                request = FieldRequest({name: candidates[name] for name in names}, ["model", "score_key"])
+                score_join.find_shared_keys(part.read_cells(request))
         return RowConverter(
             config=config,
             models=models,
@@ -309,7 +320,7 @@ class FileLog:
             excluded_hashes=set(config.exclude.list_hashes()),
             erased_hashes=self.erased_hashes,
             embedder=self.embedder,
-            score_join=ScoreJoin(part.score_paths, config.scores, config, shared_traces) if config.scores else None,
+            score_join=score_join,
             embedding_join=embedding_join,
             langfuse_index=index,
             accepts_any_model=self._accepts_any_model,
@@ -340,6 +351,7 @@ class FileLog:
             {file.resolve(): file for path in group for file in readers.find_files(path)}
             for group in (filter(Path.exists, config.feedback_paths), paths, trace_paths)
         )
+        feedback_files |= {key: file for key, file in main_files.items() if is_feedback_file(file)}
         if not main_files and not feedback_files:
             raise InvalidLogError(f"{name} contains no Parquet, CSV or JSON Lines file")
         self._ignored_files = [file for path in filter(Path.is_dir, paths) for file in readers.list_directory(path)[1]]
@@ -349,7 +361,10 @@ class FileLog:
         )
         # Feedback rows are written by fedrouter in the standard layout, whatever the layout of the main log.
         feedback_config = LogConfig(
-            exclude=config.exclude, default_costs=config.default_costs, embedding_space=config.embedding_space
+            exclude=config.exclude,
+            aliases=config.aliases,
+            default_costs=config.default_costs,
+            embedding_space=config.embedding_space,
         )
         return [
             _Part(name, files, readers.list_segments(files), config, score_paths, list(trace_files.values())),
