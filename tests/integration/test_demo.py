@@ -30,5 +30,7 @@ def test_demo_runs_every_step_and_cleans_up(tmp_path, monkeypatch):
     report = (tmp_path / "report.html").read_text()
     assert report.count("<svg") == 3
     assert f"{result['firms_won']} of 20" in report
+    assert result["period_labels"] == ["3", "3, model added", "4", "5", "6", "7", "8"]
+    assert ("3, model added" in report, "Round 8, firms add" in report) == (True, True)
     command_lines = [" ".join(process.info["cmdline"] or ()) for process in psutil.process_iter(["cmdline"])]
     assert not [line for line in command_lines if str(tmp_path) in line]

@@ -25,7 +25,7 @@ _NOTE_PATTERN = re.compile(r"^[\[{(][^]})]*[]})]\s*(?=\S)")
 # Of one name, as in `Dewey, Cheatem, Howe, LLP`.
 _MAX_COMMA_COUNT = 3
 # Word processors replace quotes and hyphens while the user types. Variation selectors are invisible.
-_PLAIN_PUNCTUATION = str.maketrans(
+PLAIN_PUNCTUATION = str.maketrans(
     "\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2012\u2013\u2014\u2212", "'''\"\"------", "\ufe0e\ufe0f"
 )
 
@@ -42,7 +42,7 @@ def normalize_label(value: object) -> str:
     """
     characters = (
         character
-        for character in str(value).translate(_PLAIN_PUNCTUATION)
+        for character in str(value).translate(PLAIN_PUNCTUATION)
         if character.isspace() or unicodedata.category(character) not in ("Cc", "Cf")
     )
     return _fold_label("".join(characters))

@@ -8,8 +8,9 @@ import pytest
 import trustme
 from playwright.sync_api import sync_playwright
 
+from fedrouter.coordinator.console.listing import filter_entries
 from fedrouter.coordinator.settings import initialize_coordinator
-from fedrouter.coordinator.store import builds, members, rounds
+from fedrouter.coordinator.store import builds, members, rounds, tables
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import TablePoll
@@ -201,3 +202,79 @@ def test_page_reports_an_outage_of_the_store(tls_coordinator, phone, postgres_se
     assert "PostgreSQL is unavailable" in read_page(phone, tls_coordinator, "/firms")
     postgres_server.execute_statement(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
     wait_until(lambda: "Enrol firms" in read_page(phone, tls_coordinator, "/firms"))
+
+
+def publish_table(driver, data=None):
+    driver.run(builds.publish_round, driver.seal_full_round(), data or create_table_data(), {})
+    return driver.run(tables.list_tables, api.Page(1))[0].version
+
+
+def test_first_table_of_a_new_embedder_has_a_page(tls_coordinator, phone):
+    driver = tls_coordinator.driver
+    driver.add_firms(x=100)
+    old_version, data = publish_table(driver), create_table_data()
+    space = msgspec.structs.replace(data.header.embedding_space, name="other")
+    version = publish_table(driver, TableData(msgspec.structs.replace(data.header, embedding_space=space), data.arrays))
+    text = read_page(phone, tls_coordinator, f"/tables/{version}")
+    assert f"Table {old_version} has another embedding space" in text
+    phone.get_by_label("cost_weight").fill("2")
+    phone.get_by_role("button", name="Apply").click()
+    phone.get_by_role("heading", name="Estimated model mix at cost_weight 2").wait_for()
+
+
+def test_table_is_not_compared_with_a_later_one(tls_coordinator, phone):
+    tls_coordinator.driver.add_firms(x=100)
+    version = publish_table(tls_coordinator.driver)
+    later_version = tls_coordinator.admin.retire_model("a").table_version
+    read_page(phone, tls_coordinator, f"/tables/{version}")
+    phone.get_by_label("cost_weight").fill("2")
+    phone.get_by_role("button", name="Apply").click()
+    phone.get_by_role("heading", name="Estimated model mix at cost_weight 2").wait_for()
+    assert phone.locator("tr", has_text="added").count() == 0
+    url = f"{tls_coordinator.url}/console/tables/{version}?compare_with={later_version}"
+    assert phone.request.get(url).status == 400
+
+
+@pytest.mark.parametrize(
+    ("name", "search"), [("O\u2019Brien", "O'Brien"), ("O'Brien", "o\u2019b"), ("Y\u0131ld\u0131z", "yildiz")]
+)
+def test_filter_finds_a_name_as_it_is_typed(name, search):
+    assert filter_entries([name, "Baker"], str, search) == [name]
+
+
+def test_overview_counts_refused_nodes(tls_coordinator, phone):
+    admin = tls_coordinator.admin
+    (credentials,) = admin.add_firms({"x": 100}).values()
+    with CoordinatorConnection(credentials) as connection:
+        connection.send_request("POST", "/v1/tables/poll", TablePoll("node-1"))
+    wait_until(admin.list_nodes)
+    tls_coordinator.driver.run(members.revoke_member, api.MemberName("firm", "x"))
+    assert "0 waiting, 0 silent, 1 refused" in read_page(phone, tls_coordinator, "")
+
+
+def test_open_round_does_not_reload_while_a_filter_is_typed(tls_coordinator, phone):
+    tls_coordinator.driver.add_firms(baker=100, carter=100)
+    read_page(phone, tls_coordinator, f"/rounds/{tls_coordinator.driver.open_round(3600)}")
+    reload_tag, field = phone.locator("meta[http-equiv=refresh]"), phone.get_by_label("Name")
+    assert (reload_tag.count(), field.count()) == (1, 0)
+    phone.get_by_role("link", name="Filter").click()
+    field.fill("bak")
+    assert reload_tag.count() == 0
+    phone.get_by_role("button", name="Filter").click()
+    phone.get_by_role("link", name="Filter: bak").wait_for()
+    assert (reload_tag.count(), phone.get_by_text("baker").count(), phone.get_by_text("carter").count()) == (1, 1, 0)
+
+
+def test_round_that_a_republish_ended_names_the_new_table(tls_coordinator, phone):
+    driver = tls_coordinator.driver
+    driver.add_firms(x=100)
+    version, round_id = publish_table(driver), driver.open_round(3600)
+    new_version = driver.run(tables.republish_table, api.TableSelector(version)).version
+    text = read_page(phone, tls_coordinator, f"/rounds/{round_id}")
+    assert (f"Table {new_version} was published instead" in text, "stayed in force" in text) == (True, False)
+
+
+@pytest.mark.parametrize("section", SECTIONS[1:])
+def test_page_past_the_end_shows_the_last_page(coordinator, section):
+    first, last = (coordinator.http.get(f"/console{section}?page={page}", auth=coordinator.login) for page in (1, 9))
+    assert last.text.count("<td") == first.text.count("<td") > 1

@@ -10,7 +10,7 @@ import msgspec
 
 from fedrouter.coordinator.console import charts
 from fedrouter.coordinator.console.listing import PAGE_SIZE, Listing, filter_entries, normalize_name, select_page
-from fedrouter.coordinator.console.queries import find_version_at, get_round_times
+from fedrouter.coordinator.console.queries import find_table_at, get_round_times
 from fedrouter.coordinator.rounds.rules import format_coverage
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.members import list_firms
@@ -36,6 +36,7 @@ class _Parameters(msgspec.Struct, frozen=True):
     compare_with: NonNegativeInteger | None = None
     cost_weight: float = DEFAULT_COST_WEIGHT
     search: str = ""
+    is_editing: bool = False
     page: Annotated[int, msgspec.Meta(ge=1, le=100_000)] = 1
 
 
@@ -141,21 +142,29 @@ class Console:
         return {
             "round": report,
             "firms": select_page(filter_entries(firms, lambda firm: firm.name, parameters.search), parameters.page),
-            "previous_version": self._store.run(find_version_at, report.finished_ms or self._store.clock()),
+            "table_in_force": self._store.run(find_table_at, report.finished_ms or self._store.clock()),
+            # A reload would erase what was typed, so a page that reloads only links to the filter's form.
+            "is_reloading": not report.is_finished and not parameters.is_editing,
         }
 
     def _load_table(self, parameters: _Parameters) -> Context:
         assert parameters.version is not None
         data, cost_weight = self._get_table(parameters.version), parameters.cost_weight
         records = self._list_recent(list_tables, _MAX_LINEAGE_LENGTH)
-        parents = (record.version for record in records if record.digest == data.header.parent_digest)
-        other_version = parameters.compare_with or next(parents, None)
+        earlier_records = [record for record in records if record.version < parameters.version]
+        other_version = parameters.compare_with or next((record.version for record in earlier_records), 0)
+        if other_version > parameters.version:
+            raise InvalidInputError(f"compare_with={other_version} is later than version={parameters.version}")
+        comparison = None
+        if other_version and self._get_table(other_version).header.embedding_space == data.header.embedding_space:
+            comparison = compare_tables(self._get_table(other_version), data, cost_weight)
         description = describe_table(data, cost_weight)
         return {
             "record": next((record for record in records if record.version == parameters.version), None),
             "description": description,
             "chart": charts.create_frontier_chart(description),
-            "records": records,
+            "earlier_records": earlier_records,
+            "other_version": other_version,
             "header": data.header,
-            "comparison": other_version and compare_tables(self._get_table(other_version), data, cost_weight),
+            "comparison": comparison,
         }

@@ -1,9 +1,11 @@
 """The store queries that only the console needs."""
 
-from sqlalchemy import select
+from sqlalchemy import func, select
 
 from fedrouter.coordinator.store.schema import rounds, routing_tables
+from fedrouter.coordinator.store.tables import find_table_record
 from fedrouter.coordinator.store.transactions import Transaction, procedure
+from fedrouter.formats.admin_messages import TableRecord
 
 
 @procedure("read")
@@ -13,7 +15,8 @@ def get_round_times(transaction: Transaction) -> dict[int, int]:
 
 
 @procedure("read")
-def find_version_at(transaction: Transaction, time_ms: int) -> int | None:
-    """Return the version of the table that was in force at `time_ms`."""
-    query = select(routing_tables.c.version).where(routing_tables.c.published_ms <= time_ms)
-    return transaction.execute(query.order_by(routing_tables.c.version.desc()).limit(1)).scalar()
+def find_table_at(transaction: Transaction, time_ms: int) -> TableRecord | None:
+    """Return the table that was in force at `time_ms`."""
+    query = select(func.max(routing_tables.c.version)).where(routing_tables.c.published_ms <= time_ms)
+    version = transaction.execute(query).scalar()
+    return None if version is None else find_table_record(transaction, version)

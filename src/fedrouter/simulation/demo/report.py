@@ -50,9 +50,9 @@ def _plot_spend(result: DemoResult) -> str:
 
 def _plot_periods(result: DemoResult) -> str:
     """Return regret by round above the traffic of the two models that changed, as SVG."""
-    figure, numbers = Figure(figsize=(8, 5), layout="constrained"), range(1, len(result.periods) + 1)
+    figure = Figure(figsize=(8, 5), layout="constrained")
     regret_axes = figure.add_subplot(211, ylabel="Regret (lower is better)")
-    share_axes = figure.add_subplot(212, ylabel="Share of traffic (%)", xlabel="Round of feedback")
+    share_axes = figure.add_subplot(212, ylabel="Share of traffic (%)", xlabel="After round")
     series = (
         (regret_axes, "The first table, never updated", [period.first_table_regret for period in result.periods]),
         (regret_axes, "fedrouter", [period.regret for period in result.periods]),
@@ -62,7 +62,7 @@ def _plot_periods(result: DemoResult) -> str:
         ),
     )
     for (axes, label, values), color in zip(series, _COLORS, strict=True):
-        axes.plot(numbers, values, marker="o", markersize=4, color=color, label=label)
+        axes.plot(result.period_labels, values, marker="o", markersize=4, color=color, label=label)
     for axes in figure.axes:
         axes.set_ylim(bottom=0)
         axes.legend(frameon=False)

@@ -38,7 +38,10 @@ class FirmResult(msgspec.Struct, frozen=True):
 
 
 class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
-    """`regret` and the other scores are those of the first table, computed from the node's HTTP replies."""
+    """`regret` and the other scores are those of the first table, computed from the node's HTTP replies.
+
+    `period_labels` has the number of the latest round before each of `periods`.
+    """
 
     firm_count: int
     evaluation_count: int
@@ -52,5 +55,6 @@ class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
     routers: list[RouterResult]
     firms: list[FirmResult]
     periods: list[PeriodResult]
+    period_labels: list[str]
     new_model: str
     degraded_model: str

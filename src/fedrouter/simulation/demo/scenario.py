@@ -91,6 +91,7 @@ class _Scenario:
         self._firms = sorted(firms, key=lambda firm: -firm.row_count)
         self._observations: list[str] = []
         self._rounds: list[RoundResult] = []
+        self._period_labels: list[str] = []
         self._version = 0
         self._first_table_path = directory / "first.table"
 
@@ -145,6 +146,7 @@ class _Scenario:
             routers=[_describe_router(name, score) for name, score in scores.items()],
             firms=list(map(FirmResult, *firm_columns, *costs.tolist())),
             periods=periods,
+            period_labels=self._period_labels,
             new_model=world.held_back_model,
             degraded_model=degraded_model,
         )
@@ -182,6 +184,7 @@ class _Scenario:
             if period == _DEGRADATION_PERIOD:
                 degraded_model = max(self._world.models, key=periods[-1].shares.__getitem__)
                 self._record_observation(f"{degraded_model} gets worse, and nobody is told.")
+            self._period_labels.append(f"{len(self._rounds)}{', model added' if period == _NEW_MODEL_PERIOD else ''}")
             traffic.collect_models(1, self._version)
             task = partial(
                 run_period,
