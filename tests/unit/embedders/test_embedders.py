@@ -1,4 +1,5 @@
 import asyncio
+import functools
 import json
 import shutil
 import sqlite3
@@ -83,9 +84,9 @@ def test_endpoint_error_does_not_quote_the_query(statuses, error_class, monkeypa
     assert_no_marker(raised.value)
 
 
-async def reply_like_llama_cpp(request, fields):
-    """The model takes 100 characters. Index 0 is omitted, as servers with protocol buffers do."""
-    if max(map(len, fields["input"])) > 100:
+async def reply_like_llama_cpp(request, fields, max_length=100):
+    """Index 0 is omitted, as servers with protocol buffers do."""
+    if max(map(len, fields["input"])) > max_length:
         return web.json_response({"error": {"message": "input (602 tokens) is too large to process"}}, status=500)
     entries = [{"embedding": compute_mock_vector(text).tolist()} for text in fields["input"]]
     return web.json_response({"data": [e | {"index": index} if index else e for index, e in enumerate(entries)]})
@@ -100,6 +101,16 @@ def test_text_above_the_models_limit_is_halved_until_it_fits():
         np.testing.assert_allclose(embedder.embed_texts(texts), expected_vectors, atol=1e-6)
         np.testing.assert_allclose(embed_texts_async(embedder, texts), expected_vectors, atol=1e-6)
     assert json.loads(server.requests[0][1])["input"] == texts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the prefix depends on the server's limit")
+def test_endpoints_with_different_limits_give_one_vector_in_one_space():
+    with run_mock_upstream() as unlimited_server, run_mock_upstream() as limited_server:
+        unlimited_server.handlers["mock"] = functools.partial(reply_like_llama_cpp, max_length=1000)
+        limited_server.handlers["mock"] = reply_like_llama_cpp
+        embedders = [create_endpoint_embedder(server) for server in (unlimited_server, limited_server)]
+        vectors = [embedder.embed_texts(["0123456789" * 60]) for embedder in embedders]
+    assert embedders[0].embedding_space != embedders[1].embedding_space or np.allclose(*vectors, atol=1e-6)
 
 
 @pytest.mark.parametrize(("status", "message"), [(413, ""), (422, "batch size 3 > maximum allowed batch size 2")])
