@@ -18,7 +18,6 @@ VARIANTS = {
     "long-suspension": (nodes, "_MIN_SUSPENSION_SECONDS", 0.5),
     "unlimited-growth": (async_connections, "GROWTH_INTERVAL_SECONDS", 0),
     "immediate-growth": (async_connections, "_BUSY_SECONDS", 0),
-    "highest-version-only": (nodes, "_ROLLOUT_SECONDS", 0),
 }
 
 if __name__ == "__main__":

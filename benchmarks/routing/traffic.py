@@ -79,7 +79,11 @@ class Traffic:
     def encode_request(self, index, cost_weight):
         values = self.get_query(index)
         if self.form == "raw":
-            return f"route/batch?cost_weight={cost_weight}", "octet-stream", values.tobytes()
+            return (
+                f"route/batch?cost_weight={cost_weight}&dimension={values.shape[-1]}",
+                "octet-stream",
+                values.tobytes(),
+            )
         # `tolist` and `json.dumps` are what a Python caller uses. They give 17 digits per value.
         embedding = base64.b64encode(values).decode() if self.form == "base64" else values.tolist()
         return "route", "json", json.dumps({"embedding": embedding, "cost_weight": cost_weight}).encode()

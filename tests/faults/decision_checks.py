@@ -8,6 +8,7 @@ from fedrouter.errors import FedRouterError
 from fedrouter.formats.table import decode_table
 from tests.faults.firms import EXTRA_MODEL
 from tests.faults.history import (
+    DECISION_DTYPE,
     FAILOVER_CLIENT_PREFIX,
     ORDERED_CLIENT_PREFIX,
     STATUS_NO_REPLY,
@@ -22,6 +23,8 @@ from tests.faults.timeline import find_decreases, get_adopted_versions, get_surv
 
 # A node must answer every request during these faults. `partition` cuts it off from the coordinators only.
 HARMLESS_KINDS = {"partition", "full_disk", "clock_step", "erase_queries", "block_model"}
+# A client asks a lagging node again within half of this time.
+_CLIENT_RETRY_SECONDS = 1.0
 
 
 def get_answered_decisions(history):
@@ -108,11 +111,26 @@ def check_latest_version_never_falls(history):
         yield f"{reads[index]} follows a read of version={highest_version}"
 
 
+def _get_replies(history, name):
+    """Return the decisions of a node or a client. A client's calls with `min_table_version` have their own file."""
+    name = name.replace(ORDERED_CLIENT_PREFIX, FAILOVER_CLIENT_PREFIX)
+    names = {name, name.replace(FAILOVER_CLIENT_PREFIX, ORDERED_CLIENT_PREFIX)} & history.decisions.keys()
+    parts = [history.decisions[name][history.decisions[name]["status"] == 200] for name in sorted(names)]
+    return np.concatenate([np.empty(0, DECISION_DTYPE), *parts])
+
+
+def _find_highest_versions(history, name, times):
+    """Return the highest version that a node or a client had returned at each of `times`."""
+    replies = _get_replies(history, name)
+    order = np.argsort(replies["end_time"])
+    versions = np.maximum.accumulate(np.append(0, replies["table_version"][order].astype(np.int64)))
+    return versions[np.searchsorted(replies["end_time"][order], times)]
+
+
 def check_node_version_never_falls(history):
-    """Nor does that of a client that sends `min_table_version`."""
-    for node_name, answered in get_answered_decisions(history).items():
-        if node_name.startswith(FAILOVER_CLIENT_PREFIX):
-            continue
+    """Nor does that of a failover client."""
+    for node_name in history.decisions:
+        answered = _get_replies(history, node_name)
         decreases = find_decreases(answered["start_time"], answered["end_time"], answered["table_version"])
         for index, highest_version in decreases:
             yield (
@@ -122,16 +140,20 @@ def check_node_version_never_falls(history):
 
 
 def check_routing_continues(history):
-    """A node fails a request only during a fault that stops it, and a failover client only if all nodes are stopped.
+    """A node fails a request only during a fault that stops it.
 
-    A client that sends `min_table_version` may fail if one node is stopped, since the others may lag.
+    A failover client fails only if a node is stopped, and each other node is stopped too, or was below the version that
+    the client had returned.
     """
     kinds = {fault.kind for fault in history.get_events(Fault)} - HARMLESS_KINDS
     for name, records in history.decisions.items():
-        failures = records[records["status"] != 200]
-        node_names = history.setup.failover_nodes if "-client" in name else [name]
-        combine = np.any if name.startswith(ORDERED_CLIENT_PREFIX) else np.all
-        is_excused = combine([overlaps_fault(history, node_name, failures, kinds) for node_name in node_names], axis=0)
+        if not len(failures := records[records["status"] != 200]):
+            continue
+        node_names, times = history.setup.failover_nodes if "-client" in name else [name], failures["end_time"]
+        is_stopped = np.array([overlaps_fault(history, node_name, failures, kinds) for node_name in node_names])
+        node_versions = [_find_highest_versions(history, node, times - _CLIENT_RETRY_SECONDS) for node in node_names]
+        is_lagging = np.array(node_versions) < _find_highest_versions(history, name, times)
+        is_excused = is_stopped.any(axis=0) & (is_stopped | is_lagging).all(axis=0)
         is_excused &= np.isin(failures["status"], (STATUS_NO_REPLY, 503))
         if not is_excused.all():
             yield f"{name} failed {(~is_excused).sum()} requests without cause: {failures[~is_excused][0]}"

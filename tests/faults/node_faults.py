@@ -57,7 +57,7 @@ class RouterFaults(FaultInjector):
             time.sleep(0.5)
 
     def inject_kill_beside_lag(self, names, seconds):
-        """A server dies while the other one lags. Clients must use that one, unless they send `min_table_version`."""
+        """A server dies while the other one lags. Clients that have seen the higher version must wait."""
         # Only a server qualifies, so this fault replaces its target.
         names[0], lagging_name = self.rng.sample([router.name for router in self.cluster.routers], 2)
         node, lagging_node, get_version = *map(self._get_node, (*names, lagging_name)), self.workload.get_served_version

@@ -100,7 +100,14 @@ def encode_requests(node, queries, marker):
             continue
         options = {name: ",".join(v) if isinstance(v, list) else v for name, v in get_options(index).items()}
         body = queries[index : index + RAW_BATCH_ROW_COUNT].tobytes()
-        batches.append(encode_request(index, RAW_BATCH_ROW_COUNT, f"/v1/route/batch?{urlencode(options)}", body))
+        batches.append(
+            encode_request(
+                index,
+                RAW_BATCH_ROW_COUNT,
+                f"/v1/route/batch?{urlencode(options | {'dimension': queries.shape[1]})}",
+                body,
+            )
+        )
     return singles, batches
 
 

@@ -39,6 +39,15 @@ def sign_with_successor_key(history, upload):
     history.change_event(upload, receipt=upload.receipt.sign(SUCCESSOR_KEY))
 
 
+def refuse_after_new_table(history, *names):
+    """The nodes or clients in `names` return a new table. Then node-0 stops, and a call of the client fails."""
+    history.add_table(30, 25, parent_version=20, cause="republish 10")
+    for name in names:
+        history.add_decision(name, 30, 26)
+    history.add_fault("node-0")
+    history.add_decision(FAILOVER_CLIENT_PREFIX, 20, 31, status=503)
+
+
 OPEN_AND_EMPTY = {"state": "open", "manifest": (), "acknowledged_weight": 0, "table_version": None}
 VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "none": lambda h: None,
@@ -52,11 +61,7 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "batch row": lambda h: h.add_decision("node-0", 20, 50, region=BATCH_REGION, expected_cost=0),
     "failure during a fault": lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 31, status=503)),
     "gateway reply": lambda h: h.add_decision("node-0", 20, 50, region=GATEWAY_REGION, fallback_index=255),
-    "lagging reply to a client": lambda h: h.add_decision(FAILOVER_CLIENT_PREFIX, 10, 50),
-    "refusal of an old version": lambda h: (
-        h.add_fault("node-0"),
-        h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503),
-    ),
+    "refusal of an old version": lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX),
     "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
     "record lost with the power": lambda h: h.lose_audit_record("power_loss", "crash", time=25),
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
@@ -230,6 +235,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
     "check_node_version_never_falls": [
         lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 10, 31)),
         lambda h: h.add_decision(ORDERED_CLIENT_PREFIX, 10, 31),
+        lambda h: h.add_decision(FAILOVER_CLIENT_PREFIX, 10, 50),
     ],
     "check_decisions_replay": [
         lambda h: h.add_decision("node-0", 10, 50, table_version=20),
@@ -297,6 +303,8 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: (h.add_fault("node-0", "partition"), h.add_decision("node-0", 20, 31, status=503)),
         lambda h: (h.add_fault("node-0", "full_disk"), h.add_decision("node-0", 20, 31, status=503)),
         lambda h: h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503),
+        lambda h: (h.add_fault("node-0"), h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503)),
+        lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX, "node-1"),
     ],
     "check_decision_ids_are_unique": [lambda h: h.add_decision("node-1", 20, 50, sequence=1, is_audited=False)],
     "check_audit_logs_replay": [lambda h: h.change_event(h.node_state, replay_errors=("damaged header",))],

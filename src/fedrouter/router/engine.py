@@ -192,17 +192,13 @@ class DecisionEngine:
             self._table = None
 
     def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
+        options.check_version(table.version)
         cost_weight = DEFAULT_COST_WEIGHT if options.cost_weight is None else options.cost_weight
         cost_weight, min_quality, max_cost, allowed_mask, _ = table.parse_parameters(
             cost_weight, options.min_quality, options.max_cost, options.allowed_models, explore=False
         )
         if options.embedding_space not in (None, table.embedding_space.name):
             raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
-        if table.version < (options.min_table_version or 0):
-            raise RetryLaterError(
-                f"table_version={table.version} is below min_table_version={options.min_table_version}",
-                "table_too_old",
-            )
         return create_parameters(cost_weight, min_quality, max_cost, allowed_mask & self._node_mask, False)
 
     def _switch_table(self, table: RoutingTable, blocked_models: frozenset[str]) -> RoutingTable:

@@ -68,7 +68,11 @@ def test_batch_forms_agree(node, form):
     arguments = {"json": {"embeddings": embeddings.get(form, encode_base64(EMBEDDINGS)), "cost_weight": 2}}
     if form == "raw":
         headers = {"content-type": "application/octet-stream"}
-        arguments = {"content": EMBEDDINGS.tobytes(), "headers": headers, "params": {"cost_weight": 2}}
+        arguments = {
+            "content": EMBEDDINGS.tobytes(),
+            "headers": headers,
+            "params": {"cost_weight": 2, "dimension": 256},
+        }
     reply = node.send_request("POST", "/v1/route/batch", **arguments).json()
     assert (reply["models"], reply["table_version"]) == (get_expected_models(node, EMBEDDINGS, 2), 5)
 
@@ -107,6 +111,29 @@ def test_invalid_request_gets_an_error_that_does_not_quote_it(node, fields, expe
         assert expected_code in (None, response.json()["error"]["code"])
         assert ("retry-after" in response.headers) == (expected_status == 503)
         assert MARKER not in response.text + node.log_path.read_text()
+
+
+def test_url_parameters_of_a_json_request_are_refused_and_not_ignored(node):
+    feedback = {"decision_id": node.route(VALUES).json()["decision_id"], "quality": 1, "cost": 0.1}
+    for path, fields in (
+        ("route", {"embedding": VALUES}),
+        ("route/batch", {"embeddings": [VALUES]}),
+        ("feedback", feedback),
+    ):
+        for query, expected_status in (
+            ("", 200),
+            ("?allowed_models=b", 400),
+            ("?max_cost=0", 400),
+            (f"?client={MARKER}", 400),
+        ):
+            response = node.send_request("POST", f"/v1/{path}{query}", json=fields)
+            assert (response.status_code, MARKER in response.text) == (expected_status, False)
+
+
+def test_raw_batch_without_its_dimension_is_refused(node):
+    headers, content = {"content-type": "application/octet-stream"}, create_embeddings(1, 512).tobytes()
+    response = node.send_request("POST", "/v1/route/batch", content=content, headers=headers)
+    assert (response.status_code, response.json()["error"]["code"]) == (400, "invalid_embedding")
 
 
 def test_token_guards_the_api_but_not_the_probes(node):

@@ -13,7 +13,7 @@ import pytest
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.http.server.messages import encode_error_reply, encode_json_reply, encode_reply
 from fedrouter.policy.decision import Decision
-from fedrouter.router.client import AsyncRouterClient, async_connections, nodes
+from fedrouter.router.client import AsyncRouterClient, async_connections
 from fedrouter.router.client.async_connections import GROWTH_INTERVAL_SECONDS
 
 INVALID_COST_WEIGHT = 13
@@ -200,25 +200,24 @@ def test_silent_connection_to_the_only_node_does_not_block_later_calls():
     assert run_client(route_after_stall, ignore_first_connection)[0] == [2, 3]
 
 
-@pytest.mark.parametrize(("call_count", "expected_request_count"), [(8, 4), (9, 0)])
-def test_previous_version_is_accepted_only_with_many_calls_in_flight(monkeypatch, call_count, expected_request_count):
-    """The first URL gives both versions, as a proxy can. The second gets the calls that the client repeats."""
-    monkeypatch.setattr(nodes, "_ROLLOUT_SECONDS", 3600)
-
+def test_busy_client_returns_no_lower_version_than_it_has_returned():
     def answer_with_versions(versions, connection, cost_weights):
         for _ in cost_weights:
             connection.transport.write(encode_json_reply(Decision("a", [], next(versions), 0, 0, 0)))
 
-    async def route_to_first_node(client):
-        client._next_index = -1
-        return await route_all(client, [1] * call_count)
+    async def collect_versions(client):
+        versions = []
 
-    sequences = iter([5] * (call_count - 5) + [6, 5, 5, 5, 5]), itertools.repeat(6)
-    _, (_, connections) = run_client(
-        route_to_first_node, *(functools.partial(answer_with_versions, versions) for versions in sequences),
-        hedge_seconds=NO_HEDGE_SECONDS,
-    )  # fmt: skip
-    assert sum(sum(connection.read_counts) for connection in connections) == expected_request_count
+        async def route_repeatedly():
+            for _ in range(10):
+                versions.append((await client.route([1.0])).table_version)
+
+        await asyncio.gather(*(route_repeatedly() for _ in range(100)))
+        return versions
+
+    sequences = itertools.repeat(5), itertools.chain([5] * 10, itertools.repeat(6))
+    versions, _ = run_client(collect_versions, *(functools.partial(answer_with_versions, each) for each in sequences))
+    assert (versions, versions[-1]) == (sorted(versions), 6)
 
 
 @pytest.mark.parametrize(("busy_seconds", "expected_connection_count"), [(0, 2), (3600, 1)])

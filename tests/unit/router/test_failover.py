@@ -1,5 +1,7 @@
 """The clients' failover rules, on a simulated clock."""
 
+import math
+
 import msgspec
 import pytest
 
@@ -21,6 +23,7 @@ class Simulation:
         self.now = 100.0
         self.attempt_counts = [0] * len(behaviors)
         self.latency_seconds = [0] * len(behaviors)
+        self.recovery = math.inf, 0, None  # The time from which a node has another behavior, its index and that one.
 
     def send_request(self, request=None):
         call = Call(self.pool, request or wire.create_route_request([1.0], 10.0, {}), self.now)
@@ -30,6 +33,8 @@ class Simulation:
                 continue
             self.attempt_counts[node.port - 1] += 1
             self.now += self.latency_seconds[node.port - 1]
+            if self.now >= self.recovery[0]:
+                self.behaviors[self.recovery[1]] = self.recovery[2]
             behavior = self.behaviors[node.port - 1]
             if behavior == REFUSED:
                 call.record_failure(node, ConnectionRefusedError(), False, self.now)
@@ -171,65 +176,53 @@ def test_suspension_grows_with_the_duration_of_the_failure(failure_seconds, max_
     assert simulation.now - 100 - failure_seconds <= max_recovery_seconds
 
 
-def test_lagging_node_is_used_only_when_no_other_answers():
+@pytest.mark.parametrize("behavior", [REFUSED, SILENT, (503, "overloaded")])
+@pytest.mark.parametrize("lagging_behavior", [5, (503, "table_too_old")])
+def test_version_never_falls_when_the_only_current_node_fails(behavior, lagging_behavior):
     simulation = Simulation(5, 6)
     simulation.get_versions(2)
-    for _ in range(5):
-        assert simulation.get_versions(20) == {6}
-        simulation.now += 1
-    simulation.behaviors[1] = REFUSED
-    assert simulation.get_versions(5) == {5}
-    simulation.behaviors[1] = 6
-    assert simulation.get_versions(5) == {6}
-
-
-def start_rollout(idle_seconds, *versions):
-    """Return a simulation whose client was busy at version 5, and has just seen `versions`."""
-    simulation = Simulation(*[5] * len(versions))
-    simulation.get_versions(1)
-    simulation.pool.busy_time, simulation.behaviors = simulation.now - idle_seconds, list(versions)
-    simulation.get_versions(len(versions))
-    simulation.attempt_counts = [0] * len(versions)
-    return simulation
-
-
-def test_busy_client_keeps_using_all_nodes_while_a_table_spreads():
-    simulation = start_rollout(0, 5, 6, 5)
-    assert simulation.get_versions(300) == {5, 6}
-    assert simulation.attempt_counts == [100, 100, 100]
-    simulation.now = simulation.pool.busy_time = simulation.now + 10
+    simulation.behaviors[0] = lagging_behavior
     assert simulation.get_versions(20) == {6}
+    simulation.behaviors[1] = behavior
+    with pytest.raises(RetryLaterError, match="timeout_seconds=10"):
+        simulation.send_request()
+    simulation.recovery = simulation.now + 5, 0, 6
+    assert simulation.get_versions(1) == {6}
+    assert simulation.now - simulation.recovery[0] <= 0.5
 
 
-def test_previous_version_is_refused_by_an_idle_client_and_an_older_one_by_a_busy_client():
-    assert start_rollout(10, 5, 6).get_versions(20) == {6}
-    assert start_rollout(0, 4, 6).get_versions(20) == {6}
+def test_reply_is_discarded_if_a_concurrent_call_has_returned_a_higher_version():
+    pool = Simulation(5, 6).pool
+    calls = [Call(pool, wire.create_route_request([1.0], 10.0, {}), 100.0) for _ in range(2)]
+    nodes = [call.advance(100.0) for call in calls]
+    for call, node, version in zip(calls, nodes, (6, 5), strict=True):
+        call.record_reply(node, 200, msgspec.json.encode(Decision("a", [], version, 0, 0, 0)), 100.0)
+    assert (calls[0].reply.table_version, calls[1].reply, calls[1].advance(100.0)) == (6, None, nodes[0])
 
 
-@pytest.mark.parametrize("first_index", [0, 1])
-def test_paused_current_node_delays_only_the_first_lagging_reply(first_index):
-    simulation = Simulation(5, 6)
-    simulation.pool._next_index = first_index
-    simulation.get_versions(2)
-    simulation.behaviors[1] = SILENT
-    assert simulation.get_versions(50) == {5}
-    assert simulation.now < 100.3
+@pytest.mark.parametrize("behavior", [REFUSED, (503, "overloaded"), (503, "no_table")])
+def test_call_outlasts_a_failure_of_all_nodes_that_ends_before_its_timeout(behavior):
+    simulation = Simulation(behavior, behavior)
+    simulation.recovery = 109, 1, 5
+    assert simulation.get_versions(1) == {5}
+    assert max(simulation.attempt_counts) < 40
 
 
 @pytest.mark.parametrize(
     ("behavior", "error_class", "expected_seconds"),
     [
         (SILENT, RetryLaterError, 10),
-        (REFUSED, RetryLaterError, 1.5),
-        ((503, "table_too_old"), RetryLaterError, 0),
+        (REFUSED, RetryLaterError, 10),
+        ((503, "table_too_old"), RetryLaterError, 10),
         ((401, "unauthorized"), AuthenticationError, 0),
         ((400, "invalid_embedding"), InvalidInputError, 0),
     ],
 )
 def test_call_fails_within_its_time_limit(behavior, error_class, expected_seconds):
     simulation = Simulation(behavior, behavior)
-    with pytest.raises(error_class):
+    with pytest.raises(error_class) as info:
         simulation.send_request()
+    assert info.value.code == (behavior[1] if isinstance(behavior, tuple) else "unavailable")
     assert simulation.now - 100 == pytest.approx(expected_seconds, abs=0.06)
 
 

@@ -17,7 +17,7 @@ from fedrouter.errors import InputTooLargeError, InvalidInputError
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.context import pack_context
 from fedrouter.router.serving import batch_decoding
-from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_query_options
+from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch
 from fedrouter.router.serving.request_decoding import QueryDecoder
 
 pytestmark = pytest.mark.filterwarnings("ignore:overflow encountered")
@@ -141,11 +141,18 @@ def test_deeply_nested_body_is_refused():
 
 
 @pytest.mark.parametrize(
-    "query", [b"allowed_model=a", b"allowed_models=a&allowed_models=b", b"max_cost=x", b"dimension=4"]
+    "query",
+    [
+        b"dimension=3&allowed_model=a",
+        b"dimension=3&allowed_models=a&allowed_models=b",
+        b"dimension=3&max_cost=x",
+        b"dimension=4",
+        b"",
+    ],
 )
 def test_invalid_url_parameters_are_refused(query):
     with pytest.raises(InvalidInputError):
-        decode_query_options(query, 3)
+        decode_raw_batch(memoryview(bytes(12)), query, 5, 3)
 
 
 def decode_batch(body):

@@ -24,24 +24,28 @@ class AsyncRouterClient(NodePool):
     async def route(
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        return await self._send_request(wire.create_route_request(embedding, cost_weight, keywords))
+        return await self._send_request(
+            wire.create_route_request(embedding, cost_weight, keywords, self.highest_version)
+        )
 
     async def route_text(
         self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        return await self._send_request(wire.create_text_request(text, cost_weight, keywords))
+        return await self._send_request(wire.create_text_request(text, cost_weight, keywords, self.highest_version))
 
     async def route_batch(
         self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        return await self._send_request(wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords))
+        request = wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords, self.highest_version)
+        return await self._send_request(request)
 
     async def route_text_batch(
         self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        return await self._send_request(wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords))
+        request = wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords, self.highest_version)
+        return await self._send_request(request)
 
     async def get_table_info(self) -> TableInfo:
         return await self._send_request(wire.create_table_request())

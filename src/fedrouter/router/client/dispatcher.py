@@ -25,8 +25,6 @@ ReplyT = TypeVar("ReplyT")
 
 # Further calls wait without hedges, which bounds the backlog that one client can build on the nodes.
 _MAX_ACTIVE_CALL_COUNT = 512
-# With more queries in flight, the client counts as busy. One whose nodes fall behind soon has that many.
-_BUSY_CALL_COUNT = 8
 # After this many attempts of one iteration, the next node takes its turn. A batch counts once more for each
 # `_RUN_UNIT_SIZE` bytes, so that large ones are spread over the nodes.
 _MAX_RUN_LENGTH = 32
@@ -144,8 +142,6 @@ class Dispatcher:
             active_calls[call] = None
             self._query_call_count += request.request_class == "query"
             calls.append(call)
-        if self._query_call_count > _BUSY_CALL_COUNT:
-            self._pool.busy_time = now
         used_pools: dict[ConnectionPool, None] = {}
         node, run_length, wake_time = None, 0, math.inf
         for call in calls:

@@ -1,6 +1,6 @@
 """The failover rules of one call, free of I/O. The clients perform the attempts that a `Call` asks for."""
 
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -11,10 +11,10 @@ from fedrouter.router.client.wire import Request
 
 ReplyT = TypeVar("ReplyT")
 
-# While every node fails, rounds of attempts repeat for this long, which covers a restart or a brief overload.
-_RETRY_SECONDS = 1.5
-_RETRY_INTERVAL_SECONDS = 0.05
-# After this many hedge intervals of silence, a lagging node's reply is used, or a suspended node is asked too.
+# While no node answers, rounds of attempts repeat until the timeout. The interval is a fraction of the call's age,
+# within these limits, so that retries add little to a lasting overload.
+_RETRY_AGE_FRACTION, _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.25, 0.05, 0.5
+# After this many hedge intervals of silence, a suspended node is asked too.
 _LATE_HEDGE_COUNT = 12
 _HEDGE_BACKOFF_FACTOR = 4
 _FEEDBACK_HEDGE_FACTOR = 25
@@ -31,9 +31,8 @@ class Call(Generic[ReplyT]):
     an outcome and record it. Attempts that are still running at the end are abandoned."""
 
     __slots__ = (
-        "_deadline", "_error", "_first_node", "_hedge_seconds", "_is_postponed", "_lagging_deadline", "_lagging_reply",
-        "_pool", "_retriable_nodes", "_running_nodes", "_slow_nodes", "_start_time", "_untried_nodes", "reply",
-        "request", "wake_time",
+        "_deadline", "_error", "_first_node", "_hedge_seconds", "_is_postponed", "_pool", "_retriable_nodes",
+        "_running_nodes", "_slow_nodes", "_start_time", "_untried_nodes", "reply", "request", "wake_time",
     )  # fmt: skip
 
     def __init__(self, pool: NodePool, request: Request[ReplyT], now: float, queued_time: float | None = None) -> None:
@@ -52,8 +51,6 @@ class Call(Generic[ReplyT]):
         self._slow_nodes: tuple[Node, ...] = ()
         self._first_node: Node | None = None
         self._is_postponed = False
-        self._lagging_reply: Any = None
-        self._lagging_deadline = 0.0
         self._error: FedRouterError | None = None
         self.reply: ReplyT | None = None
 
@@ -79,30 +76,24 @@ class Call(Generic[ReplyT]):
             if node not in self._slow_nodes:
                 node.suspend(now)
                 self._slow_nodes += (node,)
-        is_reply_expected = any(not node.is_silent for node in self._running_nodes)
-        if self._lagging_reply is not None:
-            self._untried_nodes = [node for node in self._untried_nodes if not node.is_silent]
-            deadline = min(deadline, self._lagging_deadline)
-            if now >= deadline or not (self._untried_nodes or is_reply_expected):
-                for node in self._running_nodes:
-                    node.is_silent = True
-                    node.suspend(now)
-                self.reply = self._lagging_reply
-                return None
         if now >= deadline:
-            cause = ", ".join(node.url for node in self._running_nodes) or self._error or "too many calls"
-            raise RetryLaterError(f"no reply within timeout_seconds={self._pool.timeout_seconds}: {cause}")
+            causes = [node.url for node in self._running_nodes] + ([str(self._error)] if self._error else [])
+            cause = ", ".join(causes) or "too many calls"
+            raise RetryLaterError(
+                f"no reply within timeout_seconds={self._pool.timeout_seconds}: {cause}",
+                self._error.code if isinstance(self._error, RetryLaterError) else None,
+            )
         late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
-        if is_reply_expected and now < late_hedge_time and self._is_every_node_slow(now):
+        if self._running_nodes and now < late_hedge_time and self._is_every_node_slow(now):
             # If every node is slow, the cause is overload, and a second attempt would add to it.
             self.wake_time = min(now + self._hedge_seconds, late_hedge_time, deadline)
             return None
         if self._untried_nodes:
             return self._start_attempt(now, deadline, preferred_node)
-        is_retrying = bool(self._running_nodes) or now < self._start_time + _RETRY_SECONDS
-        if self._retriable_nodes and is_retrying and self._lagging_reply is None:
+        if self._retriable_nodes:
             self._untried_nodes, self._retriable_nodes = list(self._retriable_nodes), ()
-            self.wake_time = min(now + _RETRY_INTERVAL_SECONDS, deadline)
+            interval_seconds = max(_RETRY_AGE_FRACTION * (now - self._start_time), _MIN_RETRY_SECONDS)
+            self.wake_time = min(now + min(interval_seconds, _MAX_RETRY_SECONDS), deadline)
         elif self._running_nodes:
             self.wake_time = deadline
         else:
@@ -112,7 +103,6 @@ class Call(Generic[ReplyT]):
 
     def record_reply(self, node: Node, http_status: int, body: bytes, now: float) -> None:
         """Raises the error of a request that no node would accept."""
-        node.is_silent = False
         if http_status != 200:
             self._record_error(node, decode_error_reply(http_status, body), now)
             return
@@ -122,30 +112,23 @@ class Call(Generic[ReplyT]):
             self._record_error(node, RetryLaterError(f"{node.url} sent an unexpected reply: {error}"), now)
             return
         pool = self._pool
-        version = getattr(reply, "table_version", pool.highest_version)
-        if version == pool.highest_version or pool.accept_version(version, now):
-            self.reply, node.reply_time = reply, now
-            if (
-                node is self._first_node
-                and self.request.node_hash is None
-                and node.sampled_start_time != self._start_time
-            ):
-                node.sampled_start_time = self._start_time
-                ratio = min((now - self._start_time) / self._hedge_seconds, _MAX_HEDGE_FACTOR / _HEDGE_LATENCY_FACTOR)
-                pool.record_latency(node, ratio)
-            if node not in self._slow_nodes:
-                node.probe_time = 0.0
+        version = getattr(reply, "table_version", None)
+        # No function call separates the comparison from the assignment, so no other thread runs between them.
+        if version is not None and version < pool.highest_version:
+            message = f"{node.url} has table_version={version}, and this client has returned {pool.highest_version}"
+            self._record_error(node, RetryLaterError(message, "table_too_old"), now)
             return
-        self._end_attempt(node, now)
-        if self._lagging_reply is None:
-            wait_start_time = now if self._untried_nodes else self._start_time
-            self._lagging_deadline = wait_start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
-        if self._lagging_reply is None or version > self._lagging_reply.table_version:
-            self._lagging_reply = reply
+        pool.highest_version = version or pool.highest_version
+        self.reply, node.reply_time = reply, now
+        if node is self._first_node and self.request.node_hash is None and node.sampled_start_time != self._start_time:
+            node.sampled_start_time = self._start_time
+            ratio = min((now - self._start_time) / self._hedge_seconds, _MAX_HEDGE_FACTOR / _HEDGE_LATENCY_FACTOR)
+            pool.record_latency(node, ratio)
+        if node not in self._slow_nodes:
+            node.probe_time = 0.0
 
     def record_failure(self, node: Node, error: OSError, is_reused: bool, now: float) -> None:
         """`is_reused` says that the connection came from the pool, where the node may have closed it long ago."""
-        node.is_silent = False
         if is_reused:
             self._running_nodes.remove(node)
             self._untried_nodes.insert(0, node)
@@ -182,12 +165,8 @@ class Call(Generic[ReplyT]):
             return
         if not isinstance(error, RetryLaterError | AuthenticationError):
             raise error
-        self._end_attempt(node, now)
-        if isinstance(error, RetryLaterError) and error.code != "table_too_old":
-            self._retriable_nodes += (node,)
-        self._error = error
-
-    def _end_attempt(self, node: Node, now: float) -> None:
         self._running_nodes.remove(node)
         node.suspend(now)
-        self.wake_time = now
+        if isinstance(error, RetryLaterError):
+            self._retriable_nodes += (node,)
+        self.wake_time, self._error = now, error

@@ -26,9 +26,6 @@ _POOL_LATENCY_WEIGHT = 1 / 32
 _TURN_SHARE_EXPONENT = 4
 _MIN_TURN_SHARE = 1 / 32
 _LATENCY_OFFSET_RATIO = 0.05
-# A new table reaches all nodes within this time. The first nodes that have it cannot carry all traffic, so a busy
-# client accepts the previous version meanwhile. See journal/routing-client.md.
-_ROLLOUT_SECONDS = 10.0
 
 
 class Node:
@@ -52,8 +49,6 @@ class Node:
         self._first_failure_time = 0.0
         # The monotonic time of the last accepted reply, which tells a slow node from a failed one.
         self.reply_time = -math.inf
-        # Set when the node stayed silent while a caller held a reply from a lagging node.
-        self.is_silent = False
         # A moving average of the latency of first attempts, as a multiple of their hedge interval.
         self.mean_latency_ratio = 0.0
         # Calls that start at the same time share a write, and count as one sample of the latency.
@@ -108,10 +103,8 @@ class NodePool:
         self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
         self._sorted_nodes = sorted(self.nodes, key=lambda node: (node.host, node.port))
         self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
-        self.highest_version = self._previous_version = 0
-        self._rollout_start_time = -math.inf
-        # The latest monotonic time at which many calls were in flight.
-        self.busy_time = -math.inf
+        # No call returns a lower table version than this, the highest that a call has returned.
+        self.highest_version = 0
         # Like `Node.mean_latency_ratio`, over all nodes.
         self.mean_latency_ratio = 0.0
         self._next_index = random.randrange(len(self.nodes))
@@ -121,14 +114,6 @@ class NodePool:
                 self.tls_context = ssl.create_default_context(cafile=ca_certificate_path)
             except (OSError, TypeError, ValueError) as error:
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
-
-    def accept_version(self, version: int, now: float) -> bool:
-        """Record a reply's table version, and return False if other nodes should be asked for a higher one."""
-        if version > self.highest_version:
-            self._previous_version, self.highest_version, self._rollout_start_time = self.highest_version, version, now
-        return version == self.highest_version or (
-            version == self._previous_version and now < min(self._rollout_start_time, self.busy_time) + _ROLLOUT_SECONDS
-        )
 
     def record_latency(self, node: Node, latency_ratio: float) -> None:
         node.mean_latency_ratio += _NODE_LATENCY_WEIGHT * (latency_ratio - node.mean_latency_ratio)
@@ -161,6 +146,6 @@ class NodePool:
         if healthy_nodes := [node for node in candidates if not node.probe_time]:
             return min(healthy_nodes, key=lambda node: node.mean_latency_ratio)
         min_reply_time = now - _MAX_SUSPENSION_SECONDS
-        if slow_nodes := [node for node in candidates if node.reply_time > min_reply_time and not node.is_silent]:
+        if slow_nodes := [node for node in candidates if node.reply_time > min_reply_time]:
             return random.choice(slow_nodes)
-        return min(candidates, key=lambda node: (node.is_silent, node.probe_time))
+        return min(candidates, key=lambda node: node.probe_time)

@@ -16,6 +16,7 @@ from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decisi
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
+from fedrouter.router.client.resolver import resolve_addresses
 from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo
 from fedrouter.router.options import BatchKeywords, RouteKeywords
 
@@ -70,7 +71,7 @@ class _Attempt:
                 return replies[0]
 
     def _connect(self, tls_context: ssl.SSLContext | None) -> Generator[tuple[int, int], None, _Connection]:
-        for family, _, _, _, address in socket.getaddrinfo(self.node.host, self.node.port, type=socket.SOCK_STREAM):
+        for family, _, _, _, address in (yield from resolve_addresses(self.node)):
             self.close()
             self.connection = connection = _Connection(socket.socket(family))
             connection.stream.setblocking(False)
@@ -114,8 +115,8 @@ def _take_connection(idle_connections: list[_Connection]) -> _Connection | None:
 class RouterClient(NodePool):
     """Spreads requests over routing nodes and fails over between them. It is thread-safe and survives `fork`.
 
-    It prefers nodes at the highest table version that it has seen, and uses a lagging one only when no other
-    answers. RetryLaterError means that no node could answer.
+    It never returns a lower table version than it has returned. RetryLaterError means that no node at or above that
+    version answered within `timeout_seconds`.
     """
 
     @functools.cached_property
@@ -125,24 +126,26 @@ class RouterClient(NodePool):
     def route(
         self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        return self._send_request(wire.create_route_request(embedding, cost_weight, keywords))
+        return self._send_request(wire.create_route_request(embedding, cost_weight, keywords, self.highest_version))
 
     def route_text(
         self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        return self._send_request(wire.create_text_request(text, cost_weight, keywords))
+        return self._send_request(wire.create_text_request(text, cost_weight, keywords, self.highest_version))
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        return self._send_request(wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords))
+        request = wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords, self.highest_version)
+        return self._send_request(request)
 
     def route_text_batch(
         self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        return self._send_request(wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords))
+        request = wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords, self.highest_version)
+        return self._send_request(request)
 
     def get_table_info(self) -> TableInfo:
         return self._send_request(wire.create_table_request())
@@ -212,4 +215,5 @@ class RouterClient(NodePool):
                         return call.reply
         finally:
             for attempt in waiting_attempts.values():
+                attempt.exchange.close()
                 attempt.close()

@@ -15,7 +15,7 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.decision import BatchDecision, Decision, parse_input_tokens
 from fedrouter.router.messages import BlendReceipt, FeedbackKeywords, FeedbackReceipt, TableInfo, create_feedback
-from fedrouter.router.options import BatchKeywords, RouteKeywords, check_text, check_texts, create_options
+from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
 
 ReplyT = TypeVar("ReplyT")
 # The status and the body.
@@ -45,21 +45,30 @@ class Request(msgspec.Struct, Generic[ReplyT], gc=False):
     node_index: int | None = None
 
 
-def create_route_request(embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
-    options = _encode_json(create_options(cost_weight, keywords))
+def create_route_request(
+    embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords, min_version: int = 0
+) -> Request[Decision]:
+    options = _encode_json(_create_options(cost_weight, keywords, min_version))
     body = b'{"embedding":"%b",%b' % (pybase64.b64encode(_convert_embeddings(embedding, 1).data), options[1:])
     return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER)
 
 
-def create_text_request(text: str, cost_weight: float, keywords: RouteKeywords) -> Request[Decision]:
-    body = b'{"query":%b,%b' % (_encode_json(check_text(text)), _encode_json(create_options(cost_weight, keywords))[1:])
+def create_text_request(
+    text: str, cost_weight: float, keywords: RouteKeywords, min_version: int = 0
+) -> Request[Decision]:
+    options = _encode_json(_create_options(cost_weight, keywords, min_version))
+    body = b'{"query":%b,%b' % (_encode_json(check_text(text)), options[1:])
     return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER, _classify_body(body))
 
 
 def create_text_batch_request(
-    texts: Iterable[str], cost_weight: float, input_tokens: ArrayLike | None, keywords: BatchKeywords
+    texts: Iterable[str],
+    cost_weight: float,
+    input_tokens: ArrayLike | None,
+    keywords: BatchKeywords,
+    min_version: int = 0,
 ) -> Request[BatchDecision]:
-    fields = {"queries": check_texts(texts), **msgspec.to_builtins(create_options(cost_weight, keywords))}
+    fields = {"queries": check_texts(texts), **msgspec.to_builtins(_create_options(cost_weight, keywords, min_version))}
     if input_tokens is not None:
         fields["input_tokens"] = _convert_token_counts(input_tokens, len(fields["queries"]))
     body = _encode_json(fields)
@@ -67,10 +76,14 @@ def create_text_batch_request(
 
 
 def create_batch_request(
-    embeddings: ArrayLike, cost_weight: float, input_tokens: ArrayLike | None, keywords: BatchKeywords
+    embeddings: ArrayLike,
+    cost_weight: float,
+    input_tokens: ArrayLike | None,
+    keywords: BatchKeywords,
+    min_version: int = 0,
 ) -> Request[BatchDecision]:
     array = _convert_embeddings(embeddings, 2)
-    fields = msgspec.to_builtins(create_options(cost_weight, keywords))
+    fields = msgspec.to_builtins(_create_options(cost_weight, keywords, min_version))
     if "allowed_models" in fields:
         # No model's name has a comma, and such an entry must not turn into two.
         fields["allowed_models"] = ",".join(name for name in fields["allowed_models"] if "," not in name)
@@ -130,6 +143,14 @@ class ReplyParser:
         self._replies.append((status, b"".join(self._parts)))
         self._parts = []
         self.is_keep_alive = self._parser.should_keep_alive()
+
+
+def _create_options(cost_weight: float, keywords: BatchKeywords, min_version: int) -> RouteOptions:
+    """A node below `min_version` then replies 503, and neither a decision nor an error from its outdated table."""
+    options = create_options(cost_weight, keywords)
+    if min_version > (options.min_table_version or 0):
+        return msgspec.structs.replace(options, min_table_version=min_version)
+    return options
 
 
 def _classify_body(body: bytes) -> RequestClass:

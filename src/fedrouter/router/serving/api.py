@@ -14,6 +14,7 @@ from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.group_commit import FeedbackQueue
 from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
 from fedrouter.router.messages import BlendReceipt, Feedback
+from fedrouter.router.serving.batch_decoding import is_raw_batch
 from fedrouter.router.serving.batches import MAX_BATCH_BODY_SIZE, BatchRouter
 from fedrouter.router.serving.probes import ProbeEndpoints
 from fedrouter.router.serving.query_queue import QueryQueue
@@ -66,7 +67,11 @@ class RouterApi:
     def resolve_endpoint(self, head: RequestHead) -> Endpoint:
         if head.path.startswith(b"/v1/"):
             check_token(head, self._token)
-        return find_endpoint(self._endpoints, head.method, head.path)
+        endpoint = find_endpoint(self._endpoints, head.method, head.path)
+        if head.method == b"POST" and head.query and not is_raw_batch(head):
+            # Ignoring `?allowed_models=` would lift the restriction, and ignoring `?client=` would evade an erasure.
+            raise InvalidInputError("a JSON request takes its parameters in the body, and none in the URL")
+        return endpoint
 
     def _record_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         try:

@@ -16,6 +16,7 @@ import pybase64
 from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.errors import InputTooLargeError, InvalidInputError
+from fedrouter.http.server.messages import RequestHead
 from fedrouter.router.options import SharedOptions, check_text
 from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decode_embedding, decode_json, decode_options
 
@@ -46,6 +47,11 @@ class Batch(NamedTuple):
     rows: NDArray[np.float32] | list[str]
     options: SharedOptions
     input_tokens: ArrayLike | None
+
+
+def is_raw_batch(head: RequestHead) -> bool:
+    content_type = head.headers.get(b"content-type", b"").lower()
+    return head.path == b"/v1/route/batch" and content_type.startswith(b"application/octet-stream")
 
 
 def decode_json_batch(body: memoryview, dimension: int) -> Generator[None, None, Batch]:
@@ -112,9 +118,14 @@ def _decode_base64(body: memoryview, position: int, parts: list[bytes]) -> Gener
     return position + 1
 
 
-def decode_raw_batch(body: memoryview, query: bytes, dimension: int) -> Batch:
+def decode_raw_batch(body: memoryview, query: bytes, table_version: int, dimension: int) -> Batch:
     """`body` is rows of float32, and then one uint32 for each row if the URL has `has_input_tokens=true`."""
-    options, has_input_tokens = decode_query_options(query, dimension)
+    options, row_dimension, has_input_tokens = decode_query_options(query)
+    options.check_version(table_version)
+    # Without it, one row of 512 values would read as two of 256.
+    if body and row_dimension != dimension:
+        message = f"the raw form needs the URL parameter dimension, which must be the table's {dimension}"
+        raise InvalidInputError(message, "invalid_embedding")
     if not has_input_tokens:
         return Batch(_convert_rows(body, dimension), options, None)
     size = len(body) - 4 * (len(body) // (4 * dimension + 4))
@@ -122,8 +133,8 @@ def decode_raw_batch(body: memoryview, query: bytes, dimension: int) -> Batch:
 
 
 @functools.lru_cache(256)
-def decode_query_options(query: bytes, dimension: int) -> tuple[SharedOptions, bool]:
-    """Decode the URL parameters of the raw form, and `has_input_tokens`. `allowed_models` is comma-separated."""
+def decode_query_options(query: bytes) -> tuple[SharedOptions, int | None, bool]:
+    """Return the raw form's options, `dimension` and `has_input_tokens`. `allowed_models` is comma-separated."""
     try:
         pairs = parse_qsl(query.decode(), keep_blank_values=True, errors="strict")
     except UnicodeDecodeError:
@@ -131,15 +142,14 @@ def decode_query_options(query: bytes, dimension: int) -> tuple[SharedOptions, b
     fields: dict[str, Any] = dict(pairs)
     if len(fields) != len(pairs):
         raise InvalidInputError("a URL parameter is repeated; separate allowed_models with commas")
-    if fields.pop("dimension", str(dimension)) != str(dimension):
-        raise InvalidInputError(f"the dimension parameter differs from the table's {dimension}", "invalid_embedding")
-    has_input_tokens, names = fields.pop("has_input_tokens", "false"), SharedOptions.__struct_fields__
+    form_values = fields.pop("dimension", None), fields.pop("has_input_tokens", "false")
+    names = SharedOptions.__struct_fields__
     if not fields.keys() <= set(names):
         raise InvalidInputError(f"unknown URL parameter, expected dimension, has_input_tokens, {', '.join(names)}")
     if "allowed_models" in fields:
         fields["allowed_models"] = fields["allowed_models"].split(",")
     try:
-        return msgspec.convert((fields, has_input_tokens), tuple[SharedOptions, bool], strict=False)
+        return msgspec.convert((fields, *form_values), tuple[SharedOptions, int | None, bool], strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid URL parameter: {error}") from None
 

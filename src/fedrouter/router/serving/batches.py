@@ -13,7 +13,7 @@ from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, get_json_head
 from fedrouter.policy.decision import BatchDecision
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch
+from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch, is_raw_batch
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.state.counters import RequestCounters
 
@@ -108,11 +108,14 @@ class BatchRouter:
 
     def _route_batch(self, head: RequestHead, body: memoryview) -> Steps:
         engine = self._engine
-        dimension = engine.get_table().embedding_space.dimension
-        if head.headers.get(b"content-type", b"").lower().startswith(b"application/octet-stream"):
-            rows, options, input_tokens = decode_raw_batch(body, head.query, dimension)
+        table = engine.get_table()
+        if is_raw_batch(head):
+            rows, options, input_tokens = decode_raw_batch(
+                body, head.query, table.version, table.embedding_space.dimension
+            )
         else:
-            rows, options, input_tokens = yield from decode_json_batch(body, dimension)
+            rows, options, input_tokens = yield from decode_json_batch(body, table.embedding_space.dimension)
+            options.check_version(engine.get_table().version)
         embedder, embeddings = None, rows
         # Between two steps, a new table may come into force, and with it another embedder.
         while True:

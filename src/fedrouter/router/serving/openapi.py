@@ -31,7 +31,9 @@ def create_openapi_document() -> Schema:
     blend["requestBody"] = {"required": True, "content": {"application/octet-stream": {}}}
     batch = _describe_operation("route_batch", "Choose a model for each query.", BatchDecision, BatchRequest)
     batch["requestBody"]["content"]["application/octet-stream"] = {}
-    batch["description"] = "The raw form is rows of little-endian float32, and takes its options as URL parameters."
+    batch["description"] = (
+        "The raw form is rows of little-endian float32. Only it has URL parameters, and needs dimension."
+    )
     option_schemas = {name: schemas["BatchRequest"]["properties"][name] for name in SharedOptions.__struct_fields__}
     batch["parameters"] = [
         {"name": name, "in": "query", "explode": False, "schema": schema}

@@ -154,6 +154,7 @@ class QueryQueue:
         if engine.embedder is None or engine.embedder.is_inline:
             return self._route_requests([body])[0]
         embedder, request = None, decode_route_request(body)
+        request.check_version(table.version)
         if request.query is None:
             embeddings = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")[
                 None
