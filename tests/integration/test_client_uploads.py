@@ -12,6 +12,7 @@ from unittest import mock
 
 import httpx
 import msgspec
+import pyarrow.parquet as pq
 import pytest
 
 from fedrouter.client import uploader
@@ -252,6 +253,37 @@ def test_new_exclusion_discards_prepared_bytes(firm, tmp_path):
     result = firm.upload_rows(path, log_config=config)
     assert result.receipt.upload_digest != prepared.digest
     assert result.statistics.released_query_count <= (ROWS.client != "client-0").sum()
+
+
+@pytest.mark.parametrize("change", ["excluded_label", "erased_label", "unlabeled_rows", "max_age_days", "none"])
+def test_retry_omits_rows_that_may_no_longer_be_sent(firm, tmp_path, change):
+    path, config = tmp_path / "log.parquet", tmp_path / "log.toml"
+    other_rows, acme_rows = ROWS[ROWS.model != "large"], create_rows(100, seed=1, topics=[5], models=["large"])
+    exclusion = '[exclude]\nclients = ["Acme"]\nunlabeled_rows = "{}"\n'
+    config.write_text("cost_factor = 1" if change in ("erased_label", "max_age_days") else exclusion.format("keep"))
+
+    def write_log(client):
+        table = pq.read_table((other_rows + acme_rows.replace_columns(client=client)).write_parquet(path))
+        dates = [None] * len(other_rows) + ["2020-01-01"] * len(acme_rows)
+        pq.write_table(table.append_column("timestamp", [dates]), path)
+
+    write_log("")
+    if change == "erased_label":
+        firm.upload_rows(other_rows)
+        erase_rows(firm.directory, {"client": ["Acme"]})
+        firm.start_round()
+    with CoordinatorConnection(firm.credentials) as connection:
+        prepared = prepare_upload(path, connection, firm.directory, log_config=config)
+    if change == "unlabeled_rows":
+        config.write_text(exclusion.format("exclude"))
+    write_log("Acme" if change.endswith("_label") else "")
+    settings = ReleaseSettings(max_age_days=30 if change == "max_age_days" else None)
+    receipt = firm.upload_rows(path, log_config=config, settings=settings).receipt
+
+    summary = Summary.from_bytes(firm.read_uploads()[-1])
+    assert firm.list_counted_digests() == [compute_digest(firm.read_uploads()[-1])]
+    assert (receipt.upload_digest == prepared.digest) == (change == "none")
+    assert (summary.list_entries()["model"] == summary.models.index("large")).any() == (change == "none")
 
 
 def test_preview_shows_the_bytes_that_are_then_sent_and_records_nothing(firm):

@@ -14,7 +14,7 @@ import typer
 from fedrouter.cli.client_blend import PricesOption
 from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.upload.trusted_key import TrustedKey
+from fedrouter.client.upload.session import download_table
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import ModelSpec, parse_model_list
@@ -205,8 +205,7 @@ def _load_table(table_path: Path | None, credentials_path: Path | None, state_di
         version = connection.fetch_json("GET", "/v1/federation", FederationStatus).table_version
         if version is None:
             raise RetryLaterError("the federation has not published a table yet", "no_table")
-        content = connection.send_request("GET", f"/v1/tables/{version}").content
-        table = TrustedKey(credentials, state_directory).accept_table(content)
+        table = download_table(connection, version, state_directory)
         if table.header.embedder:
             from fedrouter.embedders import fetch_embedder_files
 

@@ -75,6 +75,19 @@ class SegmentedLogSource(LogSource, Protocol):
 
 
 @runtime_checkable
+class MutableLogSource(SegmentedLogSource, Protocol):
+    """A log that other processes can change while it is read."""
+
+    def find_changed_segments(self) -> set[int]:
+        """Return the indices of the segments that may have changed since the latest `list_segments` call."""
+        ...
+
+    def has_replaced_file(self) -> bool:
+        """Return whether rows may have moved to a segment that the latest `list_segments` call did not list."""
+        ...
+
+
+@runtime_checkable
 class DescribedLogSource(LogSource, Protocol):
     """A log with import settings."""
 

@@ -13,6 +13,7 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.segments import is_log_unchanged
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import (
     DEFAULT_SETTINGS,
@@ -154,11 +155,16 @@ def load_pending_upload(
         return None
     path = session.store.get_upload_path(release.sequence)
     content = path.read_bytes() if path.exists() else b""
-    if (compute_digest(content), _compute_exclusion_digest(source)) != (
+    if (compute_digest(content), _compute_exclusion_digest(source, settings)) != (
         release.upload_digest,
         release.exclusion_digest,
     ):
         return None
+    # A changed log or log config can give a row of those bytes an excluded or erased identifier.
+    if header.has_exclusions or header.erased_hashes:
+        set_default_embedder(source, session.status.embedder, session.connection.fetch_file)
+        if not is_log_unchanged(header, source, open_round.models, session.status.embedding_space):
+            return None
     try:
         Summary.from_bytes(content).validate(settings.min_centroid_size, settings.min_cell_size)
     except InvalidSummaryError:
@@ -208,7 +214,7 @@ def _prepare_upload(
                 "upload",
                 round_id=prepared.round_id,
                 upload_digest=prepared.digest,
-                exclusion_digest=_compute_exclusion_digest(source),
+                exclusion_digest=_compute_exclusion_digest(source, settings),
             )
         session.store.save_upload(prepared.sequence, prepared.content)
     session.advance_ledger(header)
@@ -259,8 +265,11 @@ def _check_embedder_consent(session: LedgerSession, header: LedgerHeader, settin
         )
 
 
-def _compute_exclusion_digest(source: LogSource) -> str:
-    return compute_digest(msgspec.json.encode(sorted(map(int, get_excluded_hashes(source)))))
+def _compute_exclusion_digest(source: LogSource, settings: ReleaseSettings) -> str:
+    """Return a digest of the exclusions and of the retention limits that are set."""
+    limits = {name: getattr(settings, name) for name in ("max_age_days", "expired_round_count")}
+    set_limits = [(name, float(value)) for name, value in limits.items() if value is not None]
+    return compute_digest(msgspec.json.encode([*sorted(map(int, get_excluded_hashes(source))), *set_limits]))
 
 
 def _describe_closed_round(session: LedgerSession, header: LedgerHeader) -> str:

@@ -22,6 +22,7 @@ from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.feedback_files import is_feedback_file
+from fedrouter.client.logs.file_versions import FileVersions
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
@@ -57,6 +58,14 @@ class _Part:
 
     def read_cells(self, request: FieldRequest) -> Iterator[RawBatch]:
         return readers.map_batches(self.segments, request, self.config.encoding, lambda batch: batch)
+
+    def list_joined_files(self) -> list[Path]:
+        """Return the files on which the rows of every segment depend."""
+        config = self.config
+        paths = filter(None, [*self.score_paths, config.embeddings.path if config.embeddings else None])
+        files = [file for path in paths for file in readers.find_files(path)]
+        # Any other file can supersede a row, label it, or make its score ambiguous.
+        return [*files, *self.files, *self.trace_files] if config.preset == "langfuse" or config.scores else files
 
     def create_embedding_join(self) -> EmbeddingJoin | None:
         settings = self.config.embeddings
@@ -150,23 +159,33 @@ class FileLog:
     ) -> Iterator[bytes]:
         """Yield a fingerprint of each row group or text file and of all else that its rows depend on."""
         self._check_embedding_space(embedding_space)
-        self._listed_parts = self._list_parts()
+        self._listed_parts = parts = self._list_parts()
+        self._joined_files = [part.list_joined_files() for part in parts]
+        self._versions = FileVersions(itertools.chain(*(part.files for part in parts), *self._joined_files))
         return self._compute_fingerprints(models, embedding_space, in_background)
+
+    def find_changed_segments(self) -> set[int]:
+        """Return the indices of the segments whose files have changed since `list_segments`."""
+        changed_files = self._versions.find_changed_files()
+        is_changed: list[bool] = []
+        for part, joined_files in zip(self._listed_parts, self._joined_files, strict=True):
+            is_join_changed = not changed_files.isdisjoint(joined_files)
+            is_changed += [is_join_changed or segment.path in changed_files for segment in part.segments]
+        return set(itertools.compress(itertools.count(), is_changed))
+
+    def has_replaced_file(self) -> bool:
+        """Return whether a file has been rotated or replaced since `list_segments`."""
+        return self._versions.has_replaced_file()
 
     def _compute_fingerprints(
         self, models: Sequence[str], embedding_space: EmbeddingSpace, in_background: bool
     ) -> Iterator[bytes]:
         for part in self._listed_parts:
             config, is_langfuse = part.config, part.config.preset == "langfuse"
-            joined_paths = filter(None, [*part.score_paths, config.embeddings.path if config.embeddings else None])
-            joined_files = [file for path in joined_paths for file in readers.find_files(path)]
-            if is_langfuse or config.scores:
-                # Any other file can supersede a row, label it, or make its score ambiguous.
-                joined_files += [*part.files, *part.trace_files]
             erased_hashes = list(self.erased_hashes) if config.exclude.get_labels() else []
             settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
             context = msgspec.json.encode(settings, enc_hook=str)
-            context += b"".join(readers.compute_fingerprints(readers.list_segments(joined_files)))
+            context += b"".join(readers.compute_fingerprints(readers.list_segments(part.list_joined_files())))
             digest = xxhash.xxh3_128_digest(context)
             for index, content in enumerate(readers.compute_fingerprints(part.segments, in_background=in_background)):
                 # Of two equal files of an export, only the later has usable rows.

@@ -24,7 +24,7 @@ from fedrouter.client.ledger.registration import (
 )
 from fedrouter.client.ledger.retirement import erase_frozen_sums
 from fedrouter.client.ledger.state import GrowableArray, Ledger
-from fedrouter.client.log_source import LogBatch, LogSource
+from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
@@ -42,6 +42,7 @@ _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
 _trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
 _TRIM_WINDOW_COUNT = 16
 _FULL_COLLECTION_THRESHOLD = 1000
+_MAX_READ_COUNT = 3
 
 
 def ingest_log(
@@ -56,8 +57,26 @@ def ingest_log(
 ) -> int:
     """Bring `ledger.rows` up to date with `source`, and return the number of rows read.
 
-    With `withhold_queries`, new queries are only recorded, as never to be released.
+    With `withhold_queries`, new queries are only recorded, as never to be released. If a file is rotated
+    meanwhile, the log is listed again and its changed segments are read.
     """
+    row_count = 0
+    for _ in range(_MAX_READ_COUNT):
+        row_count += _ingest_changed_segments(ledger, source, pool, settings, now_ms, predictor, withhold_queries)
+        if not (isinstance(source, MutableLogSource) and source.has_replaced_file()):
+            break
+    return row_count
+
+
+def _ingest_changed_segments(
+    ledger: Ledger,
+    source: LogSource,
+    pool: Sequence[ModelSpec],
+    settings: ReleaseSettings,
+    now_ms: int,
+    predictor: Predictor | None,
+    withhold_queries: bool,
+) -> int:
     header = ledger.header
     assert header.embedding_space is not None
     # Models that have left the pool are still read: otherwise their queries would seem to have left the log.

@@ -7,9 +7,12 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 import xxhash
 
-from fedrouter.client.ledger.state import Ledger, LedgerSegment, get_bytes
-from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource
+from fedrouter.client.ledger.state import Ledger, LedgerHeader, LedgerSegment, get_bytes
+from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource, SegmentedLogSource
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
+
+# Replaces the fingerprint of a segment that changed while it was read. No content has it, so the rows are read again.
+_UNKNOWN_FINGERPRINT = b""
 
 
 class _NewSegments:
@@ -45,10 +48,7 @@ def read_changed_segments(
     if not isinstance(source, SegmentedLogSource):
         _keep_segments(ledger, set())
         return source.read_batches(header.models, space)
-    prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
-    context = msgspec.json.encode((header.models, prices))
-    parts = source.list_segments(header.models, space, in_background=not header.segments)
-    fingerprints: Iterable[bytes] = (xxhash.xxh3_128_digest(context + part) for part in parts)
+    fingerprints = _compute_fingerprints(header, source, pool, space)
     fingerprints = list(fingerprints) if header.segments else fingerprints
     _keep_segments(ledger, set(fingerprints) if header.segments else set())
     new_segments = _NewSegments(fingerprints, {segment.fingerprint for segment in header.segments})
@@ -58,11 +58,31 @@ def read_changed_segments(
         for index, batch in source.read_segments(header.models, space, new_segments):
             row_counts[index] += len(batch.quality)
             yield batch
+        new_fingerprints = new_segments.list_fingerprints()
+        changed_indices = source.find_changed_segments() if isinstance(source, MutableLogSource) else set()
         header.segments += [
-            LedgerSegment(value, row_counts[index]) for index, value in new_segments.list_fingerprints().items()
+            LedgerSegment(_UNKNOWN_FINGERPRINT if index in changed_indices else value, row_counts[index])
+            for index, value in new_fingerprints.items()
         ]
 
     return read_batches()
+
+
+def is_log_unchanged(header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> bool:
+    """Return whether the content and import settings of `source` are known to be those of the latest pass."""
+    known_fingerprints = {segment.fingerprint for segment in header.segments}
+    return isinstance(source, SegmentedLogSource) and known_fingerprints == set(
+        _compute_fingerprints(header, source, pool, space)
+    )
+
+
+def _compute_fingerprints(
+    header: LedgerHeader, source: SegmentedLogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
+) -> Iterable[bytes]:
+    prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
+    context = msgspec.json.encode((header.models, prices))
+    parts = source.list_segments(header.models, space, in_background=not header.segments)
+    return (xxhash.xxh3_128_digest(context + part) for part in parts)
 
 
 def _keep_segments(ledger: Ledger, fingerprints: set[bytes]) -> None:

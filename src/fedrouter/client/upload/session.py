@@ -11,6 +11,7 @@ from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.errors import (
     ConflictError,
     InvalidInputError,
+    InvalidTableError,
     LedgerError,
     NotFoundError,
     RetryLaterError,
@@ -21,6 +22,8 @@ from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.table import TableData
 from fedrouter.http.transport import CoordinatorConnection
+
+_MAX_DOWNLOAD_COUNT = 3
 
 
 def fetch_status(connection: CoordinatorConnection) -> FederationStatus:
@@ -35,12 +38,24 @@ def fetch_table(connection: CoordinatorConnection, status: FederationStatus, sta
     if status.table_version is None:
         return None
     try:
-        content = connection.send_request("GET", f"/v1/tables/{status.table_version}").content
+        table = download_table(connection, status.table_version, state_directory)
     except NotFoundError as error:
         # The store was restored after it had reported `status`.
         raise RetryLaterError(f"the coordinator no longer has table version={status.table_version}") from error
-    table = TrustedKey(connection.credentials, state_directory).accept_table(content)
     return table if table.header.embedding_space == status.embedding_space else None
+
+
+def download_table(connection: CoordinatorConnection, version: int, state_directory: Path | None) -> TableData:
+    """Return a verified table. A download that fails verification may be damaged in transit, and is repeated."""
+
+    def download_once() -> TableData:
+        content = connection.send_request("GET", f"/v1/tables/{version}").content
+        return TrustedKey(connection.credentials, state_directory).accept_table(content)
+
+    for _ in range(_MAX_DOWNLOAD_COUNT - 1):
+        with suppress(InvalidTableError, SignatureError):
+            return download_once()
+    return download_once()
 
 
 class LedgerSession:
