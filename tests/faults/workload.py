@@ -337,7 +337,12 @@ class Workload:
     def _change_table(self, status):
         """Publish without a round, at a time when a build may be running."""
         if self._round_count % 9 == 0:
-            self._operator.republish_table(self._rng.choice(self._operator.list_tables(5)).version)
+            records = self._operator.list_tables(5)
+            try:
+                self._operator.republish_table(self._rng.choice(records).version)
+            except ConflictError as error:
+                if error.code != "firm_removed":
+                    raise
         elif any(model.name == EXTRA_MODEL for model in status.models):
             self._operator.retire_model(EXTRA_MODEL)
         else:

@@ -8,9 +8,8 @@ import typer
 
 from fedrouter.cli.admin_context import create_admin_client, print_reply
 from fedrouter.cli.output import JsonOption
-from fedrouter.coordinator.enrolment import enrol_members, get_credentials_file_name, issue_credentials
+from fedrouter.coordinator.enrolment import enrol_members, get_credentials_file_name, replace_member_token
 from fedrouter.coordinator.firm_file import check_name_spellings, read_firm_file
-from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import DEFAULT_GRACE_SECONDS, MAX_SAMPLE_WEIGHT, MemberRole
 
 firm_app = typer.Typer(help="Enrol and manage firms.", no_args_is_help=True)
@@ -27,11 +26,7 @@ GraceOption = Annotated[float, typer.Option(min=0, max=366 * 24, help="How long 
 def _replace_token(
     context: typer.Context, role: MemberRole, name: str, output: Path, grace_hours: float
 ) -> dict[str, object]:
-    client = create_admin_client(context)
-    if output.exists() and output.stat().st_size > 0:
-        raise ConflictError(f"output={output} exists, and may hold the token that is to be replaced; name a new file")
-    with issue_credentials(client, role, {name: output}) as (credentials,):
-        client.replace_token(credentials, 3600 * grace_hours)
+    replace_member_token(create_admin_client(context), role, name, output, 3600 * grace_hours)
     return {"name": name, "credentials": output, "grace_hours": grace_hours}
 
 

@@ -27,6 +27,7 @@ MAX_POLL_INTERVAL_SECONDS = 1.0
 _LOGGED_OPERATIONS = {
     api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
     api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.ADD_MEMBERS, api.SET_WEIGHT,
+    api.FINISH_UPGRADE,
 }  # fmt: skip
 
 logger = logging.getLogger(__name__)
@@ -55,6 +56,10 @@ class AdminClient:
     def call(self, operation: Operation[RequestT, ReplyT], request: RequestT) -> ReplyT:
         path = f"{operation.path}?request_id={secrets.token_hex(16)}"
         assert isinstance(request, msgspec.Struct)
+        if operation in _LOGGED_OPERATIONS or operation is api.RECOVER:
+            # A restored store catches up first, because a change of its outdated state would outrank the lost changes.
+            self.get_status()  # Waits for a coordinator that is starting.
+            self._exchange_changes()
         reply = self._connection.fetch_json("POST", path, operation.reply_type, request)
         if operation in _LOGGED_OPERATIONS:
             self._exchange_changes()
@@ -73,8 +78,6 @@ class AdminClient:
         return self.call(api.GET_STATUS, api.Request())
 
     def recover(self) -> api.Recovery:
-        self.get_status()  # Waits for a coordinator that is starting.
-        self._exchange_changes()
         return self.call(api.RECOVER, api.Request())
 
     def change_embedder(self, request: api.NewEmbeddingSpace) -> api.FederationReport:

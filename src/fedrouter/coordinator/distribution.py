@@ -208,18 +208,18 @@ class TableDistributor:
     def _exchange_admin_changes(self, offered: ChangeLog) -> ChangeLog:
         log = self._store.run(recovery.read_admin_change_log)
         if unknown_changes := set(offered.changes).difference(log.changes):
-            self._adopt_changes(unknown_changes)
+            self._adopt_changes(unknown_changes, is_admin=True)
             return self._store.run(recovery.read_admin_change_log)
         return log
 
-    def _adopt_changes(self, changes: set[Change]) -> None:
+    def _adopt_changes(self, changes: set[Change], is_admin: bool = False) -> None:
         verified_changes = []
         for change in changes:
             # A member's damaged copy must not lock it out. The reply replaces that copy.
             with suppress(SignatureError):
                 change.verify(self._public_key)
                 verified_changes.append(change)
-        if verified_changes and (change_count := self._store.run(recovery.adopt_changes, verified_changes)):
+        if verified_changes and (change_count := self._store.run(recovery.adopt_changes, verified_changes, is_admin)):
             logger.error("restore_detected", extra={"evidence": f"a member returned {change_count} lost changes"})
 
     def _record_poll(self, caller: Caller, poll: TablePoll) -> None:

@@ -6,11 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+import msgspec
+
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import Enrolment, MemberRole
 from fedrouter.formats.credentials import Credentials, load_credentials
-from fedrouter.formats.files import create_private_directory
+from fedrouter.formats.files import create_private_directory, sync_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 
 WRITER_THREAD_COUNT = 16
@@ -28,6 +30,30 @@ def enrol_members(
     """Enrol members given as name -> (credentials path, sample weight). Nodes may belong to `firm`."""
     with issue_credentials(client, role, {name: path for name, (path, _) in members.items()}) as issued:
         return client.enrol_members({credentials: members[credentials.name][1] for credentials in issued}, firm)
+
+
+def replace_member_token(client: AdminClient, role: MemberRole, name: str, path: Path, grace_seconds: float) -> None:
+    """Write a new credential to `path` and activate it.
+
+    An existing file may hold the token that is to be replaced. It is reused only if a marker beside it shows that the
+    same replacement has not been confirmed.
+    """
+    marker_path = path.with_name(f".{path.name}.pending")
+    marker = msgspec.json.encode((role, name, grace_seconds))
+    if not (path.exists() and path.stat().st_size > 0):
+        create_private_directory(path.parent)
+        write_file_atomically(marker_path, marker)
+    elif not (marker_path.exists() and marker_path.read_bytes() == marker):
+        raise ConflictError(f"output={path} exists, and may hold the token that is to be replaced; name a new file")
+    try:
+        with issue_credentials(client, role, {name: path}) as (credentials,):
+            client.replace_token(credentials, grace_seconds)
+    except FedRouterError:
+        if not path.exists():
+            marker_path.unlink()
+        raise
+    marker_path.unlink()
+    sync_directory(path.parent)
 
 
 @contextmanager

@@ -119,3 +119,32 @@ def test_backup_and_restore_commands(run_admin, coordinator, tmp_path):
         assert run_admin("--retry-seconds 0 round open --json", 75)["error"]["code"] == "restore_detected"
         assert "backup" in run_admin("recover --json")["cleared_alarm"]
         assert run_admin("round open --json")["firm_count"] == 1
+
+
+@pytest.mark.parametrize("role", ["firm", "node"])
+def test_token_replacement_can_be_repeated_only_until_it_is_confirmed(run_admin, coordinator, tmp_path, role):
+    old = coordinator.admin.add_firm("x", 100) if role == "firm" else coordinator.admin.add_node("x")
+    old.save(tmp_path / "old.json")
+    assert "name a new file" in run_admin(f"{role} replace-token x --output old.json", 1)
+    assert "not enrolled" in run_admin(f"{role} replace-token unknown --output keys/new.json", 1)
+    assert list((tmp_path / "keys").iterdir()) == []
+    coordinator.process.kill()
+    command = f"--retry-seconds 0 {role} replace-token x --output keys/new.json --grace-hours 0"
+    assert "repeat the command" in run_admin(command, 75)
+    with run_coordinator(coordinator.directory) as restarted:
+        run_admin(command)
+        for credentials, expected_status in ((old, 401), (load_credentials(tmp_path / "keys/new.json"), 200)):
+            response = restarted.http.get("/v1/federation", headers={"authorization": f"Bearer {credentials.token}"})
+            assert response.status_code == expected_status
+        assert "name a new file" in run_admin(command, 1)
+    assert [path.name for path in (tmp_path / "keys").iterdir()] == ["new.json"]
+
+
+def test_change_before_recover_builds_on_the_lost_changes(run_admin, coordinator, tmp_path):
+    run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
+    run_admin("model set-price a --factor 2 --since 2020-01-01")
+    coordinator.process.kill()
+    with run_coordinator(tmp_path / "backup") as restored:
+        run_admin("model set-price a --factor 3")
+        run_admin("recover")
+        assert [change.factor for change in restored.admin.list_models()[0].price_changes] == [2, 3]

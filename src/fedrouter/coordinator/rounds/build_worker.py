@@ -18,7 +18,7 @@ from functools import partial
 from pathlib import Path
 
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
-from fedrouter.coordinator.store.builds import publish_round, read_build_input
+from fedrouter.coordinator.store.builds import FirmRemovedError, publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Store
@@ -63,9 +63,13 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
 
     def publish_result() -> TableRecord | None:
         store.reload_private_key()
-        return store.run(publish_round, round_id, result.data, dict(result.flagged_firms))
+        removal_round_id = None if build_input.previous is None else build_input.removal_round_id
+        return store.run(publish_round, round_id, result.data, dict(result.flagged_firms), removal_round_id)
 
-    record = retry_while_unavailable(publish_result, math.inf)
+    try:
+        record = retry_while_unavailable(publish_result, math.inf)
+    except FirmRemovedError:
+        return finish_round(store, round_id, summaries_by_digest)
     durations = {
         "read_seconds": round(read_time - start_time, 3),
         "build_seconds": round(build_time - read_time, 3),

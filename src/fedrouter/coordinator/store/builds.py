@@ -16,6 +16,7 @@ from fedrouter.coordinator.store.schema import rounds
 from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.coordinator.store.uploads import get_round_models
+from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData
@@ -26,6 +27,11 @@ class BuildInput:
     manifest: Manifest
     models: tuple[ModelSpec, ...]
     previous: TableData | None
+    removal_round_id: int
+
+
+class FirmRemovedError(ConflictError):
+    """A firm was removed during the build, which may have carried its evidence over from the previous table."""
 
 
 @procedure("exclusive")
@@ -64,17 +70,27 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         manifest=get_manifest(transaction, RoundSelector(round_id)),
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
         previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
+        removal_round_id=transaction.state.removal_round_id,
     )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def publish_round(
-    transaction: Transaction, round_id: int, data: TableData, flagged_firms: dict[str, str]
+    transaction: Transaction,
+    round_id: int,
+    data: TableData,
+    flagged_firms: dict[str, str],
+    removal_round_id: int | None = None,
 ) -> TableRecord | None:
-    """Publish the round's table, or return None if the round has already ended."""
+    """Publish the round's table, or return None if the round has already ended.
+
+    `removal_round_id` is that of the BuildInput, if the build has used a previous table.
+    """
     row = require_round(transaction, round_id)
     if row.state != "sealed":
         return None
+    if removal_round_id not in (None, transaction.state.removal_round_id):
+        raise FirmRemovedError(f"a firm was removed during the build of round_id={round_id}")
     data = TableData(msgspec.structs.replace(data.header, embedder=transaction.state.embedder), data.arrays)
     record = publish_table(transaction, data, round_id, "round")
     change_state(transaction, row, "published", table_version=record.version, flagged_firms=encode_json(flagged_firms))

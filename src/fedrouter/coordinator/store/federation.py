@@ -7,7 +7,7 @@ from sqlalchemy import insert, select
 
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
-from fedrouter.coordinator.store.members import Caller, list_callers, set_admin_token
+from fedrouter.coordinator.store.members import Caller, list_callers, log_enrolments, set_admin_token
 from fedrouter.coordinator.store.nodes import list_nodes, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
@@ -26,7 +26,7 @@ from fedrouter.formats.admin_messages import (
 )
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.messages import Blocks
-from fedrouter.formats.signatures import count_rotations, derive_public_key
+from fedrouter.formats.signatures import count_rotations, derive_public_key, get_key_chain
 
 
 @dataclass(frozen=True)
@@ -76,7 +76,9 @@ def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> No
 @procedure("exclusive")
 def finish_upgrade(transaction: Transaction, request: Request) -> FederationReport:
     """Confirm that no coordinator of release 0.2 runs any more, so that firms may upload the current summary format."""
-    transaction.update_state(is_upgrade_pending=False)
+    if transaction.state.is_upgrade_pending:
+        transaction.update_state(is_upgrade_pending=False)
+        log_enrolments(transaction)
     return get_status(transaction, request)
 
 
@@ -85,6 +87,8 @@ def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None
     """Only the latest key may name a successor, because nodes follow one key chain."""
     open_federation(transaction)
     transaction.state.check_upgrade_finished()
+    # After the rotation, the store would ignore the lost changes and tables that the present key has signed.
+    transaction.state.check_alarm()
     transaction.check_signing_key()
     old_nodes = [
         node
@@ -102,7 +106,9 @@ def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def activate_signing_key(transaction: Transaction) -> int | None:
     """Supersede all keys before the transaction's. Return the version of the table that tells the nodes."""
-    transaction.allocate_identifier()
+    key_chain = get_key_chain(transaction.private_key)
+    transaction.log_changes({"setting signing_key": {"trusted_key_chain": key_chain}})
+    transaction.update_state(trusted_key_chain=key_chain)
     return None if transaction.state.restore_alarm else republish_latest_table(transaction, "rotate-key")
 
 

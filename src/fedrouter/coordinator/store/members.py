@@ -1,16 +1,17 @@
 """Firms, node credentials and the admin credential. The store holds only the SHA-256 of each token."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
-from sqlalchemy import ColumnElement, delete, func, insert, select, update
+from sqlalchemy import ColumnElement, Row, delete, func, insert, select, update
 
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import former_tokens, members, nodes, participants, upload_contents
+from fedrouter.coordinator.store.schema import changes as change_rows
+from fedrouter.coordinator.store.schema import former_tokens, members, nodes, participants, rounds, upload_contents
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, generate_revision, procedure
 from fedrouter.errors import ConflictError, InputTooLargeError, InvalidInputError, NotFoundError
 from fedrouter.formats.admin_messages import (
@@ -87,7 +88,8 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
         subject, weight = f"{entry.role}={entry.name!r}", entry.sample_weight or 0
         if (entry.role == "firm") != (weight > 0):
             raise InvalidInputError(f"{subject} has sample_weight={weight}; a firm needs one and a node has none")
-        if entry.firm is not None and (entry.role == "firm" or ("firm", entry.firm) not in stored):
+        owner = stored.get(("firm", entry.firm))
+        if entry.firm is not None and (entry.role == "firm" or owner is None or owner.state == "removed"):
             raise InvalidInputError(f"{subject} has firm={entry.firm!r}; only a node has one, and it must be enrolled")
         if entry.firm is not None:
             # A coordinator of release 0.2 would leave the node's token valid when it removes the firm.
@@ -103,7 +105,10 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
         if row is None:
             new_rows.append(_create_row(entry.role, entry.name, entry.token_digest, weight) | {"firm": entry.firm})
             changed_entries.append(entry)
-        elif (row.state, row.sample_weight, row.firm) != ("active", weight, firm := entry.firm or row.firm):
+            continue
+        # A name that is used again does not inherit the firm of its earlier holder.
+        firm = entry.firm or (row.firm if row.state != "removed" else None)
+        if (row.state, row.sample_weight, row.firm) != ("active", weight, firm):
             changes = {"state": "active", "token_digest": entry.token_digest, "sample_weight": weight, "firm": firm}
             transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(changes))
             changed_entries.append(msgspec.structs.replace(entry, firm=firm))
@@ -130,21 +135,20 @@ def set_weight(transaction: Transaction, request: WeightChange) -> Member:
 
 @procedure("exclusive")
 def replace_token(transaction: Transaction, request: NewToken) -> Member:
-    """Give a member a new token. The old one can still read tables for a grace period, so its nodes stay current."""
+    """Give a member a new token. Its earlier tokens can read tables for at most the grace period."""
     if request.grace_seconds:
         # A coordinator of release 0.2 would refuse the old token, and leave it valid when it revokes the member.
         transaction.state.check_upgrade_finished()
     digest = transaction.execute(
         select(members.c.token_digest).where(match_member(request.role, request.name), members.c.state == "active")
     ).scalar()
-    if digest != request.token_digest:
-        if request.token_digest in _list_used_digests(transaction):
-            raise ConflictError("the new token is revoked or in use; write to a new credentials file")
-        if digest is not None:
-            revocation = _Revocation(transaction.now_ms + round(1000 * request.grace_seconds))
-            _store_revocation(transaction, digest, request.role, request.name, revocation)
-            transaction.log_changes({TOKEN_KEY_PREFIX + digest: revocation})
-    invalidate_callers(transaction)
+    if digest != request.token_digest and request.token_digest in _list_used_digests(transaction):
+        raise ConflictError("the new token is revoked or in use; write to a new credentials file")
+    expires_ms = transaction.now_ms + round(1000 * request.grace_seconds) if request.grace_seconds else 0
+    former = select(former_tokens.c.token_digest).filter_by(role=request.role, name=request.name)
+    digests = {*transaction.execute(former.where(former_tokens.c.expires_ms > expires_ms)).scalars(), digest}
+    old_digests = [entry for entry in digests if entry not in (None, request.token_digest)]
+    _revoke_digests(transaction, old_digests, request.role, request.name, _Revocation(expires_ms))
     return _update_member(transaction, request.role, request.name, state="active", token_digest=request.token_digest)
 
 
@@ -167,48 +171,106 @@ def remove_member(transaction: Transaction, request: MemberName) -> Member:
                 f"round_id={member.latest_round_id}; "
                 "run `round close` to count it or `round cancel` to discard it, then remove the firm"
             )
-        if (latest := find_round(transaction)) is not None and member.latest_round_id is not None:
-            transaction.update_state(removal_round_id=latest.round_id)
+        if member.latest_round_id is not None:
+            _record_removal(transaction)
         transaction.execute(delete(upload_contents).where(upload_contents.c.firm_id == request.name))
-        for node in _select_members(transaction, (members.c.firm == request.name) & (members.c.state != "removed")):
-            remove_member(transaction, MemberName("node", node.name))
+        _remove_nodes(transaction, request.name)
     transaction.execute(delete(nodes).where(nodes.c.member_name == request.name))
     _revoke_tokens(transaction, request.role, request.name, _Revocation(is_removed=True))
     return member
 
 
-def adopt_enrolment(transaction: Transaction, change: Change) -> None:
-    """Repeat a lost enrolment, new token or weight, unless the token is revoked or the node's firm is removed."""
+def _record_removal(transaction: Transaction) -> None:
+    """Mark the tables that exist now, or that a restore may have lost, as holding a removed firm's evidence."""
+    if (latest := find_round(transaction)) is not None:
+        has_no_table = is_unfinished(latest.state) and transaction.state.restore_alarm is None
+        transaction.update_state(removal_round_id=latest.round_id - has_no_table)
+
+
+def _remove_nodes(transaction: Transaction, firm: str) -> None:
+    for node in _select_members(transaction, (members.c.firm == firm) & (members.c.state != "removed")):
+        remove_member(transaction, MemberName("node", node.name))
+
+
+def log_enrolments(transaction: Transaction) -> None:
+    """Log the members' present state, of which the change log has no record while an upgrade is pending."""
+    rows = transaction.execute(select(members).where(members.c.role != "admin")).all()
+    _log_members(transaction, [_describe_member(row) for row in rows if row.state == "active"], is_active=True)
+    revocations = {row.token_digest: _Revocation(0, row.state == "removed") for row in rows if row.state != "active"}
+    former_digests = set(transaction.execute(select(former_tokens.c.token_digest)).scalars())
+    for row in rows:
+        if row.token_digest in revocations and row.token_digest not in former_digests:
+            _revoke_digests(transaction, [row.token_digest], row.role, row.name, revocations[row.token_digest])
+
+
+def get_enrolled_digest(change: Change) -> str | None:
+    """Return the token digest in a member's change, or None if the change revokes the member."""
     entry = msgspec.json.decode(change.value, type=NewMember | None)
-    if (
-        entry is None
-        or transaction.execute(select(former_tokens).filter_by(token_digest=entry.token_digest)).first()
-        or transaction.execute(select(members).filter_by(role="firm", name=entry.firm, state="removed")).first()
-    ):
+    return None if entry is None else entry.token_digest
+
+
+def adopt_enrolment(transaction: Transaction, history: Sequence[Change], lost_changes: Container[Change]) -> None:
+    """Repeat a lost enrolment, new token or weight. `history` has all changes of one member, in ascending order.
+
+    The member gets the latest of its tokens that is not revoked, because a change that was made on the restored store
+    may name a token that a lost change had replaced. A node of a removed firm stays out.
+    """
+    entries: list[NewMember] = []
+    for change in history:
+        entry = msgspec.json.decode(change.value, type=NewMember | None)
+        entries = [] if entry is None else [*entries, entry]
+    former = select(former_tokens).where(former_tokens.c.token_digest.in_({entry.token_digest for entry in entries}))
+    holders = {row.token_digest: row.name for row in transaction.execute(former)}
+    digests = [entry.token_digest for entry in entries if entry.token_digest not in holders]
+    if not digests:
+        return
+    entry = entries[-1]
+    if transaction.execute(select(members).filter_by(role="firm", name=entry.firm, state="removed")).first():
         return
     weight = entry.sample_weight or 0
-    changes = {"state": "active", "token_digest": entry.token_digest, "sample_weight": weight, "firm": entry.firm}
-    if not transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(changes)).rowcount:
-        row = _create_row(entry.role, entry.name, entry.token_digest, weight)
+    values = {"state": "active", "token_digest": digests[-1], "sample_weight": weight, "firm": entry.firm}
+    if not transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(values)).rowcount:
+        row = _create_row(entry.role, entry.name, digests[-1], weight)
         transaction.execute(insert(members), row | {"firm": entry.firm, "is_ledger_restored": True})
+    # A later change on this store may have been meant to end the grace period of a token that it did not know.
+    if history[-1] in lost_changes:
+        for digest in (digest for digest, name in holders.items() if name is None):
+            _store_revocation(transaction, digest, entry.role, entry.name, _read_expiry(transaction, digest))
 
 
 def adopt_revocation(transaction: Transaction, change: Change) -> None:
-    """Repeat a lost revocation, replacement or removal."""
+    """Repeat a lost revocation, replacement or removal. A token keeps the earliest expiry that any change gives it.
+
+    This logs nothing about the member: the entry would outrank the lost changes that have not returned yet.
+    """
     digest, revocation = change.key.removeprefix(TOKEN_KEY_PREFIX), msgspec.json.decode(change.value, type=_Revocation)
     role, name = find_token_holder(transaction, digest) or (None, None)
-    _store_revocation(transaction, digest, role, name, revocation)
-    is_current = (members.c.token_digest == digest) & (members.c.state == "active")
-    transaction.execute(update(members).where(is_current).values(state="revoked"))
-    if (
-        revocation.is_removed
-        and role is not None
-        and name is not None
-        and _select_members(transaction, match_member(role, name))[0].state != "removed"
-    ):
-        if role == "firm" and _has_unfinished_upload(transaction, name):
-            refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
-        remove_member(transaction, MemberName(role, name))
+    _store_revocation(transaction, digest, role, name, _read_expiry(transaction, digest))
+    # A member with another token has been enrolled again since.
+    holder = update(members).where(members.c.token_digest == digest, members.c.state != "removed")
+    is_current = transaction.execute(holder.values(state="removed" if revocation.is_removed else "revoked")).rowcount
+    if not revocation.is_removed:
+        return
+    if is_current:
+        transaction.execute(delete(nodes).where(nodes.c.member_name == name))
+    if role == "firm" and name is not None:
+        is_deleted = upload_contents.c.firm_id == name
+        if is_current:
+            if _has_unfinished_upload(transaction, name):
+                refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
+            _remove_nodes(transaction, name)
+        else:
+            is_finished = upload_contents.c.round_id.in_(select(rounds.c.round_id).where(rounds.c.finished_ms > 0))
+            is_deleted &= is_finished & (upload_contents.c.round_id < change.version)
+        transaction.execute(delete(upload_contents).where(is_deleted))
+    # An unknown holder may be a firm that contributed to a lost table.
+    if role != "node":
+        _record_removal(transaction)
+
+
+def _read_expiry(transaction: Transaction, digest: str) -> _Revocation:
+    values = transaction.execute(select(change_rows.c.value).filter_by(key=TOKEN_KEY_PREFIX + digest)).scalars()
+    return _Revocation(min(msgspec.json.decode(value, type=_Revocation).expires_ms for value in values))
 
 
 def find_token_holder(transaction: Transaction, token_digest: str) -> tuple[Any, str] | None:
@@ -241,6 +303,12 @@ def _revoke_tokens(transaction: Transaction, role: Role, name: str, revocation: 
         .scalars()
         .all()
     )
+    _revoke_digests(transaction, digests, role, name, revocation)
+
+
+def _revoke_digests(
+    transaction: Transaction, digests: Sequence[str], role: Role, name: str, revocation: _Revocation
+) -> None:
     for digest in digests:
         _store_revocation(transaction, digest, role, name, revocation)
     transaction.log_changes({TOKEN_KEY_PREFIX + digest: revocation for digest in digests})
@@ -260,6 +328,10 @@ def _create_row(role: Role, name: str, token_digest: str, sample_weight: int) ->
     return {**identity, "state": "active", "ledger_sequence": 0, "ledger_digest": "", "is_ledger_restored": False}
 
 
+def _describe_member(row: Row[*tuple[Any, ...]]) -> NewMember:
+    return NewMember(row.role, row.name, row.token_digest, row.sample_weight or None, row.firm)
+
+
 def _log_members(transaction: Transaction, entries: Iterable[NewMember], *, is_active: bool) -> None:
     # A coordinator of release 0.2 would not log a later revocation, so a restore could make that token valid again.
     if not transaction.state.is_upgrade_pending:
@@ -276,8 +348,8 @@ def _update_member(transaction: Transaction, role: Role, name: str, **changes: A
     condition = match_member(role, name)
     if transaction.execute(update(members).where(condition, members.c.state != "removed").values(changes)).rowcount:
         row = transaction.execute(select(members).where(condition)).one()
-        entry = NewMember(row.role, name, row.token_digest, row.sample_weight or None, row.firm)
-        _log_members(transaction, [entry], is_active=row.state == "active")
+        # A new weight logs no revocation: after a restore, the member's new token may not have returned yet.
+        _log_members(transaction, [_describe_member(row)], is_active=changes.get("state", "active") == "active")
         return _select_members(transaction, condition)[0]
     raise NotFoundError(f"{role}={name!r} is not enrolled")
 

@@ -1,10 +1,11 @@
 """Detecting a restored store from what members hold, adopting that, and recovering."""
 
 import logging
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Sequence
 
 import msgspec
-from sqlalchemy import ColumnElement, select, update
+from sqlalchemy import ColumnElement, func, select, update
 
 from fedrouter.coordinator.store.members import (
     MEMBER_KEY_PREFIX,
@@ -12,11 +13,12 @@ from fedrouter.coordinator.store.members import (
     adopt_enrolment,
     adopt_revocation,
     find_token_holder,
+    get_enrolled_digest,
     invalidate_callers,
 )
 from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import changes, members, participants, routing_tables
+from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
     find_table_record,
@@ -105,8 +107,15 @@ def read_change_log(transaction: Transaction) -> ChangeLog:
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
 def read_admin_change_log(transaction: Transaction) -> ChangeLog:
-    """Return the latest change of each key, those of the members included."""
-    return ChangeLog(_select_latest_changes(_read_changes(transaction)))
+    """Return all changes, but of a member only the latest for each of its tokens, so that weights do not add up."""
+    latest_changes = {
+        (
+            change.key,
+            get_enrolled_digest(change) if change.key.startswith(MEMBER_KEY_PREFIX) else change.version,
+        ): change
+        for change in _read_changes(transaction)
+    }
+    return ChangeLog(tuple(sorted(latest_changes.values())))
 
 
 def _read_changes(transaction: Transaction, *conditions: ColumnElement[bool]) -> tuple[Change, ...]:
@@ -114,34 +123,38 @@ def _read_changes(transaction: Transaction, *conditions: ColumnElement[bool]) ->
     return tuple(sorted(Change(*row) for row in rows))
 
 
-def _select_latest_changes(entries: Iterable[Change]) -> tuple[Change, ...]:
-    return tuple(sorted({change.key: change for change in sorted(entries)}.values()))
-
-
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change]) -> int:
-    """Repeat those of the verified `offered_changes` that the store has lost. Return their number."""
+def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool = False) -> int:
+    """Repeat those of the verified `offered_changes` that the store has lost. Return their number.
+
+    The admin may make any change, so its copy counts whichever key has signed it.
+    """
     log = {(change.version, change.key): change for change in _read_changes(transaction)}
     offered = {(change.version, change.key): change for change in offered_changes}
     lost = {
-        key: change for key, change in offered.items() if key not in log and _has_trusted_signer(transaction, change)
+        change
+        for key, change in offered.items()
+        if key not in log and (is_admin or _has_trusted_signer(transaction, change))
     }
     if not lost:
         return 0
-    version, old_models = max(lost)[0], transaction.state.models
+    version, old_models = max(lost).version, transaction.state.models
     _record_loss(transaction, version, f"it does not know change version={version}")
-    transaction.insert_changes(lost.values(), adopted_ms=transaction.now_ms)
-    for change in _select_latest_changes((log | lost).values()):
-        if (change.version, change.key) not in lost:
-            continue
+    transaction.insert_changes(lost, adopted_ms=transaction.now_ms)
+    histories = defaultdict(list)
+    for change in sorted([*log.values(), *lost]):
+        histories[change.key].append(change)
+    member_keys = {change.key for change in lost if change.key.startswith(MEMBER_KEY_PREFIX)}
+    for change in sorted(lost):
         if change.key.startswith(TOKEN_KEY_PREFIX):
             adopt_revocation(transaction, change)
-        elif change.key.startswith(MEMBER_KEY_PREFIX):
-            adopt_enrolment(transaction, change)
-        else:
+        elif change.key not in member_keys and change == histories[change.key][-1]:
             transaction.write_state(transaction.state.apply_change(change))
             if change.key.startswith("setting ") and transaction.state.restore_alarm is None:
                 refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
+    # Firms sort before nodes, which need their firm.
+    for key in sorted(member_keys):
+        adopt_enrolment(transaction, histories[key], lost)
     invalidate_callers(transaction)
     if transaction.state.restore_alarm is None and transaction.state.models != old_models:
         republish_latest_table(transaction, "recover")
@@ -155,11 +168,11 @@ def can_adopt_table(transaction: Transaction, proof: TableProof) -> bool:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, content: bytes) -> None:
-    """Store a verified table that the store has lost. It counts for the latest round that the store knows."""
+    """Store a verified table that the store has lost. It counts for the latest known round before it."""
     if can_adopt_table(transaction, proof):
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
-        latest_round = find_round(transaction)
-        insert_table(transaction, data, content, 0 if latest_round is None else latest_round.round_id, "adopted")
+        earlier_round_id = select(func.max(rounds.c.round_id)).where(rounds.c.round_id < proof.version)
+        insert_table(transaction, data, content, transaction.execute(earlier_round_id).scalar() or 0, "adopted")
         if _find_latest_estimates(transaction) == proof.version:
             _adopt_unlogged_pool(transaction, data)
             if transaction.state.restore_alarm is None:
@@ -195,15 +208,11 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
         _list_unverified(transaction),
     )
     latest_round, latest_table = find_round(transaction), find_table_record(transaction)
+    own_chain, chains = get_key_chain(transaction.private_key), [transaction.state.get_trusted_key_chain()]
     if latest_table is not None:
-        own_chain, chain = (
-            get_key_chain(transaction.private_key),
-            read_table_data(transaction, latest_table.version).header.key_chain,
-        )
-        if chain != own_chain and chain.startswith(own_chain):
-            raise ConflictError(
-                "the signing key was rotated after the restored copy; put the later signing.key in place"
-            )
+        chains.append(read_table_data(transaction, latest_table.version).header.key_chain)
+    if any(chain != own_chain and chain.startswith(own_chain) for chain in chains):
+        raise ConflictError("the signing key was rotated after the restored copy; put the later signing.key in place")
     identifier = transaction.allocate_identifier(
         max(0 if latest_round is None else latest_round.round_id, 0 if latest_table is None else latest_table.version)
     )
@@ -226,7 +235,7 @@ def _record_loss(transaction: Transaction, identifier: int, evidence: str) -> No
 
 def _has_trusted_signer(transaction: Transaction, statement: Proof | Change) -> bool:
     """A superseded key may have leaked, so what it signed proves no loss."""
-    return get_signer_chain(statement.signature).startswith(transaction.state.key_chain)
+    return get_signer_chain(statement.signature).startswith(transaction.state.get_trusted_key_chain())
 
 
 def _find_latest_estimates(transaction: Transaction) -> int | None:
@@ -268,6 +277,16 @@ def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
         "Enrolments, new tokens and weights return only from the admin command's copy of the change log. If another "
         "user account made the latest of them, run `recover` there too, or repeat them with the same credential files."
     ]
+    if transaction.state.get_trusted_key_chain() != get_key_chain(transaction.private_key):
+        lines.append(
+            "No copy of the change log has returned the rotation of the signing key, so members may still return "
+            "changes that the earlier key has signed. If that key has leaked, run `coordinator rotate-key` once the "
+            "nodes have reported."
+        )
+    if transaction.state.is_upgrade_pending:
+        lines.append(
+            "Enrolments, new tokens and weights from before `finish-upgrade` are in no copy of the change log."
+        )
     if len(names) == len(records):
         lines.append(
             "No routing node has confirmed the latest table and the change log. A later table may be lost, and so may "

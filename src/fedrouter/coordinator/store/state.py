@@ -50,11 +50,17 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     started_ms: int = 0  # The latest start of a coordinator, which no restore of the store can follow unnoticed.
     recovered_ms: int = 0
     key_chain: bytes = b""  # Of the latest key that has signed a table or a change.
+    # Of the earliest key whose signature proves a loss; None stands for `key_chain`. It lags behind `key_chain` on a
+    # store that was restored to a time before a rotation, until a copy of the change log returns that rotation.
+    trusted_key_chain: bytes | None = None
     is_upgrade_pending: bool = False  # Whether a coordinator of release 0.2 may still be running.
 
     def check_alarm(self) -> None:
         if self.restore_alarm is not None:
             raise RestoreDetectedError(self.restore_alarm)
+
+    def get_trusted_key_chain(self) -> bytes:
+        return self.key_chain if self.trusted_key_chain is None else self.trusted_key_chain
 
     def check_upgrade_finished(self) -> None:
         if self.is_upgrade_pending:

@@ -1,11 +1,11 @@
 """Published tables, and the changes of the model pool that publish one without a round."""
 
 import msgspec
-from sqlalchemy import insert, select
+from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.prices import change_price
 from fedrouter.coordinator.store.rounds import refuse_unfinished_round
-from fedrouter.coordinator.store.schema import routing_tables
+from fedrouter.coordinator.store.schema import members, participants, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.admin_messages import (
@@ -103,9 +103,25 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
     source = find_table_record(transaction, request.version)
     if source is None:
         raise NotFoundError(f"table version={request.version} does not exist")
+    _check_removed_firms(transaction, source)
     refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
     data = read_table_data(transaction, source.version)
     return publish_table(transaction, data, source.round_id, f"republish {source.version}")
+
+
+def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
+    """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
+    latest_round_id = transaction.execute(select(func.max(routing_tables.c.round_id))).scalar_one()
+    if source.round_id <= transaction.state.removal_round_id < latest_round_id:
+        has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
+        removed_firms = select(members.c.name).filter_by(role="firm", state="removed")
+        query = removed_firms.where(members.c.name.in_(select(participants.c.firm_id).where(has_uploaded)))
+        if (name := transaction.execute(query.limit(1)).scalar()) is not None:
+            raise ConflictError(
+                f"table version={source.version} may hold evidence of the removed firm={name!r}; republish a table "
+                "that was built after the removal, or run another round",
+                "firm_removed",
+            )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -88,7 +88,10 @@ class Transaction:
             )
         identifier = max(previous + 1, compute_next_identifier(state.identifier_floor, now_ms, now_ms - start_ms))
         self.update_state(
-            identifier_floor=identifier, identifier_floor_ms=now_ms, key_chain=get_key_chain(self.private_key)
+            identifier_floor=identifier,
+            identifier_floor_ms=now_ms,
+            key_chain=get_key_chain(self.private_key),
+            trusted_key_chain=state.get_trusted_key_chain(),
         )
         return identifier
 

@@ -1,0 +1,16 @@
+# A removed firm's evidence and nodes could return
+
+**Found by** a review of the code (by a model). An independent tester (a model) reproduced the case after a restore.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A table that was being built during `firm remove` carried the firm's regions over | The build had already read the previous table | Publishing compares the removal mark with the one that the build read, and the build starts again |
+| After a restore, the next table carried over a firm that first uploaded after the backup | The store knew no upload of it, so it set no mark, while a node returned the table | Every adopted removal of a firm or an unknown token sets the mark |
+| `table republish` put the firm's evidence back in force after a table without it | No check | It is refused with `firm_removed`, for the tables from the firm's first upload to its removal |
+| `node add --firm` accepted a removed firm, whose node then got tables | The check only looked for the firm's row, which stays | It is refused. A node name that is used again no longer inherits its earlier firm |
+
+**Not changed.** Until the next round, a price change or a republish publishes estimates that include the firm. They are in force anyway, every member has them, and no table can be built without a round. Refusing would keep a wrong price or a bad table in force.
+
+**Cost.** A removal during a build repeats the build. The first table after a removal cannot be rolled back, other than by another round.
+
+**Tests.** The last three in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.

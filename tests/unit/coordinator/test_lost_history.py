@@ -1,0 +1,192 @@
+"""A restored store takes back what it lost, in whichever order the copies and the operator's changes arrive."""
+
+import itertools
+import shutil
+
+import pytest
+
+from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
+from fedrouter.coordinator.settings import rotate_signing_key
+from fedrouter.coordinator.store import builds, federation, members, tables
+from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log, recover_store
+from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.coordinator.store.transactions import procedure
+from fedrouter.errors import ConflictError
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.changes import Change
+from tests.support.coordinator import get_caller
+
+NEW_DIGEST, THIRD_DIGEST = "1" * 64, "2" * 64
+
+
+@pytest.fixture
+def restore_store(request, driver, database_url, open_driver, tmp_path):
+    """Enrols `x` and `y`, publishes a table and takes a backup. Each call restores it into an empty store."""
+    driver.add_firms(x=100, y=100)
+    driver.publish_round()
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    indexes = itertools.count()
+
+    def restore_backup():
+        url = database_url and request.getfixturevalue("postgres_server").create_database()
+        directory = tmp_path / f"restored-{next(indexes)}"
+        restore_coordinator(tmp_path / "backup", directory, url)
+        return open_driver(directory, driver.now_ms + 1000)
+
+    return restore_backup
+
+
+def read_snapshot(driver):
+    return driver.run(federation.read_snapshot, None)
+
+
+def return_copy(source, restored, holder):
+    if holder == "admin":
+        return restored.run(adopt_changes, source.run(read_admin_change_log).changes, is_admin=True)
+    return restored.run(adopt_changes, read_snapshot(source).change_log.changes)
+
+
+def list_firms(driver):
+    return {firm.name: (firm.state, firm.sample_weight) for firm in driver.run(members.list_firms, api.Request())}
+
+
+def rotate_key(driver):
+    version = rotate_signing_key(driver.directory)
+    driver.store.reload_private_key()
+    return version
+
+
+def copy_key(source, restored):
+    shutil.copy(source.directory / "signing.key", restored.directory)
+    restored.store.reload_private_key()
+
+
+def sign_retirement(private_key):
+    return Change(1, "model b retired", "true").sign(private_key)
+
+
+@pytest.mark.parametrize("holder", ["node", "admin"])
+@pytest.mark.parametrize("rotation_count", [1, 2])
+def test_changes_from_before_a_lost_key_rotation_return(driver, restore_store, holder, rotation_count):
+    first_key = driver.store.private_key
+    driver.run(members.revoke_member, api.MemberName("firm", "y"))
+    driver.run(federation.change_settings, api.SettingsChange(min_centroid_size=50))
+    for _ in range(rotation_count):
+        rotate_key(driver)
+    restored = restore_store()
+    copy_key(driver, restored)
+    assert any("earlier key" in line for line in restored.run(recover_store, api.Request()).unverified)
+    return_copy(driver, restored, holder)
+    assert (list_firms(restored)["y"][0], read_snapshot(restored).state.min_centroid_size) == ("revoked", 50)
+    # The copy has returned the rotation too, and with it everything that the first key had signed.
+    assert restored.run(adopt_changes, [sign_retirement(first_key)]) == 0
+    assert not any("earlier key" in line for line in restored.run(recover_store, api.Request()).unverified)
+
+
+def test_table_from_before_a_lost_key_rotation_returns(driver, restore_store):
+    version = driver.publish_round(seed=1).version
+    rotate_key(driver)
+    restored = restore_store()
+    copy_key(driver, restored)
+    restored.run(recover_store, api.Request())
+    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    assert version in [record.version for record in restored.list_tables()]
+
+
+def test_only_the_admin_returns_changes_after_a_rotation_on_the_restored_store(driver, restore_store):
+    driver.run(members.revoke_member, api.MemberName("firm", "y"))
+    restored = restore_store()
+    with pytest.raises(RestoreDetectedError):
+        rotate_key(restored)
+    restored.run(recover_store, api.Request())
+    rotate_key(restored)
+    assert return_copy(driver, restored, "node") == 0
+    return_copy(driver, restored, "admin")
+    assert list_firms(restored)["y"][0] == "revoked"
+
+
+def test_recovery_needs_the_later_key_although_no_node_returned_its_table(driver, restore_store):
+    rotate_key(driver)
+    restored = restore_store()
+    return_copy(driver, restored, "admin")
+    with pytest.raises(ConflictError, match="rotated"):
+        restored.run(recover_store, api.Request())
+
+
+@pytest.mark.parametrize("holders", [("node", "admin"), ("admin", "node")])
+def test_firm_that_was_removed_and_enrolled_again_survives_two_restores(driver, restore_store, holders):
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    entries = api.NewMember("firm", "y", NEW_DIGEST, 77), api.NewMember("node", "edge", THIRD_DIGEST, firm="y")
+    for entry in entries:
+        driver.run(members.add_members, api.NewMembers((entry,)))
+    driver.run(members.set_weight, api.WeightChange("y", 78))
+    source = driver
+    for _ in range(2):
+        restored = restore_store()
+        for holder in holders:
+            return_copy(source, restored, holder)
+        assert list_firms(restored) == {"x": ("active", 100), "y": ("active", 78)}
+        assert read_snapshot(restored).callers == read_snapshot(driver).callers
+        assert restored.list_stored_uploads(restored.get_round().round_id, "x", "y") == ["x"]
+        source = restored
+
+
+def test_late_removal_spares_the_enrolment_that_the_operator_has_repeated(driver, restore_store):
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    restored = restore_store()
+    restored.run(members.remove_member, api.MemberName("firm", "y"))
+    restored.run(members.add_members, api.NewMembers((api.NewMember("firm", "y", NEW_DIGEST, 77),)))
+    return_copy(driver, restored, "node")
+    assert read_snapshot(restored).callers[NEW_DIGEST].role == "firm"
+
+
+def test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over(driver, restore_store):
+    driver.add_firms(z=100)
+    version = driver.publish_round(seed=1).version
+    driver.run(members.remove_member, api.MemberName("firm", "z"))
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    restored.run(recover_store, api.Request())
+    assert restored.run(builds.read_build_input, restored.seal_full_round()).previous is None
+
+
+@pytest.mark.parametrize("holders", [("node", "admin"), ("admin", "node")])
+def test_grace_periods_of_tokens_that_the_backup_lacks_return(driver, restore_store, holders):
+    driver.add_firms(z=100)
+    for name, digest in (("x", NEW_DIGEST), ("x", THIRD_DIGEST), ("z", "3" * 64)):
+        driver.run(members.replace_token, api.NewToken("firm", name, digest))
+    restored = restore_store()
+    for holder in holders:
+        return_copy(driver, restored, holder)
+    assert read_snapshot(restored).callers == read_snapshot(driver).callers
+
+
+@pytest.mark.parametrize("is_replacement_known", [False, True])
+def test_new_weight_on_the_restored_store_keeps_a_lost_token(driver, restore_store, is_replacement_known):
+    driver.run(members.replace_token, api.NewToken("firm", "x", NEW_DIGEST, 0))
+    restored = restore_store()
+    if is_replacement_known:
+        return_copy(driver, restored, "node")
+    restored.run(members.set_weight, api.WeightChange("x", 5))
+    return_copy(driver, restored, "admin")
+    assert read_snapshot(restored).callers == read_snapshot(driver).callers
+    assert list_firms(restored)["x"] == ("active", 5)
+
+
+def test_grace_period_on_the_restored_store_does_not_undo_a_lost_revocation(driver, restore_store):
+    driver.run(members.revoke_member, api.MemberName("firm", "x"))
+    restored = restore_store()
+    restored.run(members.replace_token, api.NewToken("firm", "x", NEW_DIGEST))
+    return_copy(driver, restored, "node")
+    assert get_caller("x").token_digest not in read_snapshot(restored).callers
+
+
+def test_members_from_a_pending_upgrade_are_logged_when_it_finishes(driver, restore_store):
+    driver.run(procedure("exclusive")(lambda transaction: transaction.update_state(is_upgrade_pending=True)))
+    driver.add_firms(z=300)
+    driver.run(members.replace_token, api.NewToken("firm", "x", NEW_DIGEST, 0))
+    driver.run(federation.finish_upgrade, api.Request())
+    restored = restore_store()
+    return_copy(driver, restored, "admin")
+    assert read_snapshot(restored).callers == read_snapshot(driver).callers
