@@ -10,7 +10,7 @@ import typer
 
 from fedrouter.cli.client_logs import LogArgument, open_firm_log, split_names
 from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.files import create_private_directory
 from fedrouter.http.transport import CoordinatorConnection
@@ -58,8 +58,8 @@ def calibrate_models(
         status = fetch_status(connection)
         source.set_default_embedder(status.embedder, connection.fetch_file)
         calibration = Calibration(
-            source, settings, node, status, max_spend=max_spend, query_count=query_count,
-            max_output_tokens=max_output_tokens, models=split_names(models),
+            source, settings, node, status, state_directory=state_directory, max_spend=max_spend,
+            query_count=query_count, max_output_tokens=max_output_tokens, models=split_names(models),
         )  # fmt: skip
         if calibration.job_count and not is_dry_run:
             with Progress(*Progress.get_default_columns(), MofNCompleteColumn(), console=Console(stderr=True)) as bar:
@@ -71,6 +71,8 @@ def calibrate_models(
                 )
     report = calibration.create_report()
     print_result(report, as_json, _format_report(report))
+    if report.is_outdated:
+        raise typer.Exit(RetryLaterError.exit_status)
     raise typer.Exit(1 if report.failures and not report.graded_count else 0)
 
 
@@ -85,4 +87,6 @@ def _format_report(report: "CalibrationReport") -> str:
     ]
     if report.has_reached_limit:
         lines.append("The next call could exceed the limit. To continue, run this again with a higher --max-spend.")
+    if report.is_outdated:
+        lines.append("The erasures, exclusions or blocked models changed during the run. To continue, run this again.")
     return "\n".join(lines)

@@ -1,13 +1,19 @@
 """`fedrouter client calibrate` on a running cluster, with the simulated models and their judge."""
 
+import asyncio
 import json
 import statistics
 from types import SimpleNamespace
 
 import pytest
 
+from fedrouter.client.ledger.state import Ledger, LedgerHeader
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.config import Exclusions, LogConfig
+from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
 from tests.support.gateway import format_toml, read_feedback_rows, run_federation, run_server_command
@@ -42,6 +48,7 @@ def calibrate(servers, tmp_path):
         (tmp_path / "log.toml").write_text('exclude.clients = ["Walled Off"]')
         upstreams = {name: {"base_url": base_url, "input_price": 1, "output_price": 50} for name in (*MODELS, "judge")}
         config = {"upstreams": upstreams, "judge": {"model": "judge", "log_config": "log.toml"}}
+        config["node"] = {"floor_directory": "floor"}
         (tmp_path / "gateway.toml").write_text(format_toml(config))
         result = run_command(
             "client", "calibrate", tmp_path / "log.jsonl", "--config", tmp_path / "gateway.toml", "--credentials",
@@ -104,3 +111,31 @@ def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale
     # The judge gives 0.8 where the firm gave 0.4, so its grades are halved.
     rows = read_feedback_rows(tmp_path / "data")
     assert {(row["model"], round(row["quality"], 6)) for row in rows} == {(MODELS[2], 0.5)}
+
+
+@pytest.mark.parametrize("change", ["ledger_erasure", "node_erasure", "exclusion", "block"])
+def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, change):
+    def apply_change():
+        if change == "ledger_erasure":
+            with (store := LedgerStore(tmp_path / "state")).hold_lock():
+                store.save_ledger(Ledger(LedgerHeader(erased_hashes=[hash_identifier("client", "Acme")])))
+        elif change == "node_erasure":
+            ErasedIdentifiers(tmp_path / "data").add_hashes([hash_identifier("client", "Acme")])
+        elif change == "exclusion":
+            (tmp_path / "log.toml").write_text('exclude.clients = ["Walled Off", "Acme"]')
+        else:
+            change_blocked_models(tmp_path / "data", [MODELS[0]])
+
+    async def reply_after_change(request, fields):
+        async with lock:
+            if not changes:
+                changes.append(await asyncio.to_thread(apply_change))
+        return await reply_with_json({"choices": [{"message": {"content": '{"score": 1}'}}]})(request, fields)
+
+    lock, changes = asyncio.Lock(), []
+    with run_mock_upstream() as upstream:
+        upstream.handlers = dict.fromkeys((*MODELS, "judge"), reply_after_change)
+        report = calibrate("--max-spend=50", f"--models={MODELS[0]}", base_url=upstream.url, expected_status=75)
+    # At most 8 requests were in progress at the change, and none of their answers reached the judge.
+    assert upstream.requested_models in [[MODELS[0]] * count for count in range(1, 9)]
+    assert (report["is_outdated"], report["graded_count"]) == (True, 0)

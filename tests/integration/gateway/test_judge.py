@@ -68,6 +68,7 @@ def test_judge_grades_after_the_reply(judged_gateway, upstream, services, is_str
     "arguments",
     [
         {"routing": {"client": "walled  OFF"}},
+        {"routing": {"client": "Acme, Walled Off"}},
         {"routing": {"client": "Acme; Walled Off"}},
         {"routing": {"matter": "has no client"}},
         {"routing": {"client": "Acme", "allowed_models": ["model-01", "model-05"]}},
@@ -75,7 +76,7 @@ def test_judge_grades_after_the_reply(judged_gateway, upstream, services, is_str
         {"routing": {"client": "Acme"}, "content": [{"type": "image_url", "image_url": {"url": "data:"}}]},
         {"routing": {"client": "Acme"}, "tools": []},
     ],
-    ids=["excluded", "listed", "unlabeled", "restricted", "named", "attachment", "tool-call"],
+    ids=["excluded", "comma-separated", "listed", "unlabeled", "restricted", "named", "attachment", "tool-call"],
 )
 def test_judge_gets_no_text_that_it_may_not_see_or_cannot_grade(judged_gateway, upstream, services, arguments):
     upstream.handlers[services.models[0]] = reply_with_answer("call_1" if "tools" in arguments else None)

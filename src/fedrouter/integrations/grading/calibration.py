@@ -8,14 +8,16 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
-from fedrouter.errors import InvalidInputError, InvalidLogError
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
 from fedrouter.formats.messages import FederationStatus
@@ -24,7 +26,8 @@ from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
 from fedrouter.integrations.grading.calibration_plan import MIN_GRADED_COUNT, plan_calibration
 from fedrouter.integrations.grading.calibration_state import AnchorSums, CalibrationState, SpendLimitError
-from fedrouter.integrations.grading.caller import ModelCaller
+from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
+from fedrouter.integrations.grading.judge import load_exclusions
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.usage.costs import Usage, compute_usage, get_prices
 from fedrouter.integrations.usage.store import Prices
@@ -44,7 +47,10 @@ _PROMPT_OVERHEAD_TOKENS = 256
 
 
 class CalibrationReport(msgspec.Struct, frozen=True):
-    """`spend` is that of all runs on the data directory. `failures` counts the calls without a grade, by cause."""
+    """`spend` is that of all runs on the data directory. `failures` counts the calls without a grade, by cause.
+
+    `is_outdated` means that the run stopped because the erasures, the exclusions or the blocks changed.
+    """
 
     models: list[str]
     query_count: int
@@ -54,6 +60,14 @@ class CalibrationReport(msgspec.Struct, frozen=True):
     has_reached_limit: bool
     grader: str
     failures: dict[str, int]
+    is_outdated: bool
+
+
+class _Restrictions(NamedTuple):
+    ledger_erased_hashes: frozenset[int]
+    node_erased_hashes: frozenset[int]
+    exclusions: Exclusions
+    blocked_models: frozenset[str]
 
 
 class _JobError(Exception):
@@ -65,18 +79,23 @@ class Calibration:
 
     def __init__(
         self, source: FileLog, config: GatewayConfig, node: NodeSettings, status: FederationStatus, *,
-        max_spend: float, query_count: int, max_output_tokens: int, models: Sequence[str] | None,
+        state_directory: Path, max_spend: float, query_count: int, max_output_tokens: int, models: Sequence[str] | None,
     ) -> None:  # fmt: skip
         if config.judge is None:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
         if source.embedder is None:
             raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
         self._embedder, self._config, self._status, self._judge = source.embedder, config, status, config.judge.model
-        pool, blocked_models = [spec.name for spec in status.models], BlockList(node).get_models()
+        self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
+        self._erased_identifiers, self._block_list = ErasedIdentifiers(node.data_directory), BlockList(node)
+        pool, blocked_models = [spec.name for spec in status.models], self._block_list.get_models()
         names = [name for name in pool if name in config.upstreams and name not in blocked_models]
         if self._judge in blocked_models or set(models or ()) - set(names):
             raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
-        erased_hashes = ErasedIdentifiers(node.data_directory).get_hashes()
+        erased_hashes, self._is_outdated = self._erased_identifiers.get_hashes(), False
+        self._planned_restrictions = _Restrictions(
+            frozenset(source.erased_hashes), erased_hashes, source.config.exclude, blocked_models
+        )
         plan = plan_calibration(source.read_queries(pool, status.embedding_space), query_count, names, erased_hashes)
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         if not plan.queries:
@@ -118,8 +137,19 @@ class Calibration:
         return CalibrationReport(
             self._models, self._query_count, self._graded_count, len(self._jobs) - self._graded_count,
             round(self._state.file.spend, 9), self._has_reached_limit, grades.format_grader(self._judge),
-            dict(self._failures),
+            dict(self._failures), self._is_outdated,
         )  # fmt: skip
+
+    def _is_plan_current(self) -> bool:
+        """Only a new pass over the log shows which queries a changed restriction covers, so any change ends the run."""
+        try:
+            self._is_outdated |= self._planned_restrictions != _Restrictions(
+                frozenset(self._ledger_store.load_header().erased_hashes), self._erased_identifiers.get_hashes(),
+                load_exclusions(self._judge_settings), self._block_list.get_models(),
+            )  # fmt: skip
+        except FedRouterError:  # The next run reports the unreadable file.
+            self._is_outdated = True
+        return not self._is_outdated
 
     def _find_prices(self, model: str) -> Prices:
         spec = next((spec for spec in self._status.models if spec.name == model), ModelSpec(model))
@@ -132,7 +162,7 @@ class Calibration:
         report_progress: Callable[[float], None],
     ) -> None:  # fmt: skip
         async def run_worker(shared_jobs: Iterator[tuple[LoggedQuery, str]]) -> None:
-            while not self._has_reached_limit and (job := next(shared_jobs, None)):
+            while not self._has_reached_limit and (job := next(shared_jobs, None)) and self._is_plan_current():
                 try:
                     with contextlib.suppress(_JobError):
                         await run_job(*job)
@@ -161,7 +191,8 @@ class Calibration:
             is_exploration=False, expected_quality=None, expected_cost=None, grader=grades.format_grader(self._judge),
             embedding=base64.b64encode(embedding.data).decode(),
         )  # fmt: skip
-        if not await asyncio.to_thread(self._files.append_rows, str(row.timestamp.date()), [row]):
+        day = str(row.timestamp.date())
+        if self._is_plan_current() and not await asyncio.to_thread(self._files.append_rows, day, [row]):
             self._graded_count += 1
 
     async def _fetch_grade(self, query: LoggedQuery, model: str) -> tuple[float, Usage]:
@@ -186,8 +217,11 @@ class Calibration:
         await self._state.reserve_amount(max_cost)
         while True:
             try:
-                answer = await caller.fetch_answer(messages)
+                answer = await caller.fetch_answer(messages, self._is_plan_current)
                 break
+            except TextWithheldError:
+                settle_cost(0)
+                raise _JobError from None
             except UpstreamError as error:
                 if error.status != 429 or (delay_seconds := next(delays, None)) is None:
                     settle_cost(max_cost if error.may_be_billed else 0)

@@ -1,7 +1,7 @@
 """Chat calls that fedrouter makes by itself."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from fedrouter.integrations.gateway.requests import ModelRequest
@@ -10,6 +10,10 @@ from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import is_refusal
 from fedrouter.router.options import RouteOptions
+
+
+class TextWithheldError(Exception):
+    """An erasure, an exclusion or a block forbids the request."""
 
 
 class ModelCaller:
@@ -22,9 +26,11 @@ class ModelCaller:
         limits = {"max_tokens": max_output_tokens}, {"max_completion_tokens": max_output_tokens}
         self._parameter_sets = [{**limit, **entry} for entry in formats for limit in limits]
 
-    async def fetch_answer(self, messages: Sequence[Mapping[str, Any]]) -> Answer:
-        """Raise UpstreamError."""
+    async def fetch_answer(self, messages: Sequence[Mapping[str, Any]], may_send: Callable[[], bool]) -> Answer:
+        """Raise UpstreamError, or TextWithheldError unless `may_send()` holds right before each request."""
         for parameters in list(self._parameter_sets):
+            if not may_send():
+                raise TextWithheldError
             try:
                 answer = await self._call_upstream({"messages": messages, **parameters})
             except UpstreamError as error:

@@ -1,6 +1,7 @@
 """Has a judge model grade a sample of the gateway's answers, after their replies have been sent."""
 
 import asyncio
+import functools
 import logging
 import math
 import random
@@ -11,14 +12,19 @@ from msgspec.structs import replace
 from fedrouter.client.logs.config import Exclusions, load_log_config
 from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.identifiers import IdentifierKind, hash_label_entries
+from fedrouter.formats.identifiers import (
+    IdentifierKind,
+    hash_label_entries,
+    list_identifier_hashes,
+    list_possible_labels,
+)
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.integrations.gateway.completions import FinishedExchange
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, GradeOutcome
 from fedrouter.integrations.gateway.settings import AUTO_MODEL, JudgeSettings
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
-from fedrouter.integrations.grading.caller import ModelCaller
+from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
@@ -70,6 +76,8 @@ class Judge:
             if self._can_grade(exchange) and await asyncio.to_thread(self._may_send_text, exchange):
                 await self._grade_exchange(exchange)
                 outcome = GradeOutcome.GRADED
+        except TextWithheldError:
+            pass
         except (FedRouterError, UpstreamError) as error:
             _logger.warning("judge failed", extra={"decision_id": exchange.usage.decision_id, "cause": str(error)})
             outcome = GradeOutcome.FAILED
@@ -92,12 +100,18 @@ class Judge:
         model, options, exclusions = self._settings.model, exchange.request.options, load_exclusions(self._settings)
         labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
         hashes = {kind: hash_label_entries(kind, label) for kind, label in labels.items()}
-        withheld_hashes = self._erased_identifiers.get_hashes().union(exclusions.list_hashes())
+        possible_hashes = (
+            value
+            for kind, label in labels.items()
+            for entry in list_possible_labels(label or "")
+            for value in list_identifier_hashes(kind, entry)
+        )
         return (
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)
             and model not in self._block_list.get_models()
-            and all(map(withheld_hashes.isdisjoint, hashes.values()))
+            and all(map(self._erased_identifiers.get_hashes().isdisjoint, hashes.values()))
+            and set(exclusions.list_hashes()).isdisjoint(possible_hashes)
             and (exclusions.unlabeled_rows == "keep" or all(hashes[kind] for kind in exclusions.get_labels()))
         )
 
@@ -106,7 +120,7 @@ class Judge:
         names = (*SYSTEM_FIELDS, request.api.messages_field)
         prompt = {name: request.fields[name] for name in names if name in request.fields}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
-        reply = await self._caller.fetch_answer(messages)
+        reply = await self._caller.fetch_answer(messages, functools.partial(self._may_send_text, exchange))
         prices = self._router.usage.prices.get(model) or get_prices(
             self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
         )
