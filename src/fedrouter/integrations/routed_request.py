@@ -80,6 +80,8 @@ class RoutedRequest:
         self._previous_turn = owner.conversations.find_previous_turn(profile.earlier_keys, time.monotonic())
         if self._previous_turn is not None and profile.has_stored_turns:
             profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
+        elif self._previous_turn is not None and profile.has_stored_items:
+            profile = replace(profile, input_tokens=max(profile.input_tokens, self._previous_turn.token_count))
         if options.input_tokens is not None:
             profile = replace(profile, input_tokens=options.input_tokens)
         if options.max_cost is not None and profile.answer_count > 1:
@@ -143,7 +145,8 @@ class RoutedRequest:
 
     def record_turn(self, attempt: Attempt, identifiers: list[object]) -> None:
         """Call this before the caller can act on the answer."""
-        keys, model = (self.profile.key, *compute_identifier_keys(identifiers)), attempt.decision.model
+        key, model = self.profile.key, attempt.decision.model
+        keys = {key, *compute_identifier_keys(identifiers, key), *compute_identifier_keys(identifiers)}
         self._owner.conversations.record_turn(keys, model, self.profile.input_tokens, time.monotonic())
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
@@ -214,7 +217,7 @@ class RoutedRequest:
                 preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
         preferred = preferred if preferred.models else widest
         if (turn := self._previous_turn) and turn.model in preferred.models and len(preferred.models) > 1:
-            if self.profile.is_tool_result or self.profile.has_stored_turns:
+            if self.profile.is_tool_result or self.profile.has_stored_turns or self.profile.has_stored_items:
                 yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)
             elif self._is_cache_worth_more(turn, preferred.models):
                 yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)

@@ -1,11 +1,15 @@
 """The three APIs with their official clients: answers, streams, usage, tool exchanges and conversations."""
 
+import itertools
 import threading
 
 import anthropic
 import openai
 import pytest
 
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.integrations.usage.store import find_usage_record
+from tests.support.cluster import wait_until
 from tests.support.gateway import read_feedback_rows
 from tests.support.mock_upstream import (
     create_chat_answer,
@@ -115,6 +119,43 @@ def test_tool_exchange_stays_on_the_fallback(upstream, services, fetch_decision,
     assert fetch_decision(api, is_stream, messages, allowed_models=services.models[2:])["model"] == services.models[2]
     max_cost = 0.99 * decision["expected_cost"]
     assert fetch_decision(api, is_stream, messages, max_cost=max_cost)["model"] == services.models[0]
+
+
+@for_each_mode
+@pytest.mark.parametrize("reference", [{"type": "item_reference", "id": "fc_1"}, {"id": "fc_1"}])
+def test_item_reference_keeps_the_tool_exchange_on_its_model(upstream, services, fetch_decision, reference, is_stream):
+    upstream.handlers[services.models[1]] = reply_with_answer(CALL_ID)
+    fetch_decision("responses", is_stream, allowed_models=services.models[1:2])
+    for messages in ([QUESTION, reference, TOOL_TURNS["responses"][1]], [reference | {"id": "msg_1"}, QUESTION]):
+        decision = fetch_decision("responses", is_stream, messages)
+        assert (decision["model"], decision["reasons"]) == (services.models[1], ["held_for_tool_exchange"])
+
+
+def test_conversations_with_the_same_counter_as_tool_id_keep_their_models(upstream, services, fetch_decision):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_answer(tool_id := "functions.search:0"))
+    questions = {model: {"role": "user", "content": f"Ask {model}"} for model in services.models[1:]}
+    for model, question in questions.items():
+        fetch_decision("chat", False, [question], allowed_models=[model])
+    turns = [TOOL_TURNS["chat"][0], TOOL_TURNS["chat"][1] | {"tool_call_id": tool_id}]
+    for model, question in questions.items():
+        assert fetch_decision("chat", False, [question, *turns])["model"] == model
+
+
+def test_stopped_responses_stream_keeps_its_usage_and_its_model(gateway, upstream, services, send_request):
+    deltas = [
+        encode_typed_event(f"response.{name}.delta", delta="x" * 400)
+        for name in ("output_text", "function_call_arguments")
+    ]
+    start = create_responses_answer("mock")[1][0]
+    upstream.handlers[services.models[1]] = reply_with_events(start, *deltas, threading.Event())
+    with send_request("responses", True, allowed_models=services.models[1:2]) as stream:
+        event, _, _ = itertools.islice(stream, 3)
+    decision_id = get_short_decision_id(event.fedrouter["decision_id"])
+    record = wait_until(lambda: find_usage_record(gateway.data_directory, decision_id))
+    assert (record.output_tokens, record.is_estimate) == (200, True)
+    upstream.reset()
+    reply = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=event.response.id)
+    assert reply.model == services.models[1]
 
 
 def test_stored_response_continues_on_its_model_and_counts_toward_the_size(gateway, upstream, services):

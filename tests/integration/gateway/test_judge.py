@@ -57,8 +57,9 @@ def test_judge_grades_after_the_reply(judged_gateway, upstream, services, is_str
         "request": {"messages": [{"role": "user", "content": "Draft a lease"}]},
         "answer": "one two",
     }
-    rows = create_report(judged_gateway.data_directory, row["timestamp"][:7]).rows
-    assert [row.cost for row in rows if (row.model, row.client) == ("judge", client)] == [0.01]
+    rows = create_report(judged_gateway.data_directory, row["timestamp"][:7], services.models[0]).rows
+    rows = [row for row in rows if (row.model, row.client) == ("judge", client)]
+    assert [(row.request_count, row.cost, row.saving) for row in rows] == [(0, 0.01, -0.01)]
     # A person can still grade the same answer.
     judged_gateway.client.post("/feedback", body={"decision_id": decision["decision_id"], "quality": 0}, cast_to=object)
     assert (0, None) in [(row["quality"], row["grader"]) for row in read_rows()]
@@ -82,6 +83,16 @@ def test_judge_gets_no_text_that_it_may_not_see_or_cannot_grade(judged_gateway, 
     upstream.handlers[services.models[0]] = reply_with_answer("call_1" if "tools" in arguments else None)
     count = count_outcomes(judged_gateway, "skipped")
     create_completion(judged_gateway, **arguments)
+    wait_until(lambda: count_outcomes(judged_gateway, "skipped") == count + 1)
+    assert "judge" not in upstream.requested_models
+
+
+@pytest.mark.parametrize(
+    "fields", [{"prompt": {"id": "pmpt_1"}}, {"input": [{"id": "msg_1"}, {"role": "user", "content": "Shorten it"}]}]
+)
+def test_judge_gets_no_request_with_stored_parts(judged_gateway, upstream, fields):
+    count = count_outcomes(judged_gateway, "skipped")
+    judged_gateway.client.responses.create(model="auto", extra_body={"fedrouter": {"client": "Acme"}}, **fields)
     wait_until(lambda: count_outcomes(judged_gateway, "skipped") == count + 1)
     assert "judge" not in upstream.requested_models
 

@@ -144,4 +144,13 @@ def test_usage_of_a_stream_is_requested_unless_the_upstream_refuses_that(start_g
         # The caller did not ask for the usage, so it gets no chunk without choices.
         assert all(chunk.choices for chunk in create_completion(gateway, model=services.models[1], stream=True))
     options = [json.loads(body).get("stream_options") for _, body in upstream.requests]
-    assert options == [{"include_usage": True}, None, None, {"include_usage": True}]
+    assert options == [*[{"include_usage": True}] * 2, None, None, {"include_usage": True}]
+
+
+def test_transient_refusal_keeps_the_usage_of_streams(start_gateway, upstreams, upstream, services):
+    handlers = iter([reply_with_error(400), reply_with_answer(), reply_with_answer()])
+    upstream.handlers[services.models[0]] = lambda *arguments: next(handlers)(*arguments)
+    with start_gateway(upstreams) as gateway:
+        for _ in range(2):
+            assert {chunk.model for chunk in create_completion(gateway, stream=True)} == {services.models[0]}
+    assert [json.loads(body).get("stream_options") for _, body in upstream.requests] == [{"include_usage": True}] * 3

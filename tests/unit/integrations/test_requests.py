@@ -27,3 +27,21 @@ def test_repeated_key_that_would_lift_a_restriction_is_refused(fields, key):
 def test_same_key_in_different_objects_is_accepted():
     request = decode_fields(f'{RESTRICTION}, "metadata": {{{RESTRICTION}}}, "input": "fedrouter"')
     assert request.options.allowed_models == ("a",)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ('"fedrouter": {"allowed_models": {"a": true, "b": false}}', "is an object"),
+        (f'"provider_options": {{{RESTRICTION}}}', "inside another field"),
+        (f'"metadata": {{"routing": {{{RESTRICTION}}}}}', "inside another field"),
+    ],
+)
+def test_restriction_that_would_be_misread_is_refused(fields, expected_message):
+    with pytest.raises(InvalidInputError, match=expected_message):
+        decode_fields(fields)
+
+
+def test_named_model_with_upstream_fallbacks_is_refused():
+    with pytest.raises(InvalidInputError, match="would let an upstream choose"):
+        decode_request(RESPONSES_API, b"", b'{"model": "a", "models": ["b"]}')

@@ -3,6 +3,7 @@
 import csv
 import io
 import shutil
+import time
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -11,7 +12,10 @@ import pytest
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.integrations.rules.answers import Answer
+from fedrouter.integrations.rules.apis import MESSAGES_API
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
+from fedrouter.integrations.usage.costs import compute_usage
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.integrations.usage.store import Prices, UsageRecord, erase_usage, find_usage_record
@@ -114,6 +118,24 @@ def test_requests_expire_after_31_days_and_totals_stay(directory):
     write_records(directory, [UsageRecord("d-4", FEBRUARY + 31 * 86_400, "small", "", "", 1, 0, 1, 1.0, False)])
     assert [find_usage_record(directory, decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
     assert create_report(directory, "2027-01").total.cost == 8
+
+
+def test_first_request_of_an_idle_process_finds_the_budget_spent(tmp_path):
+    recorder = UsageRecorder(tmp_path, 1)
+    write_records(tmp_path, [UsageRecord("d-0", int(time.time()), "small", "", "", 1, 0, 1, 2.0, False)])
+    recorder.start_syncing()
+    assert recorder.budget_cost_weight == MAX_COST_WEIGHT
+    recorder.close()
+
+
+def test_compaction_and_cache_writes_are_priced():
+    usage = {"input_tokens": 100, "output_tokens": 10}
+    iterations = [{"type": "compaction", "input_tokens": 5000, "output_tokens": 200}, {"type": "message", **usage}]
+    usage |= {"cache_creation_input_tokens": 1000, "cache_creation": {"ephemeral_1h_input_tokens": 600}}
+    answer = Answer(MESSAGES_API)
+    assert answer.read_reply({"content": [{}], "usage": usage | {"iterations": iterations}})
+    expected_cost = 5100 + 400 * 1.25 + 600 * 2 + 210 * 4
+    assert compute_usage(answer, Prices(1e6, 0, 4e6), 0, 0) == (6100, 0, 210, expected_cost, False)
 
 
 def test_spent_budget_selects_the_cheapest_model_until_the_month_ends():

@@ -8,6 +8,7 @@ import msgspec
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import RequestHead
+from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS
 from fedrouter.integrations.rules.restrictions import (
@@ -16,6 +17,7 @@ from fedrouter.integrations.rules.restrictions import (
     has_restriction,
     read_options,
     refuse_misplaced_parameters,
+    refuse_upstream_fallbacks,
     remove_options,
 )
 from fedrouter.router.options import RouteOptions
@@ -31,8 +33,6 @@ _FIELD_TYPES: dict[str, Any] = dict.fromkeys((*INSPECTED_FIELDS, *CONTAINER_FIEL
     "input": str | list[dict[str, Any]],
 }
 _UNSET_VALUES = msgspec.Raw(b"null"), msgspec.Raw(b"false")
-# With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
-_UPSTREAM_FALLBACK_FIELDS = frozenset(("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks"))
 _FORWARDED_HEADERS = (b"anthropic-version", b"anthropic-beta", b"openai-beta")
 _QUOTED_FIELD_NAME = f'"{FIELD_NAME}"'.encode()
 _repeated_key_check = RepeatedKeyCheck((FIELD_NAME, *CONTAINER_FIELDS, *RouteOptions.__struct_fields__))
@@ -76,7 +76,12 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         name: _decode_field(name, content) if name in _FIELD_TYPES or content in _UNSET_VALUES else content
         for name, content in document.items()
     }
-    options, fields = read_options(all_fields), remove_options(all_fields)
+    nested_fields = {
+        name: _decode_field(name, content)
+        for name, content in all_fields.items()
+        if isinstance(content, msgspec.Raw) and _QUOTED_FIELD_NAME in bytes(content)
+    }
+    options, fields = read_options(all_fields | nested_fields), remove_options(all_fields)
     document = {name: document[name] if value is all_fields[name] else value for name, value in fields.items()}
     if not fields.get("model"):
         raise InvalidInputError('the request needs "model"')
@@ -84,9 +89,8 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         raise InvalidInputError(f'the request needs "{api.messages_field}"')
     if fields.get("background"):
         raise InvalidInputError("background=true is not supported, because the gateway cannot retrieve a response")
-    if not _UPSTREAM_FALLBACK_FIELDS.isdisjoint(fields) and has_restriction(options):
-        names = sorted(_UPSTREAM_FALLBACK_FIELDS.intersection(fields))
-        raise InvalidInputError(f"{names} would let an upstream choose a model outside the request's restrictions")
+    if fields["model"] != AUTO_MODEL or has_restriction(options):
+        refuse_upstream_fallbacks(fields)
     return ModelRequest(api, document, fields, header_lines, fields["model"], bool(fields.get("stream")), options)
 
 

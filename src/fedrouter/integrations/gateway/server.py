@@ -91,6 +91,7 @@ class GatewayServer:
     async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
         heartbeat.start_in_event_loop()
         text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
+        text_router.usage.start_syncing()
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
         if (settings := self._config.judge) is not None and settings.sample_rate > 0:
             judge = Judge(settings, self._upstreams[settings.model], text_router, self._settings, self._metrics)

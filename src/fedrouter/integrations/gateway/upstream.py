@@ -26,6 +26,8 @@ _RECONNECT_SECONDS = 5.0
 _MAX_ANNOUNCEMENT_COUNT = 16
 # After the last event, the connection is reused if the reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
+# An upstream that has refused `stream_options` gets it again after this time.
+_STREAM_OPTIONS_RETRY_SECONDS = 600.0
 _NO_RETRY_LINE = b"x-should-retry: false\r\n"
 _JSON_TYPE = b"application/json"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
@@ -53,8 +55,9 @@ class UpstreamError(Exception):
 class Upstream:
     def __init__(self, name: str, settings: UpstreamSettings) -> None:
         self.name, self.settings = name, settings
-        # Whether it takes the parameter that makes a chat stream report its usage. None until a call has shown it.
-        self.accepts_stream_options = False if "stream_options" in settings.unsupported else None
+        # `stream_options` makes a chat stream report its usage. It is sent from this time on.
+        self.stream_options_time = math.inf if "stream_options" in settings.unsupported else -math.inf
+        self.has_accepted_stream_options = False
         try:
             proxy = None if settings.proxy is None else parse_http_url(settings.proxy, "proxy")
             headers, self._endpoints = create_request_headers(settings.api_key_variable), {}
@@ -94,7 +97,7 @@ class UpstreamCall:
         self._hides_usage = (
             request.is_stream
             and request.api is CHAT_API
-            and upstream.accepts_stream_options is not False
+            and upstream.stream_options_time <= time.monotonic()
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
         self._reply = upstream.send_request(request, self._hides_usage)
@@ -104,7 +107,7 @@ class UpstreamCall:
         """Wait for the first content, or raise UpstreamError."""
         try:
             await self._reply.read_head()
-            if self._hides_usage and self._upstream.accepts_stream_options is None:
+            if self._hides_usage and not self._upstream.has_accepted_stream_options:
                 await self._negotiate_stream_options()
             self.header_lines = format_header_lines(self._reply.headers, _FORWARDED_HEADERS)
             if self._reply.status != 200:
@@ -165,14 +168,17 @@ class UpstreamCall:
         self._has_content, self._deadline = True, math.inf
 
     async def _negotiate_stream_options(self) -> None:
-        """After a refusal, repeat the request as the caller wrote it."""
-        if is_refusal(self._reply.status):
-            self._reply.close()
-            self._hides_usage = False
-            self._reply = self._upstream.send_request(self._request, asks_for_usage=False)
-            await self._reply.read_head()
-        if self._reply.status == 200:
-            self._upstream.accepts_stream_options = self._hides_usage
+        """One refusal may be transient. After a second, repeat the request as the caller wrote it."""
+        for asks_for_usage in (True, False):
+            if is_refusal(self._reply.status):
+                self._reply.close()
+                self._hides_usage = asks_for_usage
+                self._reply = self._upstream.send_request(self._request, asks_for_usage)
+                await self._reply.read_head()
+        if self._reply.status == 200 and self._hides_usage:
+            self._upstream.has_accepted_stream_options, self._upstream.stream_options_time = True, -math.inf
+        elif self._reply.status == 200 and not self._upstream.has_accepted_stream_options:
+            self._upstream.stream_options_time = time.monotonic() + _STREAM_OPTIONS_RETRY_SECONDS
 
     async def _read_error(self) -> UpstreamError:
         status, headers = self._reply.status, self._reply.headers

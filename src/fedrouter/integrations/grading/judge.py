@@ -30,6 +30,7 @@ from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, get_prices
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.messages import Feedback
@@ -40,6 +41,7 @@ from fedrouter.router.state.block_list import BlockList
 _MAX_TASK_COUNT = 32
 _RUBRIC_REFRESH_SECONDS = 60.0
 _RUBRIC_RETRY_SECONDS = 5.0
+_STORED_PROMPT_FIELD = "prompt"
 
 _logger = logging.getLogger(__name__)
 
@@ -88,8 +90,8 @@ class Judge:
         profile, answer = exchange.profile, exchange.answer
         return (
             bool(answer.text_parts)
-            and not (answer.has_tool_call or profile.has_stored_turns)
-            and profile.features.isdisjoint(ATTACHMENT_FEATURES)
+            and not (answer.has_tool_call or profile.has_stored_turns or profile.has_stored_items)
+            and profile.features.isdisjoint((*ATTACHMENT_FEATURES, _STORED_PROMPT_FIELD))
             and profile.answer_count == 1
             and exchange.decision.is_embedded
             and self._router.usage.budget_cost_weight < MAX_COST_WEIGHT
@@ -125,9 +127,8 @@ class Judge:
             self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
         )
         judge_usage = compute_usage(reply, prices, create_profile(CHAT_API, {"messages": messages}).input_tokens, 0.0)
-        self._router.usage.append_record(
-            replace(usage, decision_id=f"{usage.decision_id}-judge", model=model, **judge_usage._asdict())
-        )
+        record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
+        self._router.usage.append_record(replace(record, **judge_usage._asdict()))
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
         feedback = Feedback(

@@ -17,6 +17,9 @@ _EMPTY_EVENT_TYPES = frozenset(
 )
 _LAST_EVENT_TYPES = frozenset(("message_stop", "response.completed", "response.incomplete"))
 _ERROR_EVENT_TYPES = frozenset(("error", "response.failed"))
+_OTHER_OUTPUT_FIELDS = ("arguments", "partial_json", "thinking", "reasoning", "reasoning_content", "refusal")
+# The Messages API reports the tokens of these only in `usage.iterations`.
+_OMITTED_ITERATIONS = ("compaction", "advisor_message")
 
 
 class EventKind(enum.Enum):
@@ -50,8 +53,10 @@ _decode_text_chunk = msgspec.json.Decoder(_TextChunk).decode
 class Answer:
     """What has been read of one answer. A count or a cost is None until the provider reports it.
 
-    `input_tokens` includes `cached_tokens` and `cache_write_tokens`. `identifiers` are those of its tool calls and of
-    a stored response, by which a later request refers to it.
+    `input_tokens` includes `cached_tokens` and `cache_write_tokens`, which includes `long_cache_write_tokens`.
+    `identifiers` are those of its tool calls, of a stored response and of its items, by which a later request refers
+    to it. `other_output_size` counts the characters of streamed reasoning and tool arguments. `iterations` holds the
+    usage of server-side calls that the counts omit. `is_estimate` means that the provider did not report the counts.
     """
 
     def __init__(self, api: Api) -> None:
@@ -61,8 +66,10 @@ class Answer:
         self.has_tool_call = False
         self.input_tokens: int | None = None
         self.output_tokens: int | None = None
-        self.cached_tokens = self.cache_write_tokens = 0
+        self.cached_tokens = self.cache_write_tokens = self.long_cache_write_tokens = self.other_output_size = 0
         self.cost: float | None = None
+        self.iterations: list[Answer] = []
+        self.is_estimate = False
 
     def read_reply(self, document: object) -> bool:
         """Read a whole reply, and return whether it is an answer."""
@@ -115,7 +122,7 @@ class Answer:
         for choice in _get_objects(document.get("choices")):
             delta = choice.get("delta")
             if isinstance(delta, dict) and (
-                self._read_entry(delta) or any(value for name, value in delta.items() if name != "role")
+                self._read_delta(delta) or any(value for name, value in delta.items() if name != "role")
             ):
                 kind = EventKind.CONTENT
             if choice.get("finish_reason"):
@@ -132,14 +139,31 @@ class Answer:
             self.read_reply(document.get("response"))
             return EventKind.LAST
         if isinstance(entry := document.get("delta") or document.get("content_block"), dict):
-            self._read_entry(entry)
+            self._read_delta(entry)
+        elif isinstance(entry, str) and event_type == "response.output_text.delta":
+            self.text_parts.append(entry)
+        elif isinstance(entry, str) and event_type != "response.audio.delta":
+            self.other_output_size += len(entry)
+        elif event_type == "response.output_item.added" and isinstance(item := document.get("item"), dict):
+            self._read_entry(item)
+        elif event_type == "response.created" and isinstance(response := document.get("response"), dict):
+            self.identifiers.append(response.get("id"))
         elif isinstance(message := document.get("message"), dict):
             self._read_usage(message.get("usage"))
             self.output_tokens = None  # This count is a placeholder until `message_delta`.
         return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
 
+    def _read_delta(self, delta: dict[str, Any]) -> bool:
+        for fields in (delta, *(call.get("function") for call in _get_objects(delta.get("tool_calls")))):
+            if isinstance(fields, dict):
+                values = map(fields.get, _OTHER_OUTPUT_FIELDS)
+                self.other_output_size += max(len(value) if isinstance(value, str) else 0 for value in values)
+        return self._read_entry(delta)
+
     def _read_entry(self, entry: dict[str, Any]) -> bool:
         """Read a message, an output item, a content block or a delta of one. Return whether it has text."""
+        if self.api is RESPONSES_API:
+            self.identifiers.append(entry.get("id"))
         if entry.get("tool_calls"):
             self.has_tool_call = True
             self.identifiers += [call["id"] for call in _get_objects(entry["tool_calls"]) if call.get("id")]
@@ -158,12 +182,24 @@ class Answer:
             return
         input_name, output_name = ("prompt", "completion") if "prompt_tokens" in usage else ("input", "output")
         if (input_tokens := _get_count(usage, f"{input_name}_tokens")) is not None:
+            details = usage.get(f"{input_name}_tokens_details")
+            self.cache_write_tokens = (
+                _get_count(usage, "cache_creation_input_tokens")
+                or _get_count(details, "cache_write_tokens")
+                or self.cache_write_tokens
+            )
+            # LiteLLM moves the first object to the second place.
+            durations = usage.get("cache_creation") or (
+                details.get("cache_creation_token_details") if isinstance(details, dict) else None
+            )
+            self.long_cache_write_tokens = (
+                _get_count(durations, "ephemeral_1h_input_tokens") or self.long_cache_write_tokens
+            )
             if self.api is MESSAGES_API:
                 cached_tokens = _get_count(usage, "cache_read_input_tokens") or 0
-                self.cache_write_tokens = _get_count(usage, "cache_creation_input_tokens") or self.cache_write_tokens
                 input_tokens += cached_tokens + self.cache_write_tokens
             else:
-                cached_tokens = _get_count(usage.get(f"{input_name}_tokens_details"), "cached_tokens") or 0
+                cached_tokens = _get_count(details, "cached_tokens") or 0
             # The counts of a stream are cumulative, but a later event may omit some of them.
             self.input_tokens = max(input_tokens, self.input_tokens or 0)
             self.cached_tokens = min(max(cached_tokens, self.cached_tokens), self.input_tokens)
@@ -171,6 +207,15 @@ class Answer:
             self.output_tokens = output_tokens
         if isinstance(cost := usage.get("cost"), int | float) and 0 < cost <= _MAX_COST:
             self.cost = float(cost)
+        if self.api is MESSAGES_API and (entries := _get_objects(usage.get("iterations"))):
+            self.iterations = [_read_iteration(entry) for entry in entries if entry.get("type") in _OMITTED_ITERATIONS]
+
+
+def _read_iteration(usage: dict[str, Any]) -> Answer:
+    iteration = Answer(MESSAGES_API)
+    iteration._read_usage(usage | {"iterations": None})
+    iteration.is_estimate = "model" in usage  # An advisor is another model, whose prices are unknown.
+    return iteration
 
 
 def _get_objects(value: object) -> list[dict[str, Any]]:

@@ -1,5 +1,6 @@
 """What routing needs to know about a request beside its question: its size, its features and its conversation."""
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -30,8 +31,9 @@ INSPECTED_FIELDS = frozenset(("n", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORM
 
 # A client moves `cache_control` to the latest message in each turn, and may turn a string into a list of parts for it.
 _STRUCTURE_KEYS = frozenset(("role", "type", "cache_control"))
-# Shorter IDs, such as "call_0", are counters that many conversations share.
+# Many conversations share a short ID or a counter, such as "call_0" or "functions.search:0".
 _MIN_UNIQUE_ID_LENGTH = 9
+_find_counter = re.compile(r"[\W_][0-9]{1,4}\Z").search
 
 
 class RequestProfile(msgspec.Struct, frozen=True, gc=False):
@@ -39,7 +41,8 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
 
     `features` names the API, the parameters, the roles and the kinds of content. `earlier_keys` identify the
     conversation's previous request, most specific first, and the next request will have `key` among them.
-    `has_stored_turns` means that the request refers to earlier turns that only the provider holds.
+    `has_stored_turns` means that the request refers to earlier turns that only the provider holds, and
+    `has_stored_items` that some of its messages are references to such items.
     """
 
     input_tokens: int
@@ -49,6 +52,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     earlier_keys: tuple[int, ...]
     is_tool_result: bool
     has_stored_turns: bool
+    has_stored_items: bool
     answer_count: int
 
 
@@ -112,21 +116,28 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     reader.read_value(messages[answer_start:][::-1])
     content = earlier_content + reader.take_content()
 
-    result_ids, earlier_keys = [], []
-    if answer_end or stored_ids:
-        result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
-        earlier_keys = compute_identifier_keys([*stored_ids.values(), *result_ids])
-        earlier_keys += [compute_key(earlier_content)] if answer_end else []
+    result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
+    item_ids = [message.get("id") for message in messages[:answer_end] if _is_item_reference(message)]
+    identifiers, earlier_key = [*stored_ids.values(), *result_ids, *item_ids[::-1]], compute_key(earlier_content)
+    earlier_keys = [
+        *compute_identifier_keys(identifiers, earlier_key),
+        *[earlier_key] * bool(answer_end),
+        *compute_identifier_keys(identifiers),
+    ]
     return RequestProfile(
         max(1, (len(content) + reader.extra_size) // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features),
-        compute_key(stored_ids.get("conversation", content)), tuple(earlier_keys), bool(result_ids), bool(stored_ids),
-        answer_count,
+        compute_key(stored_ids.get("conversation", content)), tuple(dict.fromkeys(earlier_keys)), bool(result_ids),
+        bool(stored_ids), bool(item_ids), answer_count,
     )  # fmt: skip
 
 
-def compute_identifier_keys(identifiers: list[Any]) -> list[int]:
-    """Return the keys of those IDs of tool calls and responses that are unique to one conversation."""
-    return [compute_key(text) for text in identifiers if isinstance(text, str) and len(text) >= _MIN_UNIQUE_ID_LENGTH]
+def compute_identifier_keys(identifiers: list[Any], request_key: int = 0) -> list[int]:
+    """Return the keys of the IDs of tool calls, responses and items. That of a counter depends on `request_key`."""
+    return [
+        compute_key(text, request_key if len(text) < _MIN_UNIQUE_ID_LENGTH or _find_counter(text[-5:]) else 0)
+        for text in identifiers
+        if isinstance(text, str)
+    ]
 
 
 def _find_last_answer(messages: list[Any]) -> tuple[int, int]:
@@ -145,7 +156,14 @@ def _is_model_output(message: object) -> bool:
         return False
     if "role" in message:
         return bool(message["role"] == "assistant")
-    return str(message.get("type")).endswith(("_call", "reasoning"))
+    return _is_item_reference(message) or str(message.get("type")).endswith(("_call", "reasoning", "_approval_request"))
+
+
+def _is_item_reference(message: object) -> bool:
+    """The Responses API makes `type` optional."""
+    if not isinstance(message, dict) or "role" in message:
+        return False
+    return "id" in message and message.get("type") in ("item_reference", None)
 
 
 def _get_result_ids(message: object) -> list[object]:
@@ -153,7 +171,7 @@ def _get_result_ids(message: object) -> list[object]:
     match message:
         case {"role": "tool" | "function", **fields}:
             return [fields.get("tool_call_id")]
-        case {"call_id": call_id}:
+        case {"call_id": call_id} | {"approval_request_id": call_id}:
             return [call_id]
         case {"content": list(parts)}:
             return [part["tool_use_id"] for part in parts if isinstance(part, dict) and "tool_use_id" in part]

@@ -22,6 +22,10 @@ _match_parameter_name = re.compile(
     "|".join(("(x_)?fed_router.*", "cost_weight", *_RESTRICTION_NAMES)).replace("_", "[-_]?"), re.IGNORECASE
 ).fullmatch
 _MAX_NAME_LENGTH = 64
+# LiteLLM's own data can be cyclic.
+_MAX_SEARCH_DEPTH = 4
+# With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
+_UPSTREAM_FALLBACK_FIELDS = ("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks")
 
 
 def read_options(fields: Mapping[str, Any]) -> RouteOptions:
@@ -37,9 +41,16 @@ def read_options(fields: Mapping[str, Any]) -> RouteOptions:
             if name not in RouteOptions.__struct_fields__:
                 expected_names = ", ".join(RouteOptions.__struct_fields__)
                 raise InvalidInputError(f'"{FIELD_NAME}" has an unknown field, expected only {expected_names}')
+            if isinstance(value, Mapping):
+                raise InvalidInputError(f'{name} in "{FIELD_NAME}" is an object, expected a list or a single value')
             if name in keywords and keywords[name] != value:
                 raise InvalidInputError(f'two objects "{FIELD_NAME}" have different values of {name}')
             keywords[name] = value
+    for entry in _find_nested_options(fields, _MAX_SEARCH_DEPTH):
+        if any(entry.get(name) not in (None, keywords.get(name)) for name in _RESTRICTION_NAMES):
+            raise InvalidInputError(
+                f'an object "{FIELD_NAME}" with a restriction is inside another field than {CONTAINER_FIELDS}'
+            )
     return convert_options(keywords) if keywords else _DEFAULT_OPTIONS
 
 
@@ -61,6 +72,12 @@ def refuse_misplaced_parameters(names: Iterable[object]) -> None:
             )
 
 
+def refuse_upstream_fallbacks(fields: Mapping[str, Any]) -> None:
+    """Call this with the `fields` that an upstream gets, if the request restricts the model."""
+    if names := [name for name in _UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]:
+        raise InvalidInputError(f"{names} would let an upstream choose a model outside the request's restrictions")
+
+
 def narrow_models(options: RouteOptions, models: Iterable[str]) -> RouteOptions:
     """Return `options` with only those of `models` allowed that it allows."""
     allowed = options.allowed_models
@@ -78,6 +95,16 @@ def _is_parameter_name(name: str) -> bool:
 
 def has_options(value: object) -> bool:
     return isinstance(value, Mapping) and any(FIELD_NAME in container for container in _find_containers(value))
+
+
+def _find_nested_options(fields: Mapping[str, Any], depth: int) -> Iterator[Mapping[str, Any]]:
+    """Arrays, which hold the messages and the tools, are not searched."""
+    for name, value in fields.items():
+        if isinstance(value, dict):
+            if name == FIELD_NAME:
+                yield value
+            elif depth:
+                yield from _find_nested_options(value, depth - 1)
 
 
 def _find_containers(fields: Mapping[str, Any]) -> Iterator[Mapping[str, Any]]:

@@ -41,6 +41,8 @@ class UsageRecorder:
     def start_syncing(self) -> None:
         """Call this with each request, because a forked worker has none of its parent's threads."""
         if self._thread is None or not self._thread.is_alive():
+            if self._monthly_budget is not None:
+                self._sync_store()  # Other processes may have spent the budget since the constructor ran.
             self._thread = threading.Thread(target=self._sync_periodically, name="fedrouter-usage", daemon=True)
             self._thread.start()
             atexit.register(self.close)

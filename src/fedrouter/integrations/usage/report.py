@@ -9,10 +9,11 @@ from importlib import resources
 
 import jinja2
 import msgspec
+from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.files import PathLike
-from fedrouter.integrations.usage.store import Prices, UsageTotal, open_usage_store
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, Prices, UsageTotal, open_usage_store
 
 _LABEL_NAMES = ("model", "client", "matter")
 _SUM_NAMES = UsageTotal.__struct_fields__[len(_LABEL_NAMES) :]
@@ -22,7 +23,10 @@ _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
 class ReportRow(UsageTotal, frozen=True):
-    """`saving` is what the row's tokens would have cost on the baseline model, less `cost`."""
+    """`saving` is what the tokens of the row's answers would have cost on the baseline model, less `cost`.
+
+    A judge's call, or a call without an answer, counts in every sum but `request_count`.
+    """
 
     saving: float | None
 
@@ -48,7 +52,7 @@ class SpendReport(msgspec.Struct, frozen=True):
             )
         if total.estimated_count:
             sentences.append(
-                f"The cost of {total.estimated_count:,} requests is an estimate, because the model has no prices or "
+                f"The cost of {total.estimated_count:,} calls is an estimate, because the model has no prices or "
                 "the provider reported no usage."
             )
         return sentences
@@ -83,10 +87,7 @@ def create_report(data_directory: PathLike, month: str, baseline_model: str | No
     with open_usage_store(data_directory) as store:
         totals, prices_by_model = store.list_totals(month), store.get_prices()
     prices = None if baseline_model is None else _estimate_paid_prices(totals, baseline_model, prices_by_model)
-    rows = [
-        ReportRow(**msgspec.structs.asdict(total), saving=_compute_saving(total, baseline_model, prices))
-        for total in totals
-    ]
+    rows = [_create_row(total, baseline_model, prices) for total in totals]
     groupings = (("model",), ("client",), ("client", "matter"), _LABEL_NAMES)
     groups = (_group_rows(rows, label_names) for label_names in groupings)
     return SpendReport(month, baseline_model, _sum_rows(("", "", ""), rows), *groups)
@@ -95,6 +96,7 @@ def create_report(data_directory: PathLike, month: str, baseline_model: str | No
 def _estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_model: dict[str, Prices]) -> Prices:
     """Scale the prices of `model` to what its own requests cost, which the provider may have reported."""
     prices = prices_by_model.get(model, _RELATIVE_PRICES)
+    totals = [total for total in totals if not total.model.endswith(OVERHEAD_SUFFIX)]
     own_totals = [total for total in totals if total.model == model]
     if listed_cost := sum(_compute_cost(total, prices) for total in own_totals):
         factor = sum(total.cost for total in own_totals) / listed_cost
@@ -109,10 +111,13 @@ def _compute_cost(total: UsageTotal, prices: Prices) -> float:
     return prices.compute_cost(total.input_tokens, total.cached_tokens, total.output_tokens)
 
 
-def _compute_saving(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> float | None:
-    if prices is None:
-        return None
-    return 0.0 if total.model == baseline_model else _compute_cost(total, prices) - total.cost
+def _create_row(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> ReportRow:
+    """With the baseline model alone, there would have been no overhead."""
+    if total.model.endswith(OVERHEAD_SUFFIX):
+        total, saving = replace(total, model=total.model.removesuffix(OVERHEAD_SUFFIX), request_count=0), -total.cost
+    else:
+        saving = 0.0 if prices is None or total.model == baseline_model else _compute_cost(total, prices) - total.cost
+    return ReportRow(**msgspec.structs.asdict(total), saving=None if prices is None else saving)
 
 
 def _group_rows(rows: Sequence[ReportRow], label_names: Sequence[str]) -> list[ReportRow]:

@@ -25,6 +25,8 @@ DIRECTORY_NAME = "usage"
 SPOOL_SUFFIX = f".v{FORMAT_VERSION}.spool"
 # Feedback is accepted for 30 days. Monthly totals are kept for good.
 RETENTION_SECONDS = 31 * 86_400
+# This follows the model of a call that gave no caller an answer. No model name has a space.
+OVERHEAD_SUFFIX = " overhead"
 _LOCK_TIMEOUT_SECONDS = 30.0
 _MIN_EXPIRED_ROW_COUNT = 1000
 
@@ -67,7 +69,7 @@ class Prices(msgspec.Struct, frozen=True):
 
 
 class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One answered request. A missing label is "". `is_estimate` means that `cost` rests on no reported usage."""
+    """One call to a provider. A missing label is "". `is_estimate` means that `cost` rests on no reported usage."""
 
     decision_id: str
     time: int
