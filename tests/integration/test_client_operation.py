@@ -15,8 +15,10 @@ from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.errors import FedRouterError, SignatureError
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import parse_model_list
 from fedrouter.formats.signatures import generate_successor_key
 from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.policy.table.blend.rows import Blend
 from tests.faults.federation import DIMENSION, Federation
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
@@ -126,3 +128,20 @@ def test_unwritable_data_directory_keeps_the_blend_from_no_other_node(federation
     ):
         refresher.refresh_blend(connection)
     assert sent_blends == [(directories[1] / "firm.blend").read_bytes()]
+
+
+def test_blend_is_refreshed_after_a_model_with_an_own_price_is_retired(federation, tmp_path):
+    def refresh_blend(prices):
+        refresher = BlendRefresher(
+            tmp_path / "log.parquet", None, tmp_path / "state", (), None, parse_model_list(prices)
+        )
+        with CoordinatorConnection(federation.firms[0]) as connection:
+            refresher.refresh_blend(connection)
+        return [model.name for model in Blend.from_bytes((tmp_path / "state/firm.blend").read_bytes()).header.prices]
+
+    for name in ("small", "large"):
+        federation.admin.set_model_price(name, input_price=1, output_price=4)
+    federation.admin.retire_model("large")
+    assert refresh_blend("small=1/2,large=1/2") == ["small"]
+    with pytest.raises(FedRouterError, match="model='lrage'"):
+        refresh_blend("small=1/2,lrage=1/2")

@@ -15,6 +15,7 @@ from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.signatures import compute_digest
@@ -78,11 +79,29 @@ class AdminClient:
         return self.call(api.GET_STATUS, api.Request())
 
     def recover(self) -> api.Recovery:
-        return self.call(api.RECOVER, api.Request())
+        """Resume after a restore, and return the lost files of embedders from this account's cache or the hub."""
+        recovery = self.call(api.RECOVER, api.Request())
+        adopted, unverified, incomplete = list(recovery.adopted), list(recovery.unverified), []
+        for spec in recovery.incomplete_embedders:
+            try:
+                self._upload_embedder(spec)
+                adopted.append(f"files of embedder {spec.model}")
+            except (FedRouterError, OSError) as error:
+                incomplete.append(spec)
+                unverified.append(
+                    f"The files of embedder={spec.model!r} are lost, so a node or a client without them cannot start "
+                    f"({error}). Run `recover` where `set-embedder` was run, or repeat `set-embedder`."
+                )
+        return msgspec.structs.replace(
+            recovery, adopted=tuple(adopted), unverified=tuple(unverified), incomplete_embedders=tuple(incomplete)
+        )
+
+    def _upload_embedder(self, spec: EmbedderSpec | None) -> None:
+        for content in read_embedder_files(spec):
+            self._connection.send_request("POST", api.FILES_PATH, content, timeout_seconds=FILE_TIMEOUT_SECONDS)
 
     def change_embedder(self, request: api.NewEmbeddingSpace) -> api.FederationReport:
-        for content in read_embedder_files(request.embedder):
-            self._connection.send_request("POST", api.FILES_PATH, content, timeout_seconds=FILE_TIMEOUT_SECONDS)
+        self._upload_embedder(request.embedder)
         return self.call(api.CHANGE_EMBEDDER, request)
 
     def create_credentials(self, role: MemberRole, name: str) -> Credentials:

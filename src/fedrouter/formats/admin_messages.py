@@ -304,13 +304,17 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Recovery(msgspec.Struct, frozen=True):
-    """`adopted` lists what the store got back from members, and `unverified` what may still be lost."""
+    """`adopted` lists what the store got back from members, and `unverified` what may still be lost.
+
+    The store lacks files of `incomplete_embedders`, which the settings or the latest table name.
+    """
 
     cleared_alarm: str | None
     refused_round_id: int | None
     table_version: int | None
     adopted: tuple[str, ...] = ()
     unverified: tuple[str, ...] = ()
+    incomplete_embedders: tuple[EmbedderSpec, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -142,6 +142,11 @@ class TableArrays:
         """Return the whole cost [K + 1, M] of a query of typical length, at the prices at registration."""
         return self.costs + self.typical_input_tokens[:, None] * self.input_token_costs
 
+    def has_measured_lengths(self) -> bool:
+        """Return whether `typical_input_tokens` comes from token counts in the uploads, and is not assumed."""
+        is_split = (self.has_assumed_split == 0) & (self.input_token_costs > 0)
+        return bool((is_split & (self.sample_counts[-1] > 0)).any())
+
 
 ARRAY_SPECS: dict[str, ArraySpec] = {entry.name: entry.metadata["spec"] for entry in fields(TableArrays)}
 

@@ -1,13 +1,25 @@
 """New versions of a table without new evaluations: republishing, retirement, price changes and added models."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
-from fedrouter.formats.table import ARRAY_SPECS, MAX_MAGNITUDE, NO_EVIDENCE_MARGIN, TableArrays, TableData
-from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT
+from fedrouter.formats.table import (
+    ARRAY_SPECS,
+    FORMAT_VERSION,
+    MAX_MAGNITUDE,
+    NO_EVIDENCE_MARGIN,
+    TableArrays,
+    TableData,
+)
+from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT, complete_input_costs
+
+# The lengths of a prompt, and of an answer relative to it, if no model's costs show them.
+_DEFAULT_INPUT_TOKENS, _DEFAULT_OUTPUT_RATIO = 2000.0, 1 / 3
 
 
 def select_models(source: TableData, models: Sequence[ModelSpec]) -> TableArrays:
@@ -50,4 +62,97 @@ def derive_table_data(
         provisional_models=tuple(name for name in source.header.provisional_models if name in names),
         model_changes=tuple(change for change in source.header.model_changes if change.model in names),
     )
-    return TableData(header, select_models(source, pool))
+    arrays = _apply_first_input_prices(select_models(source, pool), source.header.models, pool)
+    return _raise_free_costs(TableData(header, arrays))
+
+
+def _apply_first_input_prices(
+    arrays: TableArrays, old_models: Sequence[ModelSpec], models: Sequence[ModelSpec]
+) -> TableArrays:
+    """Price prompts at a model's first list price, if the typical lengths are measured. Its typical costs stay."""
+    unpriced_names = {model.name for model in old_models if model.input_price is None}
+    is_priced = np.array([bool(model.input_price) and model.name in unpriced_names for model in models])
+    if not is_priced.any() or not arrays.has_measured_lengths():
+        return arrays
+    whole_costs = np.where(is_priced, arrays.compute_typical_costs(), arrays.costs)
+    arrays = replace(arrays, costs=whole_costs, input_token_costs=arrays.input_token_costs * ~is_priced)
+    return complete_input_costs(arrays, models)
+
+
+def _raise_free_costs(table: TableData) -> TableData:
+    """Give a model that was free for a time at least the costs that its list prices imply.
+
+    No factor restates a logged cost of 0 at another price, so those rows lower the estimate while they are uploaded.
+    """
+    for index, model in enumerate(table.header.models):
+        if _was_free(model):
+            costs, token_costs = table.arrays.costs.copy(), table.arrays.input_token_costs.copy()
+            token_cost, output_costs = _compute_list_costs(table, model)
+            costs[:, index], token_costs[index] = np.maximum(costs[:, index], output_costs), token_cost
+            table = TableData(table.header, replace(table.arrays, costs=costs, input_token_costs=token_costs))
+    return table
+
+
+def _was_free(model: ModelSpec) -> bool:
+    """Return whether the input or the output price is above 0 now, and was 0 earlier."""
+    *earlier_prices, prices = (model.get_list_prices(change) for change in (None, *model.price_changes))
+    return any(old == 0 and new for entry in earlier_prices for old, new in zip(entry, prices, strict=True))
+
+
+def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDArray[np.float64]]:
+    """Return the cost per input token and the other costs [K + 1] at the registered list prices of `model`.
+
+    Its answers are taken to be as long as those of the other models. A table of release 0.2 has only whole costs.
+    """
+    arrays, models = table.arrays, table.header.models
+    input_price, output_price = (price or 0.0 for price in model.get_list_prices())
+    has_split = table.header.format_version >= FORMAT_VERSION
+    input_lengths = np.where(arrays.typical_input_tokens > 0, arrays.typical_input_tokens, _DEFAULT_INPUT_TOKENS)
+    lengths = [
+        arrays.costs[:, index] * TOKENS_PER_PRICE_UNIT / other.output_price
+        for index, other in enumerate(models)
+        if has_split and other.output_price and other is not model and arrays.costs[-1, index] and not _was_free(other)
+    ]
+    costs = output_price * (np.median(lengths, axis=0) if lengths else _DEFAULT_OUTPUT_RATIO * input_lengths)
+    costs = (costs + (not has_split) * input_price * input_lengths) / TOKENS_PER_PRICE_UNIT
+    return has_split * input_price / TOKENS_PER_PRICE_UNIT, np.minimum(costs, MAX_MAGNITUDE, dtype=np.float64)
+
+
+def restate_costs(source: TableData, name: str, factors: Sequence[float], earlier: TableData | None) -> TableData:
+    """Return `source` with costs of the model `name` that a price change, entered after the uploads, may be applied to.
+
+    Some of the uploaded costs are already at the new price: `factors` times the price that they were taken for. Their
+    share is unknown. So the model's level comes from `earlier`, a table from before the change, or else from its list
+    prices, as far as those factors can explain the difference.
+    """
+    arrays, names = source.arrays, [entry.name for entry in source.header.models]
+    index, totals = names.index(name), arrays.compute_typical_costs().astype(np.float64)
+    old_levels = {} if earlier is None else _get_cost_levels(earlier)
+    model, levels = source.header.models[index], _get_cost_levels(source)
+    if name not in levels:
+        return source
+    if name in old_levels:
+        # The other models show how the requests have changed since.
+        drifts = [levels[other] / old_levels[other] for other in levels.keys() & old_levels.keys() - {name}]
+        level = old_levels[name] * (np.median(drifts) if drifts else 1)
+    elif model.output_price:
+        token_cost, output_costs = _compute_list_costs(source, model)
+        level = output_costs[-1] + arrays.typical_input_tokens[-1] * token_cost
+    else:
+        return source
+    scale = np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors))
+    costs, token_costs = arrays.costs.copy(), arrays.input_token_costs.copy()
+    # A cost per token that is the list price does not come from the uploads.
+    token_costs[index] *= 1 if model.input_price else scale
+    costs[:, index] = np.clip(
+        scale * totals[:, index] - arrays.typical_input_tokens * token_costs[index], 0, MAX_MAGNITUDE
+    )
+    return TableData(source.header, replace(arrays, costs=costs, input_token_costs=token_costs))
+
+
+def _get_cost_levels(table: TableData) -> dict[str, float]:
+    """Return the cost of a typical query at the registered price, for each model that has evidence and a cost."""
+    entries = zip(
+        table.header.models, table.arrays.compute_typical_costs()[-1], table.arrays.sample_counts[-1], strict=True
+    )
+    return {model.name: float(cost) for model, cost, sample_count in entries if cost and sample_count}

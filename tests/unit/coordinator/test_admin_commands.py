@@ -6,9 +6,12 @@ import pytest
 
 from fedrouter.cli.main import main
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import run_command
 from tests.support.coordinator import run_coordinator
+from tests.support.embedder import get_test_model_directory
 
 
 @pytest.fixture
@@ -148,3 +151,17 @@ def test_change_before_recover_builds_on_the_lost_changes(run_admin, coordinator
         run_admin("model set-price a --factor 3")
         run_admin("recover")
         assert [change.factor for change in restored.admin.list_models()[0].price_changes] == [2, 3]
+
+
+def test_recover_returns_the_files_of_a_later_embedder(run_admin, coordinator, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
+    files = run_admin(f"set-embedder {get_test_model_directory()} --json")["embedder"]["files"]
+    coordinator.process.kill()
+    with run_coordinator(tmp_path / "backup") as restored:
+        with monkeypatch.context() as patch:
+            patch.setenv("XDG_CACHE_HOME", str(tmp_path / "empty-cache"))
+            assert "files of embedder='test-model' are lost" in run_admin("recover")
+        assert run_admin("recover --json")["adopted"] == ["files of embedder test-model"]
+        with CoordinatorConnection(restored.admin.credentials) as connection:
+            assert all(compute_digest(connection.fetch_file(file["digest"])) == file["digest"] for file in files)

@@ -38,7 +38,12 @@ class BlendRefresher:
         with store.hold_lock():
             source = open_source(self.log, self.log_config, store)
             set_default_embedder(source, status.embedder, connection.fetch_file)
-            blend = create_blend(source, RoutingTable(table), prices=self.prices)
+            # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
+            retired_names = set(store.load_header().models if self.prices else ()) - {
+                model.name for model in table.header.models
+            }
+            prices = [model for model in self.prices if model.name not in retired_names]
+            blend = create_blend(source, RoutingTable(table), prices=prices)
             self._distribute_blend(blend.to_bytes())
         return blend.digest
 

@@ -27,7 +27,9 @@ def store_embedder_file(transaction: Transaction, content: bytes) -> None:
 def read_embedder_file(transaction: Transaction, digest: str) -> bytes:
     content = transaction.execute(select(embedder_files.c.content).filter_by(digest=digest)).scalar()
     if content is None:
-        raise NotFoundError("no embedder file has the digest in the URL")
+        raise NotFoundError(
+            "no embedder file has the digest in the URL; after a restore, `fedrouter admin recover` returns lost files"
+        )
     return bytes(content)
 
 

@@ -18,7 +18,7 @@ from fedrouter.coordinator.store.members import (
 )
 from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
+from fedrouter.coordinator.store.schema import changes, embedder_files, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
     find_table_record,
@@ -38,6 +38,7 @@ from fedrouter.coordinator.store.transactions import (
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import Recovery, Request
 from fedrouter.formats.changes import Change, ChangeLog
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.proofs import Receipt, TableProof
 from fedrouter.formats.signatures import get_key_chain, get_signer_chain
 from fedrouter.formats.table import TableData
@@ -222,7 +223,15 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
     # Each firm may once advance from a ledger that is ahead of the restored sequence number.
     transaction.execute(update(members).values(is_ledger_restored=True))
     round_id = refuse_unfinished_round(transaction, "the store was restored, so acknowledged uploads may be missing")
-    return Recovery(alarm, round_id, _republish_latest_estimates(transaction), adopted, unverified)
+    version = _republish_latest_estimates(transaction)
+    return Recovery(alarm, round_id, version, adopted, unverified, _list_incomplete_embedders(transaction, version))
+
+
+def _list_incomplete_embedders(transaction: Transaction, version: int | None) -> tuple[EmbedderSpec, ...]:
+    table_embedder = None if version is None else read_table_data(transaction, version).header.embedder
+    digests = set(transaction.execute(select(embedder_files.c.digest)).scalars())
+    specs = dict.fromkeys((transaction.state.embedder, table_embedder))
+    return tuple(spec for spec in specs if spec and any(file.digest not in digests for file in spec.files))
 
 
 def _record_loss(transaction: Transaction, identifier: int, evidence: str) -> None:

@@ -3,9 +3,9 @@
 import msgspec
 from sqlalchemy import func, insert, select
 
-from fedrouter.coordinator.prices import change_price
-from fedrouter.coordinator.store.rounds import refuse_unfinished_round
-from fedrouter.coordinator.store.schema import members, participants, routing_tables
+from fedrouter.coordinator.prices import change_price, list_price_corrections
+from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.admin_messages import (
@@ -21,7 +21,7 @@ from fedrouter.formats.admin_messages import (
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.derivation import derive_table_data
+from fedrouter.policy.derivation import derive_table_data, restate_costs
 
 _SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
 _SELECT_LATEST = _SELECT_RECORDS.order_by(routing_tables.c.version.desc()).limit(1)
@@ -62,6 +62,7 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     parent = find_table_record(transaction)
     version = transaction.allocate_identifier(0 if parent is None else parent.version)
     parent_digest = "" if parent is None else parent.digest
+    source = _restate_backdated_costs(transaction, source, round_id, is_new=cause == "round")
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
     # A build does not know its table's version, and gives 0 to the changes that it detects.
     model_changes = tuple(
@@ -71,6 +72,35 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
     data = TableData(header, data.arrays)
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), round_id, cause)
+
+
+def _restate_backdated_costs(transaction: Transaction, source: TableData, round_id: int, *, is_new: bool) -> TableData:
+    """Keep a price from applying twice if the uploads of `round_id` show it, but did not know of the change."""
+    if (row := find_round(transaction, round_id)) is None:
+        return source
+    # A round's early uploads know only the prices at its opening. A published table is restated for its own prices.
+    known_models = _read_models_before(transaction, round_id) if is_new else source.header.models
+    old_models, names = {model.name: model for model in known_models}, {model.name for model in source.header.models}
+    for model in transaction.state.models:
+        corrections = list_price_corrections(old_models.get(model.name, model), model, row.sealed_ms or row.opened_ms)
+        if corrections and model.name in names:
+            query = select(func.max(rounds.c.table_version)).where(rounds.c.sealed_ms <= min(corrections))
+            version = transaction.execute(query).scalar()
+            earlier = None if version is None else read_table_data(transaction, version)
+            source = restate_costs(source, model.name, list(corrections.values()), earlier)
+    return source
+
+
+def _read_models_before(transaction: Transaction, identifier: int) -> list[ModelSpec]:
+    """Return the models whose price has changed since `identifier` was issued, with their earlier price histories."""
+    query = select(changes).where(changes.c.key.like("model % price")).order_by(changes.c.version)
+    rows, models = transaction.execute(query).all(), {}
+    for row in rows:
+        name = row.key.split()[1]
+        value = msgspec.json.decode(row.value) if row.version < identifier else {}
+        if value or name not in models:
+            models[name] = msgspec.convert({"name": name} | value, ModelSpec)
+    return [models[name] for name in {row.key.split()[1] for row in rows if row.version > identifier}]
 
 
 def insert_table(transaction: Transaction, data: TableData, content: bytes, round_id: int, cause: str) -> TableRecord:

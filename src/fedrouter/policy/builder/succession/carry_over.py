@@ -86,6 +86,8 @@ def carry_over_regions(
 def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
     """Return `arrays` with its costs split into an input part and the rest as those of `current` are."""
     tokens = arrays.typical_input_tokens * current.typical_input_tokens.any()
+    if current.has_measured_lengths() and not arrays.has_measured_lengths():
+        tokens = np.full_like(tokens, current.typical_input_tokens[-1])
     costs = np.maximum(arrays.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
     return replace(arrays, costs=costs, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
 

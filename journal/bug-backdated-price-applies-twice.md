@@ -1,0 +1,13 @@
+# A backdated price applied twice
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A provider cut a price to a fifth, and a round learned that from the logs. The operator then entered the price with `--since`. The table multiplied the learned cost by a fifth again, so `max_cost` admitted a model above it until the next round.
+
+**Cause.** Clients restate costs at the registered price with the history that they know. A table built before the operator's entry holds an unknown share of rows at the new price, but was treated as wholly at the old one. A round that is unfinished at the entry has the same uploads.
+
+**Fix.** Publishing compares the price history that the uploads could know with the present one. If they differ before the round's seal, the model's cost level comes from the last table sealed before the change, moved as the other models have moved, or else from its list prices. The correction is limited to what the change can explain. Clients restate their rows in the next round.
+
+**Cost.** Nodes download that table whole, not as a delta. Without list prices and without an earlier table, nothing shows the share: logs wholly at an old price of 1 and logs wholly at a new price of 1 give the same uploads. The table assumes the first until the next round.
+
+**Test.** `test_backdated_price_applies_once`, in `tests/unit/coordinator/test_published_costs.py`.

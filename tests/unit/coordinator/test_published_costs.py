@@ -1,0 +1,124 @@
+"""The costs of the tables that price changes and rounds publish."""
+
+import pytest
+
+from fedrouter.coordinator.store import builds, tables
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.table import convert_to_version_2
+from tests.support.samples import change_table, create_table_data
+
+INPUT_TOKENS, OUTPUT_TOKENS, HOUR_MS = 1000, 500, 3_600_000
+
+
+def set_prices(driver, name, prices, since_ms=None):
+    request = api.NewPrice(name, None, since_ms, *prices)
+    driver.run(tables.set_price, request)
+    driver.now_ms += HOUR_MS
+
+
+def compute_cost(prices, input_tokens=INPUT_TOKENS):
+    return (input_tokens * prices[0] + OUTPUT_TOKENS * prices[1]) / 1e6
+
+
+def publish_costs(driver, cost_of_a, round_id=None):
+    """Publish what a builder finds if `a` costs `cost_of_a` in the uploads, and `b` and `c` have the prices 1/4."""
+    round_id = round_id or driver.seal_full_round()
+    models = driver.run(builds.read_build_input, round_id).models
+    token_cost = cost_of_a / 2 / INPUT_TOKENS if models[0].input_price is None else models[0].input_price / 1e6
+    data = change_table(
+        create_table_data(),
+        models=models,
+        costs=[max(cost_of_a - INPUT_TOKENS * token_cost, 0), *[compute_cost((0, 4))] * 2],
+        input_token_costs=[token_cost, 1e-6, 1e-6],
+        typical_input_tokens=INPUT_TOKENS,
+        has_assumed_split=[not models[0].input_price, 0, 0],
+    )
+    driver.run(builds.publish_round, round_id, data, {})
+    driver.now_ms += HOUR_MS
+
+
+def read_cost(driver, input_tokens=INPUT_TOKENS):
+    """Return the cost of a request to `a` in the latest table."""
+    data = driver.read_table(driver.list_tables()[0].version)[0]
+    costs, token_costs = data.compute_current_costs()
+    index = [model.name for model in data.header.models].index("a")
+    return costs[-1, index] + input_tokens * token_costs[index]
+
+
+@pytest.fixture(autouse=True)
+def add_firm_and_prices(driver):
+    driver.add_firms(x=100)
+    for name in "bc":
+        set_prices(driver, name, (1, 4))
+
+
+@pytest.mark.parametrize("history", [[(0, 0)], [(0, 4)], [(2, 0)], [(3, 15), (0, 0)]], ids=str)
+def test_model_that_was_free_costs_its_new_list_prices(driver, history):
+    for prices in history:
+        set_prices(driver, "a", prices)
+    publish_costs(driver, compute_cost(history[-1]))
+    set_prices(driver, "a", (3, 15))
+    for input_tokens in (10, 20_000):
+        assert read_cost(driver, input_tokens) == pytest.approx(compute_cost((3, 15), input_tokens), rel=1e-3)
+    # The rows from the free period stay in the uploads.
+    publish_costs(driver, 0.1 * compute_cost((3, 15)))
+    assert read_cost(driver) == pytest.approx(compute_cost((3, 15)), rel=1e-3)
+    set_prices(driver, "a", (0, 0))
+    assert read_cost(driver) < 1e-6
+
+
+def test_free_model_that_returns_at_a_price_stays_priced(driver):
+    set_prices(driver, "a", (0, 0))
+    publish_costs(driver, 0)
+    driver.run(tables.retire_model, api.ModelSelector("a"))
+    driver.run(tables.add_model, api.NewModel("a", None, 3, 15))
+    driver.now_ms += HOUR_MS
+    round_id = driver.seal_full_round()
+    models = driver.run(builds.read_build_input, round_id).models
+    data = change_table(create_table_data(), models=models, costs=[0.002, 0.002, 0], typical_input_tokens=INPUT_TOKENS)
+    driver.run(builds.publish_round, round_id, data, {})
+    assert read_cost(driver) == pytest.approx(compute_cost((3, 15)), rel=1e-3)
+
+
+def test_free_model_gets_a_price_in_a_table_of_release_0_2(driver):
+    set_prices(driver, "a", (0, 0))
+    data = convert_to_version_2(change_table(create_table_data(), costs=[0, 0.003, 0.003]))
+    driver.run(builds.publish_round, driver.seal_full_round(), data, {})
+    driver.now_ms += HOUR_MS
+    set_prices(driver, "a", (3, 15))
+    assert read_cost(driver) >= compute_cost((3, 15))
+
+
+def test_first_list_prices_apply_to_prompts_and_keep_the_typical_cost(driver):
+    publish_costs(driver, compute_cost((3, 15)))
+    set_prices(driver, "a", (3, 15))
+    for input_tokens in (INPUT_TOKENS, 20_000):
+        assert read_cost(driver, input_tokens) == pytest.approx(compute_cost((3, 15), input_tokens), rel=1e-3)
+
+
+@pytest.mark.parametrize("factor", [0.2, 5])
+@pytest.mark.parametrize("new_row_share", [0, 0.9])
+@pytest.mark.parametrize(
+    ("has_list_prices", "has_earlier_table", "is_round_unfinished"),
+    [(True, True, False), (True, False, False), (False, True, False), (True, True, True)],
+)
+def test_backdated_price_applies_once(
+    driver, factor, new_row_share, has_list_prices, has_earlier_table, is_round_unfinished
+):
+    old_cost = compute_cost((10, 40))
+    if has_list_prices:
+        set_prices(driver, "a", (10, 40))
+    if has_earlier_table:
+        publish_costs(driver, old_cost)
+    request = api.NewPrice("a", factor, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    round_id, logged_cost = driver.seal_full_round(), old_cost * (1 - new_row_share + new_row_share * factor)
+    if is_round_unfinished:
+        driver.run(tables.set_price, request)
+    publish_costs(driver, logged_cost, round_id)
+    for _ in range(2):
+        driver.run(tables.set_price, request)
+        assert read_cost(driver) == pytest.approx(factor * old_cost, rel=1e-3)
+    # The next uploads are restated by the clients, so a difference from the earlier table is real.
+    publish_costs(driver, 1.5 * old_cost)
+    assert read_cost(driver) == pytest.approx(1.5 * factor * old_cost, rel=1e-3)
