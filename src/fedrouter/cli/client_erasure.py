@@ -66,11 +66,15 @@ def erase_copies(
         with (store := LedgerStore(state_directory)).hold_lock():
             ledger = store.load_ledger()
     queries = ErasedQueries(ledger, new_hashes)
+    has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
     for directory in data_directories:
         for embeddings in erasure.read_erased_embeddings(directory, new_hashes):
             queries.add_embeddings(embeddings)
+            has_match = True
     hashes, kinds = frozenset([*ledger.header.erased_hashes, *new_hashes]), filter(identifiers.get, identifiers)
-    request = erasure.ErasureRequest(hashes, queries.match_embeddings, frozenset(kinds), unattributed == "erase")
+    request = erasure.ErasureRequest(
+        hashes, queries.match_embeddings, frozenset(kinds), unattributed == "erase", has_match
+    )
     if unattributed is None and not dry_run:
         preview = erasure.erase_node_records(data_directories, request, dry_run=True)
         request = replace(request, erase_unattributed=bool(preview.unattributed_decision_ids) and _ask_user(preview))

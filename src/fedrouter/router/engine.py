@@ -25,7 +25,7 @@ from fedrouter.router.context import pack_context, set_input_tokens
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 from fedrouter.router.feedback.files import has_recent_feedback
-from fedrouter.router.feedback.keys import prepare_key
+from fedrouter.router.feedback.keys import choose_key, store_key
 from fedrouter.router.messages import TableInfo
 from fedrouter.router.options import RouteOptions, SharedOptions
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
@@ -63,7 +63,8 @@ class DecisionEngine:
         self.audit_writer = AuditWriter(settings)
         self.embedder: Embedder | None = None
         self.table_event = threading.Event()  # Set once a table is loaded.
-        self._key = prepare_key(settings.data_directory, settings.feedback_secret)
+        self._key = choose_key(settings)
+        self._is_key_stored = store_key(settings.data_directory, self._key)
         self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
         self._table: RoutingTable | None = None
         self._load_retry_time = self._file_check_time = 0.0
@@ -185,6 +186,7 @@ class DecisionEngine:
         yield msgspec.structs.replace(batch, first_decision_id=first_decision_id), id_parts
 
     def _check_files(self) -> None:
+        self._is_key_stored = self._is_key_stored or store_key(self._settings.data_directory, self._key)
         rate = self._settings.exploration_rate
         needs_feedback = isinstance(rate, RateWithFeedback)
         self._is_exploring = rate > 0 and (not needs_feedback or has_recent_feedback(self._settings.data_directory))

@@ -11,7 +11,7 @@ import contextlib
 import fcntl
 import itertools
 import os
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from io import FileIO
 from pathlib import Path
@@ -45,14 +45,24 @@ _KINDS: tuple[IdentifierKind, ...] = get_args(IdentifierKind)
 class ErasureRequest:
     """`hashes` are values of `hash_identifier`, for identifiers of the `kinds`.
 
-    A record that `match_embeddings` recognizes is *unattributed*, unless it is attributed or names another identifier
-    of each of the `kinds`. A decision ID does not count as another query ID, because a firm's log has its own IDs.
+    A record that `match_embeddings` recognizes is *unattributed*, unless it is attributed or `find_other_labels` holds.
+    `has_match` means that the ledger or a node has one of the identifiers, so that they are not all misspelled.
     """
 
     hashes: frozenset[int]
     match_embeddings: QueryFilter
     kinds: frozenset[IdentifierKind] = frozenset(_KINDS)
     erase_unattributed: bool = False
+    has_match: bool = False
+
+    def find_other_labels(self, client_hashes: Array, matter_hashes: Array) -> NDArray[np.bool_]:
+        """Return whether the labels of each record, if none is erased, set it apart from each of the `kinds`.
+
+        Any label sets it apart from a query ID. Its decision ID does not, because a firm's log has its own IDs.
+        """
+        has_client, has_matter = client_hashes != 0, matter_hashes != 0
+        masks = {"query_id": has_client | has_matter, "client": has_client, "matter": has_matter}
+        return np.asarray(np.all([masks[kind] for kind in self.kinds], axis=0))
 
 
 class NodeErasureReport(msgspec.Struct):
@@ -102,15 +112,18 @@ def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest
     Pass all nodes of a firm together, because one node can hold the feedback on another's decision.
     """
     erasure = _Erasure(request, () if dry_run else data_directories)
-    for directory in data_directories:
-        for chunk in _read_feedback(directory, False):
-            erasure.collect_labels(chunk)
+    erasure.collect_labels(chunk for directory in data_directories for chunk in _read_feedback(directory, False))
     audit_counts, feedback_counts = np.zeros((2, 2), np.int64)
-    # Feedback rows go last, because a repeated run needs them to attribute the audit records.
-    for counts, read_chunks in ((audit_counts, _read_audit_log), (feedback_counts, _read_feedback)):
+    # A repeated run needs the attributed records to find the unattributed ones, and the feedback rows to attribute the
+    # audit records, so each goes after what it identifies.
+    passes = itertools.product(
+        (False, True) if request.erase_unattributed else (True,), (_read_audit_log, _read_feedback)
+    )
+    for is_final_pass, read_chunks in passes:
+        counts = audit_counts if read_chunks is _read_audit_log else feedback_counts
         for directory in data_directories:
             for chunk in read_chunks(directory, not dry_run):
-                counts += erasure.erase_chunk(chunk)
+                counts += erasure.erase_chunk(chunk, is_final_pass)
     erased_counts, unattributed_counts = zip(feedback_counts.tolist(), audit_counts.tolist(), strict=True)
     return NodeErasureReport(
         *erased_counts, *unattributed_counts, list(erasure.unattributed_ids), erasure.matched_hashes
@@ -126,15 +139,22 @@ class _Erasure:
         self.matched_hashes: set[int] = set()
         self._refuse_feedback(request.hashes)
 
-    def collect_labels(self, chunk: _Chunk) -> None:
-        """Keep the labels that feedback gave to the decisions in question. An erased label overrides another."""
-        is_erased = np.isin(chunk.hashes, self._hashes)
-        for index in np.flatnonzero(is_erased.any(axis=1) | self._request.match_embeddings(chunk.embeddings)):
-            hashes = self._hashes_by_decision_id.setdefault(chunk.decision_ids[index], chunk.hashes[index].copy())
-            np.copyto(hashes, chunk.hashes[index], where=is_erased[index] | (hashes == 0))
+    def collect_labels(self, feedback_chunks: Iterable[_Chunk]) -> None:
+        """Keep the labels that feedback gave to the decisions in question. An erased label overrides another.
 
-    def erase_chunk(self, chunk: _Chunk) -> tuple[int, int]:
-        """Return the numbers of erased and of unattributed records."""
+        A later grade need not repeat such a label, so feedback on those decisions is refused by their IDs.
+        """
+        id_hashes: list[int] = []
+        for chunk in feedback_chunks:
+            is_erased = np.isin(chunk.hashes, self._hashes)
+            id_hashes += chunk.hashes[is_erased.any(axis=1), _KINDS.index("query_id")].tolist()
+            for index in np.flatnonzero(is_erased.any(axis=1) | self._request.match_embeddings(chunk.embeddings)):
+                hashes = self._hashes_by_decision_id.setdefault(chunk.decision_ids[index], chunk.hashes[index].copy())
+                np.copyto(hashes, chunk.hashes[index], where=is_erased[index] | (hashes == 0))
+        self._refuse_feedback(id_hashes)
+
+    def erase_chunk(self, chunk: _Chunk, is_final_pass: bool) -> tuple[int, int]:
+        """Return the numbers of erased and of unattributed records. Only the final pass erases the attributed ones."""
         request, hashes = self._request, chunk.hashes.copy()
         for index, decision_id in enumerate(chunk.decision_ids):
             if (labels := self._hashes_by_decision_id.get(decision_id)) is not None:
@@ -142,12 +162,13 @@ class _Erasure:
         is_erased_hash = np.isin(hashes, self._hashes)
         self.matched_hashes.update(hashes[is_erased_hash].tolist())
         is_attributed = is_erased_hash.any(axis=1)
-        hashes[:, _KINDS.index("query_id")] = 0
-        is_other = hashes[:, list(map(_KINDS.index, request.kinds))].all(axis=1)
-        is_unattributed = ~is_attributed & ~is_other & request.match_embeddings(chunk.embeddings)
+        is_other = request.find_other_labels(hashes[:, _KINDS.index("client")], hashes[:, _KINDS.index("matter")])
+        is_unattributed = np.zeros_like(is_attributed)
+        if not (is_final_pass and request.erase_unattributed):
+            is_unattributed = ~is_attributed & ~is_other & request.match_embeddings(chunk.embeddings)
         for index in np.flatnonzero(is_unattributed)[: _MAX_LISTED_ID_COUNT - len(self.unattributed_ids)]:
             self.unattributed_ids[chunk.decision_ids[index]] = None
-        is_erased = is_attributed | (is_unattributed & request.erase_unattributed)
+        is_erased = is_attributed if is_final_pass else is_unattributed
         is_refused = np.isin(chunk.hashes, self._hashes).any(axis=1)
         self._refuse_feedback(chunk.hashes[is_erased & ~is_refused, _KINDS.index("query_id")].tolist())
         for index in np.flatnonzero(is_erased).tolist() if self._erased_identifiers else ():
@@ -165,6 +186,13 @@ def _open_log(path: Path, is_writable: bool) -> Iterator[FileIO]:
         yield file
         if is_writable:
             os.fsync(file.fileno())
+
+
+def _overwrite_bytes(file: FileIO, content: bytes, offset: int) -> None:
+    """Keep the modification time, by which both logs delete their old files."""
+    status = os.fstat(file.fileno())
+    os.pwrite(file.fileno(), content, offset)
+    os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 def _read_feedback(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]:
@@ -192,7 +220,10 @@ def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:
 def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, int]]) -> _Chunk:
     def erase_record(index: int) -> None:
         _, offset, size = entries[index]
-        os.pwrite(file.fileno(), b" " * (size - 1), offset)
+        # The retention counts from the modification time, and the lock keeps a new row from changing that meanwhile.
+        fcntl.flock(file, fcntl.LOCK_EX)
+        _overwrite_bytes(file, b" " * (size - 1), offset)
+        fcntl.flock(file, fcntl.LOCK_UN)
 
     rows = [row for row, _, _ in entries]
     hashes = np.array([hash_row_identifiers(row.query_id, row.client, row.matter) for row in rows], np.uint64)
@@ -211,7 +242,7 @@ def _read_audit_log(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]
 
 def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
     def erase_record(index: int) -> None:
-        record, status = records[index : index + 1].copy(), os.fstat(file.fileno())
+        record = records[index : index + 1].copy()
         query = record["query"][:, : header.dimension]
         # Bytes of 0 stay: they mark a record that a power loss has torn, which a replay lists as a gap.
         query[query != 0] = QUERY_ZERO_POINT
@@ -219,9 +250,7 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
             record["context"]["client"] = record["context"]["matter"] = 0
         load_checksum_update()(record.view(np.uint32)[None])
         record["checksum"] += ~is_intact[index]  # A damaged record must not become valid.
-        os.pwrite(file.fileno(), record.tobytes(), HEADER_SIZE + (first_index + index) * records.itemsize)
-        # The log deletes segments in the order of their modification times.
-        os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+        _overwrite_bytes(file, record.tobytes(), HEADER_SIZE + (first_index + index) * records.itemsize)
 
     header = read_header(file)
     records, is_intact = read_records(file, header, first_index, _CHUNK_ROW_COUNT)
@@ -236,12 +265,18 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     """Write the blend again without the matching rows, or delete it if nothing remains. Return their count.
 
     A blend is only a sample of the log, so rows whose labels it lacks go by their embedding: those of format
-    version 1, and those with several clients or matters.
+    version 1, and those with several clients or matters. The erasure of a label takes all of the latter, because
+    neither the ledger nor a node need have read such a row.
     """
     # Replacing a symbolic link would leave the rows in its target.
     path, blend = path.resolve(), load_blend(path)
     is_kept = ~blend.find_rows(request.hashes)
-    is_uncertain = blend.find_rows([MULTIPLE_LABELS_HASH]) | (blend.details is None or request.erase_unattributed)
+    is_uncertain = blend.find_rows([MULTIPLE_LABELS_HASH]) | (blend.details is None)
+    if blend.details is not None:
+        columns = {"client": blend.details.client_hashes, "matter": blend.details.matter_hashes}
+        is_uncertain |= ~request.find_other_labels(*columns.values()) & request.erase_unattributed
+        for kind in request.kinds & columns.keys() if request.has_match else ():
+            is_kept &= columns[kind] != MULTIPLE_LABELS_HASH
     if is_uncertain.any():
         is_kept[is_uncertain] &= ~request.match_embeddings(blend.queries[is_uncertain].astype(np.float32))
     if not dry_run and not is_kept.any() and not blend.header.prices:

@@ -8,6 +8,7 @@ import pytest
 
 from fedrouter.embedders import estimate_token_count
 from fedrouter.http.server.application import HttpLimits, ServerState
+from fedrouter.router.audit.reader import find_record
 from fedrouter.router.serving import batches
 from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.state.counters import RequestCounters, create_counters
@@ -142,3 +143,29 @@ def test_each_pipelined_long_prompt_gets_its_decision_or_error(router, cost_weig
     expected_model = get_expected_models(router, [prompt])[0] if expected_status == 200 else None
     outcomes = [(status, json.loads(body).get("model")) for status, body in asyncio.run(send_requests())]
     assert outcomes == [(expected_status, expected_model)] * 3
+
+
+def test_text_without_an_embedder_fails_no_request_beside_it(publisher, open_router):
+    publisher.publish_table(5, dimension=4)
+    router = open_router()
+
+    async def send_requests():
+        client = create_sender(router)(b"/v1/route", depth=0)
+        bodies, headers = 4 * [b'{"query": "a"}', b'{"embedding": [1, 2, 3, 4]}'], b"Authorization: Bearer token\r\n"
+        client.send(b"".join(encode_request(body, b"/v1/route", headers) for body in bodies))
+        while len(client.get_replies()) < len(bodies):
+            await asyncio.sleep(0)
+        return client.get_statuses()
+
+    assert asyncio.run(send_requests()) == 4 * [400, 200]
+
+
+def test_input_tokens_of_zero_count_alike_in_single_requests_and_batches(router):
+    async def send_requests():
+        send_request = create_sender(router)
+        decision = await read_reply(send_request(b"/v1/route", query=TEXTS[0], input_tokens=0))
+        batch = await read_reply(send_request(b"/v1/route/batch", queries=TEXTS[:1], input_tokens=[0]))
+        return decision["decision_id"], batch["first_decision_id"]
+
+    records = [find_record(router.data_directory, decision_id) for decision_id in asyncio.run(send_requests())]
+    assert [record.parameters["input_tokens"] for record in records] == [1, 1]

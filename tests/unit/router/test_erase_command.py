@@ -2,11 +2,14 @@
 
 import json
 import os
+import shutil
 import subprocess
 
+import numpy as np
 import pytest
 
 import fedrouter
+from fedrouter.cli.client_erasure import erase_copies
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
@@ -15,12 +18,17 @@ from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import NotFoundError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
-from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, get_short_decision_id, hash_identifier
 from fedrouter.integrations.usage.store import DIRECTORY_NAME, UsageRecord, get_month, open_usage_store
+from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
+from fedrouter.policy.table.blend.rows import RowDetails
+from fedrouter.policy.table.reference import quantize_embeddings
+from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.segments import list_segments
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
-from tests.support.routing import read_feedback_rows
+from tests.support.routing import fail_writing, read_feedback_rows
 
 EMBEDDING = create_rows(1).embedding[0]
 
@@ -28,6 +36,13 @@ EMBEDDING = create_rows(1).embedding[0]
 def erase_matter(directory, *arguments, **keywords):
     options = "--data-directory", directory, "--matter", "M-3", *arguments, "--json"
     return json.loads(run_command("client", "erase", *options, **keywords).stdout)
+
+
+def save_labeled_blend(table, path, embeddings, kind, hashes):
+    zeros, values = np.zeros(len(hashes), np.uint64), np.ones(len(hashes), "f4")
+    details = RowDetails(*[zeros] * len(RowDetails._fields))._replace(**{f"{kind}_hashes": np.uint64(hashes)})
+    header, queries = BlendHeader(table.models, table.embedding_space), quantize_embeddings(np.float32(embeddings))
+    Blend(header, queries, zeros.astype("u1"), values, values, details).save(path)
 
 
 def test_other_matters_with_the_same_query_stay(open_router, publisher, tmp_path):
@@ -127,3 +142,49 @@ def test_another_user_finds_the_cache_of_the_log_config(tmp_path, monkeypatch):
     erase_rows(tmp_path / "state", {"matter": ["3"]})
     hashes = [hash_identifier("matter", name) for name in "34"]
     assert [value for value, _ in read_cached_embeddings(tmp_path / "cache", hashes, 12)] == hashes[1:]
+
+
+@pytest.mark.parametrize("kind", ["client", "matter"])
+def test_erasure_of_a_decision_keeps_the_same_query_under_other_labels(open_router, publisher, tmp_path, kind):
+    table, directory = publisher.publish_table(5), tmp_path / "data"
+    router = open_router()
+    decision_ids = [router.route(EMBEDDING, **{kind: label}).decision_id for label in ("A", "B", None)]
+    for decision_id in decision_ids:
+        router.record_feedback(decision_id, 1, 0.01)
+    save_labeled_blend(table, tmp_path / "own.blend", [EMBEDDING] * 2, kind, [hash_identifier(kind, "B"), 0])
+    options = "--query-id", decision_ids[0], "--unattributed=erase", "--blend", tmp_path / "own.blend", "--json"
+    report = json.loads(run_command("client", "erase", "--data-directory", directory, *options).stdout)
+    assert (report["audit_record_count"], report["blend_row_count"]) == (2, 1)
+    assert [row[kind] for row in read_feedback_rows(directory)] == ["B"]
+
+
+def test_blend_loses_the_rows_with_several_matters_unless_nothing_matches(open_router, publisher, tmp_path):
+    table, directory = publisher.publish_table(5), tmp_path / "data"
+    router, hashes = open_router(), [MULTIPLE_LABELS_HASH, hash_identifier("matter", "M-4"), 0]
+    save_labeled_blend(table, directory / "firm.blend", create_rows(3, seed=1).embedding, "matter", hashes)
+    assert erase_matter(directory, expected_status=1)["error"]["code"] == "not_found"
+    assert load_blend(directory / "firm.blend").details.matter_hashes.tolist() == hashes
+    router.route(EMBEDDING, matter="M-3")
+    erase_matter(directory)
+    assert load_blend(directory / "firm.blend").details.matter_hashes.tolist() == hashes[1:]
+
+
+def test_erasure_that_stops_at_any_record_can_be_completed(open_router, publisher, tmp_path, monkeypatch):
+    publisher.publish_table(5)
+    with open_router() as router:
+        for matter in ("M-3", None):
+            router.record_feedback(router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
+    for write_count in range(4):
+        directory = shutil.copytree(tmp_path / "data", tmp_path / f"copy-{write_count}")
+        writers, arguments = (
+            iter([os.pwrite] * write_count),
+            (None, {"matter": ["M-3"]}, [directory], [], "erase", False),
+        )
+        with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+            patch.setattr(os, "pwrite", lambda *values, writers=writers: next(writers, fail_writing)(*values))
+            erase_copies(*arguments)
+        erase_copies(*arguments)
+        assert read_feedback_rows(directory) == []
+        for sequence in range(2):
+            with pytest.raises(NotFoundError, match="was erased"):
+                find_record(directory, f"{list_segments(directory)[0].stream_id}-{sequence}")

@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import time
 from datetime import UTC, datetime, timedelta
 
 import msgspec
@@ -10,7 +12,7 @@ import pytest
 
 import fedrouter
 from fedrouter.client.logs import open_log
-from fedrouter.errors import NoEligibleModelError, NotFoundError
+from fedrouter.errors import InvalidInputError, NoEligibleModelError, NotFoundError
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.reference import quantize_embeddings
@@ -193,6 +195,7 @@ def test_feedback_files_expire_only_with_a_retention(open_router, publisher, tmp
     names = {age: f"{(datetime.now(UTC) - timedelta(days=age)).date()}.jsonl" for age in (40, 20, 0)}
     for age in (40, 20):
         (directory / names[age]).touch()
+        os.utime(directory / names[age], (0, time.time() - age * 86400))
     router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)
     assert sorted(path.name for path in directory.iterdir()) == [names[age] for age in expected_ages]
 
@@ -208,3 +211,38 @@ def test_record_that_a_power_loss_has_torn_stays_a_gap_after_its_erasure(open_ro
     assert erase_node_records([directory], request, dry_run=False).audit_record_count == 1
     assert replay_directory(publisher, directory) == (True, 0, [(0, 1, "crash")])
     assert path.read_bytes().endswith(b"\x80" * 156 + bytes(100))
+
+
+def test_late_grade_is_kept_for_the_whole_retention(open_router, publisher, tmp_path, monkeypatch):
+    publisher.publish_table(5)
+    router, directory = open_router(feedback_retention_days=30), tmp_path / "data"
+    with monkeypatch.context() as patch:
+        patch.setattr("fedrouter.router.engine.get_time_ms", lambda: int(1000 * (time.time() - 40 * 86400)))
+        decisions = [router.route(NEW_EMBEDDINGS[0], matter=matter) for matter in "78"]
+    for decision in (*decisions, router.route(NEW_EMBEDDINGS[0], matter="9")):
+        router.record_feedback(decision.decision_id, 1, 0)
+    assert [row["matter"] for row in read_feedback_rows(directory)] == list("789")
+    os.utime(path := min(directory.glob("feedback/*")), (0, 0))
+    assert (erase_matter([directory], "7")[0], path.stat().st_mtime) == (1, 0)
+
+
+def test_grade_without_the_label_cannot_bring_back_a_query_whose_audit_record_is_gone(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    with open_router() as router:
+        router.record_feedback(decision_id := router.route(NEW_EMBEDDINGS[0]).decision_id, 1, 0, matter="7")
+    shutil.rmtree(tmp_path / "data/audit")
+    assert erase_matter([tmp_path / "data"], "7")[:2] == (1, 0)
+    with pytest.raises(NotFoundError, match="was erased"):
+        open_router().record_feedback(decision_id, 1, 0, grader="other")
+
+
+@pytest.mark.parametrize("content", [None, b"damaged"])
+def test_node_restarts_without_the_blend_that_it_has_served(open_router, publisher, tmp_path, content):
+    publisher.publish_table(5, models=MODELS)
+    with pytest.raises(InvalidInputError, match="cannot read blend"):
+        open_router(blend_path=(path := tmp_path / "own.blend"))
+    save_blend(publisher, path)
+    with open_router(blend_path=path) as router:
+        assert router.table.blend_digest
+    path.unlink() if content is None else path.write_bytes(content)
+    assert open_router(blend_path=path).route(NEW_EMBEDDINGS[0]).blend_digest is None

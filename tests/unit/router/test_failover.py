@@ -226,6 +226,23 @@ def test_call_fails_within_its_time_limit(behavior, error_class, expected_second
     assert simulation.now - 100 == pytest.approx(expected_seconds, abs=0.06)
 
 
+@pytest.mark.parametrize(
+    "refusal", [(422, "no_allowed_model"), (400, "embedding_space_mismatch"), (400, "no_embedder")]
+)
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_refusal_that_depends_on_the_table_is_final_only_if_no_other_node_answers(refusal, first_index):
+    simulation = Simulation(refusal, 6)
+    simulation.pool._next_index = first_index
+    assert simulation.get_versions(1) == {6}
+    for behavior in (refusal, REFUSED, SILENT):
+        simulation = Simulation(refusal, behavior)
+        simulation.pool._next_index = first_index
+        for _ in range(3):
+            with pytest.raises(InvalidInputError, match=refusal[1]):
+                simulation.send_request()
+        assert simulation.now < 101 and simulation.attempt_counts[0] == 3
+
+
 def test_feedback_passes_a_node_of_an_older_release_but_not_an_erasure():
     request = wire.create_feedback_request("id", 0.5, 0.1, None, {})
     assert request.body == b'{"decision_id":"id","quality":0.5,"cost":0.1}'  # It refuses unknown fields.

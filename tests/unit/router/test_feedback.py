@@ -15,8 +15,10 @@ from fedrouter.client.logs import open_log
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.router import engine
+from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.feedback import files
+from fedrouter.router.feedback import files, keys
+from fedrouter.router.feedback.decision_ids import decrypt_token
 from fedrouter.router.messages import Feedback
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings, fail_writing, read_feedback_rows
@@ -95,6 +97,44 @@ def test_credentials_alone_do_not_decrypt_a_decision_id(publisher, open_router, 
         keywords = {"floor_directory": tmp_path / "floor", "feedback_secret": secret}
         with Router(publisher.credentials, tmp_path / "operator", **keywords) as router, pytest.raises(NotFoundError):
             router.record_feedback(decision_id, 1, 0)
+
+
+def test_callers_token_alone_does_not_decrypt_a_decision_id(publisher, open_router, directory):
+    parts = parse_decision_id(open_router(feedback_secret=b"token").route(EMBEDDINGS[0]).decision_id)
+    assert decrypt_token([keys.derive_key(b"token")], *parts) is None
+    assert decrypt_token([keys.derive_key(b"token", publisher.credentials.public_key)], *parts) is not None
+    assert keys.derive_key(b"token", "key").hex().startswith("7fd17b0d5b276b75")
+
+
+def test_id_of_release_0_3_0_is_accepted_with_the_token(publisher, open_router, directory, monkeypatch):
+    derive_key = keys.derive_key
+    with monkeypatch.context() as patch:
+        patch.setattr(keys, "derive_key", lambda secret, public_key="": derive_key(secret))
+        with open_router(feedback_secret=b"token") as router:
+            decision = router.route(EMBEDDINGS[0])
+    shutil.rmtree(directory)
+    assert open_router(feedback_secret=b"token").record_feedback(decision.decision_id, 1, 0).model == decision.model
+
+
+def test_key_that_a_full_disk_refused_is_stored_once_there_is_space(open_router, directory, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(keys, "write_file_atomically", fail_writing)
+        router = open_router()
+        decision = router.route(EMBEDDINGS[0])
+    wait_until(lambda: router.table and keys.load_keys(directory), timeout_seconds=20)
+    router.close()
+    shutil.rmtree(directory / "audit")
+    assert open_router().record_feedback(decision.decision_id, 1, 0).model == decision.model
+
+
+@pytest.mark.parametrize("fields", [{"matter": "7"}, {"client": "Beta"}, {"input_tokens": 6}, {"output_tokens": 9}])
+def test_repeat_with_another_label_or_token_count_is_a_conflict(open_router, directory, fields):
+    router = open_router()
+    decision_id = router.route(EMBEDDINGS[0], input_tokens=5).decision_id
+    for client in ("Acme", "ACME", None):
+        router.record_feedback(decision_id, 1, 0, client=client)
+    with pytest.raises(ConflictError):
+        router.record_feedback(decision_id, 1, 0, **fields)
 
 
 def test_short_or_truncated_id_gives_the_same_row_and_cannot_drop_a_label(open_router, directory):

@@ -17,7 +17,7 @@ from fedrouter.router.audit.label_lists import find_label_lists
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.feedback.index import Evaluation, FeedbackIndex
+from fedrouter.router.feedback.index import FeedbackIndex, StoredEvaluation
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
@@ -112,7 +112,9 @@ def test_label_lists_open():
 def test_feedback_index_opens(tmp_path):
     index = FeedbackIndex(shutil.copy(FIXTURE_DIRECTORY / "feedback-index-v1.sqlite", str(tmp_path)))
     (path,), (row,) = (DATA_DIRECTORY / "feedback").iterdir(), read_feedback_rows(DATA_DIRECTORY)
-    expected = Evaluation(row["query_id"], row["model"], 0.75, row["cost"])
+    expected = StoredEvaluation(
+        row["query_id"], row["model"], 0.75, row["cost"], client=row.get("client"), matter=row.get("matter")
+    )
     with FileIO(path) as file:
         assert index.find_rows(file, [expected.get_key()]) == {expected.get_key(): expected}
     index.close()

@@ -24,6 +24,8 @@ _HEDGE_LATENCY_FACTOR = 2.5
 _MAX_HEDGE_FACTOR = 8
 # A large batch takes longer, and is hedged later.
 _HEDGE_BODY_SIZE = 256 << 10
+# A node with another table or other blocks may answer a request that gets one of these errors.
+_NODE_SPECIFIC_CODES = ("no_allowed_model", "embedding_space_mismatch", "no_embedder", "invalid_embedding")
 
 
 class Call(Generic[ReplyT]):
@@ -31,8 +33,9 @@ class Call(Generic[ReplyT]):
     an outcome and record it. Attempts that are still running at the end are abandoned."""
 
     __slots__ = (
-        "_deadline", "_error", "_first_node", "_hedge_seconds", "_is_postponed", "_pool", "_retriable_nodes",
-        "_running_nodes", "_slow_nodes", "_start_time", "_untried_nodes", "reply", "request", "wake_time",
+        "_deadline", "_error", "_first_node", "_hedge_seconds", "_is_postponed", "_pool", "_refusal",
+        "_retriable_nodes", "_running_nodes", "_slow_nodes", "_start_time", "_untried_nodes", "reply", "request",
+        "wake_time",
     )  # fmt: skip
 
     def __init__(self, pool: NodePool, request: Request[ReplyT], now: float, queued_time: float | None = None) -> None:
@@ -52,6 +55,7 @@ class Call(Generic[ReplyT]):
         self._first_node: Node | None = None
         self._is_postponed = False
         self._error: FedRouterError | None = None
+        self._refusal: FedRouterError | None = None  # The call's error, unless a healthy node answers soon.
         self.reply: ReplyT | None = None
 
     def advance(self, now: float, preferred_node: Node | None = None) -> Node | None:
@@ -76,6 +80,8 @@ class Call(Generic[ReplyT]):
             if node not in self._slow_nodes:
                 node.suspend(now)
                 self._slow_nodes += (node,)
+        if self._refusal is not None and (now >= deadline or not (self._untried_nodes or self._running_nodes)):
+            raise self._refusal
         if now >= deadline:
             causes = [node.url for node in self._running_nodes] + ([str(self._error)] if self._error else [])
             cause = ", ".join(causes) or "too many calls"
@@ -90,7 +96,7 @@ class Call(Generic[ReplyT]):
             return None
         if self._untried_nodes:
             return self._start_attempt(now, deadline, preferred_node)
-        if self._retriable_nodes:
+        if self._retriable_nodes and self._refusal is None:
             self._untried_nodes, self._retriable_nodes = list(self._retriable_nodes), ()
             interval_seconds = max(_RETRY_AGE_FRACTION * (now - self._start_time), _MIN_RETRY_SECONDS)
             self.wake_time = min(now + min(interval_seconds, _MAX_RETRY_SECONDS), deadline)
@@ -162,6 +168,12 @@ class Call(Generic[ReplyT]):
         if self.request.node_hash is not None and error.code in ("not_found", "invalid_input"):
             self._running_nodes.remove(node)
             self.wake_time, self._error = now, self._error or error
+            return
+        if error.code in _NODE_SPECIFIC_CODES:
+            self._running_nodes.remove(node)
+            self._untried_nodes = [other for other in self._untried_nodes if other.probe_time <= now]
+            self._deadline = min(self._deadline, now + _LATE_HEDGE_COUNT * self._hedge_seconds)
+            self.wake_time, self._refusal = now, error
             return
         if not isinstance(error, RetryLaterError | AuthenticationError):
             raise error

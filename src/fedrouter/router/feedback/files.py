@@ -17,9 +17,9 @@ from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.formats.identifiers import hash_label_entries
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
-from fedrouter.router.feedback.index import Evaluation, FeedbackIndex
+from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
-from fedrouter.router.state.locks import open_private_file
+from fedrouter.router.state.locks import open_private_file, try_lock_file
 
 _MAX_OPEN_INDEX_COUNT = 40
 
@@ -56,6 +56,17 @@ def hash_row_identifiers(query_id: str, client: str | None, matter: str | None) 
 def _is_erased(row: FeedbackRow, erased_hashes: frozenset[int]) -> bool:
     label_hashes = hash_label_entries("client", row.client) + hash_label_entries("matter", row.matter)
     return not erased_hashes.isdisjoint((hash_label("query_id", row.query_id), *label_hashes))
+
+
+def _is_repeat(row: FeedbackRow, stored_row: StoredEvaluation | FeedbackRow) -> bool:
+    """Return whether `row` adds nothing to `stored_row`. A dropped label would hide the row from an erasure."""
+    return (
+        (row.quality, row.cost) == (stored_row.quality, stored_row.cost)
+        and hash_label("client", row.client) in (0, hash_label("client", stored_row.client))
+        and hash_label("matter", row.matter) in (0, hash_label("matter", stored_row.matter))
+        and row.input_tokens in (None, stored_row.input_tokens)
+        and row.output_tokens in (None, stored_row.output_tokens)
+    )
 
 
 def has_recent_feedback(data_directory: Path) -> bool:
@@ -99,12 +110,14 @@ class FeedbackFiles:
     def _append_new_rows(
         self, file: FileIO, path: str, index: FeedbackIndex, rows: list[FeedbackRow]
     ) -> dict[int, FedRouterError]:
+        if not os.fstat(file.fileno()).st_nlink:
+            raise FileNotFoundError(f"{path} was deleted while this write waited for its lock")
         index.read_new_rows(file)
         if (size := index.size) == 0:
             self._delete_expired_files(Path(path))
             sync_directory(self._directory)
         keys = [row.get_key() for row in rows]
-        stored_rows = index.find_rows(file, keys)
+        stored_rows: dict[str, StoredEvaluation | FeedbackRow] = dict(index.find_rows(file, keys))
         # Read under the file's lock, which an erasure takes after it has added its hashes.
         erased_hashes = self._erased_identifiers.get_hashes()
         content, offsets = bytearray(), {}
@@ -116,7 +129,7 @@ class FeedbackFiles:
                 stored_rows[key], offsets[key] = row, size + len(content)
                 _encode_into(row, content, -1)
                 content += b"\n"
-            elif (stored_row.quality, stored_row.cost) != (row.quality, row.cost):
+            elif not _is_repeat(row, stored_row):
                 message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
                 errors[row_index] = ConflictError(message)
         _write_content(file, size, memoryview(content))
@@ -125,14 +138,21 @@ class FeedbackFiles:
 
     def _delete_expired_files(self, new_path: Path) -> None:
         if self._retention_days is not None:
-            first_kept_name = str((datetime.now(UTC) - timedelta(days=self._retention_days)).date())
+            first_kept_time = datetime.now(UTC) - timedelta(days=self._retention_days)
             for path in self._directory.glob("????-??-??.jsonl"):
-                if path.stem < first_kept_name and path != new_path:
-                    path.unlink(missing_ok=True)
+                if path.stem < str(first_kept_time.date()) and path != new_path:
+                    _delete_unchanged_file(path, first_kept_time.timestamp())
         for index_path in self._index_directory.glob("*.sqlite"):
             path = self._directory / f"{index_path.name[:10]}.jsonl"
             if not path.exists() or (path != new_path and path.stat().st_mtime < time.time() - FEEDBACK_WINDOW_SECONDS):
                 _delete_index(str(index_path))
+
+
+def _delete_unchanged_file(path: Path, min_write_time: float) -> None:
+    """Keep a file that holds a late grade, or is getting one."""
+    with contextlib.suppress(FileNotFoundError), FileIO(path) as file:
+        if try_lock_file(file) and os.fstat(file.fileno()).st_mtime < min_write_time:
+            path.unlink()
 
 
 def _write_content(file: FileIO, offset: int, content: memoryview) -> None:

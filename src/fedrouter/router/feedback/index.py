@@ -41,7 +41,16 @@ class Evaluation(_Grade):
         return f"{self.query_id} {self.model} {self.grader or ''}"
 
 
-_decode_evaluation = msgspec.json.Decoder(Evaluation).decode
+class StoredEvaluation(Evaluation, kw_only=True):
+    """Adds the optional fields that a repeat may not contradict."""
+
+    client: str | None = None
+    matter: str | None = None
+    input_tokens: int | None = None
+    output_tokens: int | None = None
+
+
+_decode_evaluation = msgspec.json.Decoder(StoredEvaluation).decode
 
 
 class FeedbackIndex:
@@ -77,7 +86,7 @@ class FeedbackIndex:
         if size < file.seek(0, os.SEEK_END):
             file.truncate(size)
 
-    def find_rows(self, file: FileIO, keys: list[str]) -> dict[str, Evaluation]:
+    def find_rows(self, file: FileIO, keys: list[str]) -> dict[str, StoredEvaluation]:
         # One statement takes all keys, because each step of a statement releases and takes the interpreter lock.
         statement = "SELECT offset FROM json_each(?) AS entry CROSS JOIN offsets ON offsets.key = entry.value"
         offsets = [offset for (offset,) in self._connection.execute(statement, [_encode_json(keys)])]
@@ -109,7 +118,7 @@ def _encode_json(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
-def _parse_row(line: bytes) -> Evaluation | None:
+def _parse_row(line: bytes) -> StoredEvaluation | None:
     """Return None for an erased or damaged row. `client check` reports the damaged ones."""
     try:
         return _decode_evaluation(line)

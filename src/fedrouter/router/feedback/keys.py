@@ -1,20 +1,27 @@
 """The keys that encrypt the records in decision IDs."""
 
-import contextlib
 import functools
 import hashlib
 import secrets
 from pathlib import Path
 
 from fedrouter.formats.files import create_private_directory, write_file_atomically
+from fedrouter.router.settings import NodeSettings
 
 _KEY_SIZE = 32
 
 
 @functools.lru_cache(16)
-def derive_key(secret: bytes) -> bytes:
-    """Nodes with one `secret` get one key. Scrypt makes it slow to guess a weak secret from a decision ID."""
-    return hashlib.scrypt(secret, salt=b"fedrouter decision ID, format 1", n=2**13, r=8, p=1, dklen=_KEY_SIZE)
+def derive_key(secret: bytes, public_key: str = "") -> bytes:
+    """Nodes with one `secret` get one key. Scrypt makes it slow to guess a weak secret from a decision ID.
+
+    A server's secret is its callers' token, so the key also depends on the federation's `public_key`, which is in the
+    nodes' credentials and in no reply to a caller. Release 0.3.0 derived its keys without it.
+    """
+    salt = (
+        b"fedrouter decision ID, format 2\0" + public_key.encode() if public_key else b"fedrouter decision ID, format 1"
+    )
+    return hashlib.scrypt(secret, salt=salt, n=2**13, r=8, p=1, dklen=_KEY_SIZE)
 
 
 def derive_stream_key(key: bytes, stream_id: str) -> bytes:
@@ -22,20 +29,23 @@ def derive_stream_key(key: bytes, stream_id: str) -> bytes:
     return hashlib.blake2b(stream_id.encode(), key=key, digest_size=_KEY_SIZE).digest()
 
 
-def prepare_key(data_directory: Path, secret: bytes | None) -> bytes:
-    """Store and return the key for new decision IDs. Without `secret`, only `data_directory` has that key."""
-    key = derive_key(secret) if secret else min(load_keys(data_directory), default=secrets.token_bytes(_KEY_SIZE))
-    _store_key(data_directory, key)
-    return key
+def choose_key(settings: NodeSettings) -> bytes:
+    """Return the key for new decision IDs. Without `feedback_secret`, only the node's data directory has that key."""
+    if settings.feedback_secret:
+        return derive_key(settings.feedback_secret, settings.credentials.public_key)
+    return min(load_keys(settings.data_directory), default=secrets.token_bytes(_KEY_SIZE))
 
 
-def _store_key(data_directory: Path, key: bytes) -> None:
-    """Keep `key`, so that its IDs stay valid after the secret is replaced. A full disk must not stop routing."""
+def store_key(data_directory: Path, key: bytes) -> bool:
+    """Keep `key`, so that its IDs stay valid after a restart or a new secret. Return False if the disk refuses it."""
     path = data_directory / "decision-keys" / f"{hashlib.sha256(key).hexdigest()[:16]}.key"
-    with contextlib.suppress(OSError):
+    try:
         if not path.exists() or path.read_bytes() != key:
             create_private_directory(path.parent)
             write_file_atomically(path, key)
+    except OSError:
+        return False
+    return True
 
 
 def load_keys(data_directory: Path) -> list[bytes]:

@@ -24,7 +24,7 @@ from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
-from fedrouter.router.feedback.keys import derive_key, load_keys
+from fedrouter.router.feedback.keys import choose_key, derive_key, load_keys
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.table_loader import TableLoader
@@ -42,7 +42,8 @@ class FeedbackLog:
         self._data_directory, self._loader = settings.data_directory, loader
         self._files = FeedbackFiles(settings.data_directory, settings.feedback_retention_days)
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
-        self._keys = [derive_key(settings.feedback_secret)] if settings.feedback_secret else []
+        self._secret = settings.feedback_secret
+        self._keys = [choose_key(settings)] if self._secret else []
         self._get_header = functools.lru_cache(64)(self._load_header)
 
     def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
@@ -98,7 +99,8 @@ class FeedbackLog:
     def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
         if record := decrypt_token(self._keys, stream_id, sequence, token):
             return record
-        self._keys = list(dict.fromkeys(self._keys + load_keys(self._data_directory)))
+        earlier_keys = [derive_key(self._secret)] if self._secret else []  # That of a node of release 0.3.0.
+        self._keys = list(dict.fromkeys(self._keys + earlier_keys + load_keys(self._data_directory)))
         return decrypt_token(self._keys, stream_id, sequence, token)
 
     def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:

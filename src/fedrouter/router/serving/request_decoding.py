@@ -184,9 +184,7 @@ class QueryDecoder:
             self._slots[:], self._entries_size = 0, 1
             return True
         try:
-            request = decode_options(envelope, RouteRequest)
-            parameters, context = self._pack_options(request)
-            parameters = set_input_tokens(parameters, request.input_tokens)
+            parameters, context = self._pack_request(request := decode_options(envelope, RouteRequest))
         except FedRouterError:
             return False
         if (request.query, bytes(request.embedding)) not in (("", b""), (None, b'""'), (None, b"[]")):

@@ -17,7 +17,7 @@ from fedrouter.http.server.listeners import bind_listeners, load_token
 from fedrouter.http.server.supervisor import Heartbeat, Worker, supervise_workers
 from fedrouter.http.server.worker import serve_http
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.feedback.keys import derive_key
+from fedrouter.router.feedback.keys import choose_key
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.serving.metrics import render_metrics
@@ -60,7 +60,7 @@ class RouterServer:
         self.token_path = token_path or directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
         self._settings = settings = dataclasses.replace(settings, feedback_secret=self._token)
-        derive_key(self._token)  # Cached before the fork, so that a replacement worker does not wait for it.
+        choose_key(settings)  # Cached before the fork, so that a replacement worker does not wait for it.
         self._state = SharedState(settings)
         self._loader = TableLoader(settings)
         self._follower = TableFollower(settings, self._state, self._loader.prepare_table, self._loader.refresh_blend)

@@ -40,7 +40,8 @@ class TableLoader:
     """
 
     def __init__(self, settings: NodeSettings) -> None:
-        if settings.blend_path is not None:
+        # This catches a wrong path. A file that was damaged or erased after it had been served must not stop a restart.
+        if settings.blend_path is not None and not (settings.data_directory / "blends").exists():
             load_blend(settings.blend_path)
         self._settings, self._blend_path = settings, settings.get_blend_path()
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
