@@ -1,6 +1,6 @@
 # Feedback in the log's directory was read with the log's units
 
-**Found by** a review of the docs (by a model), and then reproduced with a node's real feedback files.
+**Found by** a review of the docs (by a model), and separately by an independent tester (a model) with a real node and client.
 
 **How it showed.** A firm links or copies a node's `feedback` directory into its log directory. With
 `score_range = [0, 10]`, a grade of 0.75 was read as 0.075, and `cost_factor` scaled its cost. With a preset, a score join or

@@ -1,11 +1,12 @@
 """The identifiers by which a firm excludes and erases records: query IDs, clients and matters."""
 
+import ast
 import contextlib
 import itertools
 import re
 import unicodedata
 from functools import lru_cache
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import xxhash
@@ -21,6 +22,7 @@ _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 # NumPy separates quoted strings and numbers by spaces.
 _ENTRY_PATTERN = re.compile(r"""\s*(?:'([^']*)'|"([^"]*)"|([\d.]+)(?=(?: +[\d.]+){0,99} *$)|([^,\s][^,]*))""")
+_LABEL_KEY_PATTERN = re.compile(r"(client|matter)?[ _]?(id|name|number)", re.IGNORECASE)
 _NOTE_PATTERN = re.compile(r"^[\[{(][^]})]*[]})]\s*(?=\S)")
 # Of one name, as in `Dewey, Cheatem, Howe, LLP`.
 _MAX_COMMA_COUNT = 3
@@ -65,17 +67,30 @@ def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
     return list(dict.fromkeys([first_hash, first_hash if kind == "query_id" else _hash_text(kind, _fold_label(value))]))
 
 
-def split_label(text: str) -> list[str]:
+def _list_values(value: Any, has_all_members: bool) -> list[str]:
+    if isinstance(value, dict):
+        members = [member for key, member in value.items() if _LABEL_KEY_PATTERN.fullmatch(str(key))]
+        value = members if members and not has_all_members else [*value.values()]
+    if isinstance(value, list):
+        return [label for entry in value for label in _list_values(entry, has_all_members)]
+    return [] if value is None else [str(value)]
+
+
+def split_label(text: str, has_all_members: bool = False) -> list[str]:
     """Return the labels that `text` names.
 
-    These are the entries of a list as JSON, Python or PostgreSQL writes it. Other text names itself, each part of
+    These are the entries of a list as JSON, Python or PostgreSQL writes it. Of an object they are its ID, name and
+    number, or all its values if it has none of those or with `has_all_members`. Other text names itself, each part of
     `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
     """
     if not _LIST_PATTERN.fullmatch(text := text.strip()):
         parts = [part.strip() for part in re.split(r"[;|\n]", text)]
         return list(dict.fromkeys([text, *parts, *(_NOTE_PATTERN.sub("", part) for part in parts)]))
     with contextlib.suppress(msgspec.DecodeError, RecursionError):
-        return [str(entry) for entry in msgspec.json.decode(text, type=list) if entry is not None]
+        return _list_values(msgspec.json.decode(text), has_all_members)
+    if re.match(r"\[?{'[^']*':", text):
+        with contextlib.suppress(ValueError, TypeError, SyntaxError, MemoryError, RecursionError):
+            return _list_values(ast.literal_eval(text), has_all_members)
     entries = ["".join(groups).strip() for groups in _ENTRY_PATTERN.findall(text[1:-1])]
     # Without quotes, text such as `[Acme, Inc.]` can also be one label.
     return entries if re.fullmatch(r"""(?s).(['"].*['"],?)?.""", text) else list(dict.fromkeys([text, *entries]))
@@ -86,7 +101,7 @@ def list_possible_labels(text: str) -> list[str]:
 
     `Acme, Beta` can be two labels, and `Smith, John` is one.
     """
-    labels = split_label(text)
+    labels = split_label(text, has_all_members=True)
     for parts in [re.split(r"[][{}(),]", label) for label in labels]:
         for start, length in itertools.product(range(len(parts)), range(1, _MAX_COMMA_COUNT + 2)):
             labels.append(",".join(parts[start : start + length]).strip())

@@ -162,3 +162,20 @@ def test_point_among_decimal_commas_is_ambiguous(tmp_path):
         read_log(path, config)
     frame.assign(cost=["$987.5", "0.125", "1.234"]).to_csv(path, sep=";")
     np.testing.assert_allclose(read_log(path, config)[0].cost, [987.5e-6, 0.125e-6, 1.234e-6])
+
+
+def test_join_uses_the_id_column_that_both_files_have(tmp_path):
+    (tmp_path / "scores.csv").write_text("id,query_id,score\n1,2,0.25\n2,1,0.75\n3,,0.5\n")
+    rows = [ROW | {"id": 3, "query_id": query_id} for query_id in (1, 2, None)]
+    rows, problems = read_log(write_json_lines(tmp_path / "log.jsonl", rows), SCORE_JOIN)
+    assert (rows.quality.tolist(), problems) == ([0.75, 0.25], {"missing_quality": 1})
+
+
+@pytest.mark.parametrize("join", ["scores", "embeddings"])
+@pytest.mark.parametrize(("names", "log_names"), [(["id", "request_id"], ["id"]), (["request_id"], ["id", "query_id"])])
+def test_join_refuses_to_guess_among_id_columns(tmp_path, join, names, log_names):
+    write_json_lines(tmp_path / "other.jsonl", [ROW | dict.fromkeys(names, 1)])
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW | dict.fromkeys(log_names, 1)])
+    with pytest.raises(InvalidLogError, match="set key and log_key"):
+        read_log(path, f'{join}.path = "other.jsonl"')
+    assert read_log(path, f'[{join}]\npath = "other.jsonl"\nkey = "request_id"\nlog_key = "id"')[1] == {}

@@ -1,6 +1,6 @@
 """The vectors of a log's texts in the embedding cache, for an embedder that is too slow to run in every pass."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -19,16 +19,19 @@ class CachedTexts:
         self._embedder, self._directory, self._erased_hashes = embedder, directory, erased_hashes
         self._erased_texts: set[str] = set()
 
+    def find_erased_texts(self, batches: Iterable[ConvertedBatch]) -> None:
+        """Call this with the whole log before `embed_rows`. A row without an erased identifier can repeat the text."""
+        for batch in batches:
+            rows = batch.texts.keys() & batch.list_identifiers().find_rows(self._erased_hashes).tolist()
+            self._erased_texts.update(batch.texts[row] for row in rows)
+
     def embed_rows(self, batch: ConvertedBatch) -> None:
         """Fill in the embeddings of `batch.texts`. An erased row stays usable only if its vector is cached."""
+        self.find_erased_texts([batch])
         texts, identifiers = batch.texts, batch.list_identifiers()
         with EmbeddingCache(self._embedder, self._directory) as cache:
-            for row in texts.keys() & identifiers.find_rows(self._erased_hashes).tolist():
-                if cache.has_text(texts[row]):
-                    self._erased_texts.add(texts[row])
-                else:
-                    batch.problems[row] = Problem.ERASED
-                    del texts[row]
+            rows = [row for row, text in texts.items() if text in self._erased_texts and not cache.has_text(text)]
+            batch.omit_rows(rows, Problem.ERASED)
             pairs = zip(identifiers.rows.tolist(), identifiers.hashes.tolist(), strict=True)
             cache.record_identifiers((value, texts[row]) for row, value in pairs if row in texts)
             batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))

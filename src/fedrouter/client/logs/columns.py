@@ -33,12 +33,16 @@ class FileSegment(NamedTuple):
 
 @dataclass(frozen=True, repr=False)
 class RawBatch:
-    """Consecutive rows of one file: an Arrow array for each field that the file has."""
+    """Consecutive rows of one file: an Arrow array for each field that the file has.
+
+    `unterminated_row` is the number of a last CSV row without a line break, which may be cut, or else 0.
+    """
 
     segment: FileSegment
     row_numbers: NDArray[np.int64]
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)
+    unterminated_row: int = 0
 
     @property
     def path(self) -> Path:

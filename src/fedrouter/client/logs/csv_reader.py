@@ -14,6 +14,7 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.csv_quotes import QuoteScanner
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 
@@ -26,13 +27,13 @@ _DELIMITERS = ",;\t|"
 _MAX_HEADER_LENGTH = 1 << 16
 
 
-def open_stream(path: Path) -> pa.NativeFile:
-    """Open a file, decompressing it if its extension says so."""
-    return pa.input_stream(path, _COMPRESSIONS.get(path.suffix.lower()))
+def open_stream(path: Path, source: pa.NativeFile | None = None) -> pa.NativeFile:
+    """Open a file, or `source` in its place, decompressing it if its extension says so."""
+    return pa.input_stream(source or path, _COMPRESSIONS.get(path.suffix.lower()))
 
 
-def open_text(path: Path, encoding: str) -> io.TextIOWrapper:
-    return io.TextIOWrapper(open_stream(path), "utf-8-sig" if encoding == "utf-8" else encoding)
+def open_text(path: Path, encoding: str, source: pa.NativeFile | None = None) -> io.TextIOWrapper:
+    return io.TextIOWrapper(open_stream(path, source), "utf-8-sig" if encoding == "utf-8" else encoding)
 
 
 def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
@@ -50,7 +51,9 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
         max(names.index(name) for field in request.required_fields for name, _ in locations.get(field, [])) + 1
     )
 
-    def create_batch(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> RawBatch:
+    def create_batch(
+        unterminated_row: int, is_cut: bool, batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]
+    ) -> RawBatch:
         repaired_rows, unreadable_rows = {}, {}
         for number, text in texts.items():
             cells = _split_row(text, delimiter)
@@ -58,21 +61,35 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
             if cells and min_field_count <= len(cells) and not any(cells[len(names) :]) and text.count('"') % 2 == 0:
                 repaired_rows[number] = {name: cell or None for name, cell in zip(names, cells, strict=False)}
             elif text.strip(f'{_DELIMITERS}" \r\n\x1a'):
-                unreadable_rows[number] = Problem.MALFORMED_ROW
+                is_incomplete = number == unterminated_row and len(cells) <= len(names)
+                unreadable_rows[number] = Problem.INCOMPLETE_LINE if is_incomplete else Problem.MALFORMED_ROW
         if repaired_rows:
             batch = pa.concat_batches([batch, pa.RecordBatch.from_pylist(list(repaired_rows.values()), batch.schema)])
             numbers, order = np.unique(np.append(numbers, list(repaired_rows)), return_index=True)
             batch = batch.take(order)
         is_filled = np.any([column.is_valid().to_numpy(zero_copy_only=False) for column in batch.columns], axis=0)
         is_data = is_filled & (numbers > header_index + 1)
+        if is_cut and unterminated_row in numbers:
+            is_data &= numbers != unterminated_row
+            unreadable_rows[unterminated_row] = Problem.INCOMPLETE_LINE
         if not is_data.all():
             batch, numbers = batch.filter(is_data), numbers[is_data]
         columns = dict(zip(batch.column_names, batch.columns, strict=True))
-        return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows)
+        return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows, unterminated_row)
 
-    for block in _read_blocks(path, encoding, (header_index, delimiter, names), request.select_columns(names)):
+    # The parser and the scanner get the same bytes, although a writer may be appending.
+    source = pa.OSFile(str(path))
+    size = source.size()
+    parsed, file = open_stream(path, source.get_stream(0, size)), open_text(path, encoding, source.get_stream(0, size))
+    file.reconfigure(errors="replace")
+    for _ in range(header_index):
+        file.readline()
+    scanner = QuoteScanner(path, file, delimiter, header_index + 1)
+    for block in _read_blocks(parsed, encoding, (header_index, delimiter, names), request.select_columns(names)):
+        last_number = int(max([*block[1][-1:], *block[2]], default=0))
+        unterminated_row = last_number if scanner.check_rows(last_number) else 0
         for part in _split_block(*block):
-            yield partial(create_batch, *part)
+            yield partial(create_batch, unterminated_row, scanner.is_inside_quotes, *part)
 
 
 def _split_block(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> Iterator[_Block]:
@@ -85,7 +102,7 @@ def _split_block(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[
 
 
 def _read_blocks(
-    path: Path, encoding: str, header: tuple[int, str, list[str]], selected_names: list[str]
+    stream: pa.NativeFile, encoding: str, header: tuple[int, str, list[str]], selected_names: list[str]
 ) -> Iterator[_Block]:
     """Yield, per block, the regular rows, their numbers, and the text of the other rows by number.
 
@@ -101,7 +118,7 @@ def _read_blocks(
         return "skip"
 
     reader = pyarrow.csv.open_csv(
-        open_stream(path),
+        stream,
         pyarrow.csv.ReadOptions(
             use_threads=False, block_size=BLOCK_SIZE, skip_rows=header_index, column_names=names, encoding=encoding
         ),

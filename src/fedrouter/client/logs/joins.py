@@ -31,7 +31,8 @@ from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.files import create_private_directory
 
-KEY_COLUMNS = ("request_id", "id", "query_id")
+# `id` is last, because beside another of these it numbers the rows of the joined file itself.
+KEY_COLUMNS = ("request_id", "query_id", "id")
 _SCORE_DTYPE = np.dtype(
     [("key", "u8"), ("model", "u8"), ("trace", "u8"), ("id", "u8"), ("time", "i8"), ("quality", "f8")]
 )
@@ -64,6 +65,42 @@ def _hash_keys(batch: RawBatch, field_name: str) -> NDArray[np.uint64]:
             f"{batch.path}:{batch.row_numbers[row]}: the ID was rounded to a floating-point number; export it as text"
         )
     return hash_identifiers(cells)
+
+
+def request_key_fields(field_name: str, names: Sequence[str]) -> dict[str, tuple[str, ...]]:
+    """Return `field_name`, which any of the columns `names` satisfies, and a field for each of them."""
+    return {field_name: tuple(names)} | {f"{field_name}:{name}": (name,) for name in names}
+
+
+def _list_key_columns(batch: RawBatch, field_name: str) -> list[str]:
+    """Return the columns of `request_key_fields` that `batch` has, in order of preference."""
+    pairs = (name.partition(":")[::2] for name in batch.cells)
+    return [column for role, column in pairs if role == field_name and column]
+
+
+class _JoinKey:
+    """Pairs one ID column of the joined file with one of the log."""
+
+    def __init__(self, log_field_name: str, log_column: str | None) -> None:
+        self._log_field_name, self._log_column = log_field_name, log_column
+        self._columns: list[str] = []
+
+    def hash_joined_keys(self, batch: RawBatch) -> NDArray[np.uint64]:
+        """The first batch that has an ID column chooses the column."""
+        self._columns = self._columns or _list_key_columns(batch, "key")
+        return _hash_keys(batch, f"key:{next(iter(self._columns), '')}")
+
+    def hash_log_keys(self, batch: RawBatch) -> NDArray[np.uint64]:
+        columns = _list_key_columns(batch, self._log_field_name)
+        column = self._log_column or next(iter(self._columns), "")
+        if column not in columns and columns and self._columns and not self._log_column:
+            column = columns[0]
+            if max(len(columns), len(self._columns)) > 1:
+                raise InvalidLogError(
+                    f"{batch.path} has the ID columns {columns}, and the joined file {self._columns}; "
+                    "set key and log_key in the log config"
+                )
+        return _hash_keys(batch, f"{self._log_field_name}:{column}")
 
 
 def _find_shared_keys(keys: NDArray[np.uint64], model_hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
@@ -107,8 +144,10 @@ class ScoreJoin:
         self._preset, self._hash_model = PRESETS[config.preset], lru_cache(maxsize=1024)(resolver.hash_name)
         is_langfuse, path_names = config.preset == "langfuse", ", ".join(map(str, paths))
         segments = list_segments(file for path in paths for file in find_files(path))
-        candidates = {
-            "key": [settings.key] if settings.key else ["observation_id"] if is_langfuse else KEY_COLUMNS,
+        key_columns = [settings.key] if settings.key else ["observation_id"] if is_langfuse else KEY_COLUMNS
+        self._key = _JoinKey("score_key", settings.log_key or ("id" if is_langfuse and not settings.key else None))
+        candidates: dict[str, Sequence[str]] = {
+            **request_key_fields("key", key_columns),
             "score": [settings.column] if settings.column else ["quality", "score", "value"],
             "model": [config.columns.get("model", "model"), "model"],
         }
@@ -123,7 +162,7 @@ class ScoreJoin:
         for batch in map_batches(segments, request, config.encoding, RawBatch.check_rows):
             found_fields.update(batch.cells)
             scores = np.zeros(len(batch.row_numbers), _SCORE_DTYPE)
-            scores["key"], scores["model"] = _hash_keys(batch, "key"), self._hash_models(batch)
+            scores["key"], scores["model"] = self._key.hash_joined_keys(batch), self._hash_models(batch)
             for name in ("trace", "id"):
                 scores[name] = hash_identifiers(batch.get_cells(name))
             scores["time"] = parse_timestamps(batch.get_cells("time"))
@@ -162,7 +201,7 @@ class ScoreJoin:
         key_parts, model_parts = [np.empty(0, np.uint64)], [np.empty(0, np.uint64)]
         for batch in log_batches:
             self._preset.apply_filters(batch, problems := np.zeros(len(batch.row_numbers), np.uint8))
-            key_parts.append(_hash_keys(batch, "score_key")[problems == Problem.NONE])
+            key_parts.append(self._key.hash_log_keys(batch)[problems == Problem.NONE])
             model_parts.append(self._hash_models(batch)[problems == Problem.NONE])
         shared_keys = _find_shared_keys(np.concatenate(key_parts), np.concatenate(model_parts))
         self._shared_keys = np.union1d(self._shared_keys, shared_keys)
@@ -172,7 +211,7 @@ class ScoreJoin:
 
     def get_quality(self, batch: RawBatch) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
         """Return the result of `parse_quality` for each row, and whether its score is ambiguous."""
-        keys = hash_identifiers(batch.get_cells("score_key"))
+        keys = self._key.hash_log_keys(batch)
         quality, has_shared_key = self._row_scores.get_quality(keys), find_keys(self._shared_keys, keys)[1]
         model_quality = self._model_scores.get_quality(keys ^ self._hash_models(batch))
         is_ambiguous = has_shared_key & np.isnan(model_quality) & ~np.isnan(quality)
@@ -187,10 +226,9 @@ class EmbeddingJoin:
     """Embeddings by row ID, held in an unnamed temporary file. The last row of an ID applies."""
 
     def __init__(self, path: Path, settings: JoinSettings, config: LogConfig) -> None:
-        candidates = {
-            "key": [settings.key] if settings.key else KEY_COLUMNS,
-            "embedding": [settings.column or "embedding"],
-        }
+        candidates = request_key_fields("key", [settings.key] if settings.key else KEY_COLUMNS)
+        candidates["embedding"] = (settings.column or "embedding",)
+        self._key = _JoinKey("embedding_key", settings.log_key)
         request = FieldRequest(candidates, ["key", "embedding"])
         batches = map_batches(list_segments(find_files(path)), request, config.encoding, RawBatch.check_rows)
         dimension = next(filter(None, (find_dimension(batch.get_cells("embedding")) for batch in batches)), None)
@@ -198,19 +236,18 @@ class EmbeddingJoin:
             raise InvalidLogError(f"{path} has no readable embedding in the column {candidates['embedding'][0]!r}")
         self.dimension = dimension
 
-        def convert_batch(batch: RawBatch) -> tuple[NDArray[np.uint64], NDArray[np.float32], NDArray[np.uint8]]:
-            keys = _hash_keys(batch.check_rows(), "key")
-            return keys, *parse_embeddings(batch.get_cells("embedding"), dimension)
+        def convert_batch(batch: RawBatch) -> tuple[RawBatch, NDArray[np.float32], NDArray[np.uint8]]:
+            return batch.check_rows(), *parse_embeddings(batch.get_cells("embedding"), dimension)
 
         key_parts, problem_parts = [], []
         with tempfile.TemporaryFile(
             dir=config.cache_directory and create_private_directory(config.cache_directory)
         ) as file:
-            for keys, values, problems in map_batches(
+            for batch, values, problems in map_batches(
                 list_segments(find_files(path)), request, config.encoding, convert_batch
             ):
                 file.write(values.data)
-                key_parts.append(keys)
+                key_parts.append(self._key.hash_joined_keys(batch))
                 problem_parts.append(problems)
             file.flush()
             self._values = np.asarray(np.memmap(file, np.float32, "r")).reshape(-1, dimension)
@@ -220,7 +257,7 @@ class EmbeddingJoin:
 
     def get_embeddings(self, batch: RawBatch) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
         """Return the result of `parse_embeddings` for each row."""
-        indices, is_found = find_keys(self._keys, _hash_keys(batch, "embedding_key"))
+        indices, is_found = find_keys(self._keys, self._key.hash_log_keys(batch))
         problems = np.where(is_found, self._problems[self._rows[indices]], 0).astype(np.uint8)
         mark_rows(problems, ~is_found, Problem.MISSING_EMBEDDING)
         return self._values[self._rows[indices]], problems

@@ -28,7 +28,7 @@ class LoggedQuery(NamedTuple):
 
 
 def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[LoggedQuery], list[int], set[str]]:
-    """Return the queries that are neither excluded nor erased, the excluded query IDs, and the fields of `batch`."""
+    """Return the queries that are neither excluded nor erased, the excluded query IDs, and the erased texts."""
     assert converter.embedder is not None
     labels = converter.read_labels(batch)
     problems = converter.filter_rows(batch, labels)
@@ -40,14 +40,16 @@ def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[Logg
     id_hashes = hash_query_ids(batch.get_cells("query_id"))
     model_indices, quality = converter.convert_models(batch, problems)[0], converter.convert_quality(batch, problems)
     clients, matters = _group_labels(labels.by_kind["client"]), _group_labels(labels.by_kind["matter"])
-    queries, erased_hashes = [], set(converter.erased_hashes)
+    queries, erased_texts, erased_hashes = [], set(), set(converter.erased_hashes)
     for row, text in texts.items():
         query = LoggedQuery(text, None, None, int(id_hashes[row]), clients[row], matters[row])
         if problems[row] == Problem.NONE:
             query = query._replace(model=converter.models[model_indices[row]], quality=float(quality[row]))
         if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
             queries.append(query)
-    return queries, id_hashes[np.isin(problems, EXCLUSION_PROBLEMS)].tolist(), set(batch.cells)
+        else:
+            erased_texts.add(text)
+    return queries, id_hashes[np.isin(problems, EXCLUSION_PROBLEMS)].tolist(), erased_texts
 
 
 def _group_labels(labels: Labels) -> defaultdict[int, set[int]]:

@@ -13,7 +13,7 @@ from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
-from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality
+from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality, request_key_fields
 from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
 from fedrouter.client.logs.langfuse import LangfuseIndex, add_token_counts
 from fedrouter.client.logs.model_names import ModelResolver
@@ -109,7 +109,7 @@ def create_field_request(config: LogConfig, has_embedder: bool = False) -> Field
     for name, join in (("score_key", config.scores), ("embedding_key", config.embeddings)):
         if join:
             default_keys = (join.key, *KEY_COLUMNS) if join.key else KEY_COLUMNS
-            candidates[name] = (join.log_key,) if join.log_key else default_keys
+            candidates |= request_key_fields(name, (join.log_key,) if join.log_key else default_keys)
             required_fields.append(name)
     candidates |= {f"filter:{row_filter.column}": (row_filter.column,) for row_filter in preset.filters}
     return FieldRequest(candidates, list(dict.fromkeys(required_fields)))
@@ -196,6 +196,9 @@ class RowConverter:
             problems[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = Problem.NONE
         if self.config.exclude.unlabeled_rows == "exclude":
             mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
+        if self.excluded_hashes or (self.erased_hashes and not self.accepts_any_model):
+            # A label that is cut or still missing would match nothing.
+            mark_rows(problems, batch.row_numbers == batch.unterminated_row, Problem.INCOMPLETE_LINE)
         if self.langfuse_index:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         PRESETS[self.config.preset].apply_filters(batch, problems)

@@ -223,14 +223,16 @@ class FileLog:
     def read_queries(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LoggedQuery]:
         """Use no query before the pass has ended, nor one whose ID is then in `report.excluded_query_id_hashes`."""
         self._check_embedding_space(embedding_space)
-        part, found_fields = self._listed_parts[0], set()
+        part = self._listed_parts[0]
         request = FieldRequest(create_field_request(part.config, has_embedder=True).candidates, ["query"])
+        _check_label_fields(part, request)
         convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
-        for queries, excluded_ids, fields in readers.map_batches(part.segments, request, part.config.encoding, convert):
+        read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
+        # A row without an erased identifier can repeat an erased text.
+        erased_texts = {text for *_, texts in (read_batches() if self.erased_hashes else ()) for text in texts}
+        for queries, excluded_ids, _ in read_batches():
             self.report.excluded_query_id_hashes += excluded_ids
-            found_fields |= fields
-            yield from queries
-        _check_label_fields(part, found_fields)
+            yield from (query for query in queries if query.text not in erased_texts)
 
     def read_in_two_spaces(
         self,
@@ -269,6 +271,9 @@ class FileLog:
         segment_indices: Container[int] | None,
         omits_erased_rows: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
+        if self.cached_texts and self.erased_hashes:
+            batches = self.convert_batches(models, embedding_space, omits_erased_rows=False)
+            self.cached_texts.find_erased_texts(batch for _, batch in batches)
         for index, batch in self.convert_batches(models, embedding_space, segment_indices, omits_erased_rows):
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
@@ -296,7 +301,9 @@ class FileLog:
         for part in self._listed_parts:
             indices = {segment[:2]: next(counter) for segment in part.segments}
             request, found_fields = create_field_request(part.config, bool(self.embedder)), set()
-            if any(map(is_selected, part.segments)):
+            if segments := list(filter(is_selected, part.segments)):
+                if part is self._listed_parts[0]:
+                    _check_label_fields(dataclasses.replace(part, segments=segments), request)
                 convert = self._create_converter(part, models, embedding_space).convert_batch
                 for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
                     found_fields |= batch.found_fields
@@ -309,8 +316,6 @@ class FileLog:
                 is_whole_log = False
             elif found_fields or (part.segments and self.report.problems.keys() == {Problem.MISSING_MODEL}):
                 request.check_fields(found_fields, part.name)
-            if found_fields and part is self._listed_parts[0]:
-                _check_label_fields(part, found_fields)
         foreign_rows = self.report.problems.get(Problem.OTHER_EMBEDDING_SPACE)
         if foreign_rows and is_whole_log and not self.report.usable_row_count:
             raise EmbeddingSpaceError(
@@ -329,7 +334,7 @@ class FileLog:
             score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, resolver)
             if not index:
                 candidates = create_field_request(config).candidates
-                names = [name for name in candidates if name in ("score_key", "model") or name.startswith("filter:")]
+                names = [name for name in candidates if name.partition(":")[0] in ("score_key", "model", "filter")]
                 request = FieldRequest({name: candidates[name] for name in names}, ["model", "score_key"])
                 score_join.find_shared_keys(part.read_cells(request))
         return RowConverter(
@@ -407,11 +412,16 @@ class FileLog:
         return InvalidLogError(self.report.describe_blocking_problem(problem, self.config.max_invalid_rows))
 
 
-def _check_label_fields(part: _Part, found_fields: set[str]) -> None:
-    """Whatever the firm decided about unlabeled rows, a log without the column of an exclusion is a mistake."""
-    found_roles = {name.partition(":")[0] for name in found_fields}
-    for kind in part.config.exclude.get_labels():
-        if not (found_roles & {kind, "metadata"} or part.trace_files):
+def _check_label_fields(part: _Part, request: FieldRequest) -> None:
+    """Whatever the firm decided about unlabeled rows, a log without the column of an exclusion is a mistake.
+
+    Call this before any row is used. JSON has no header, so it reads until it has seen each column.
+    """
+    found_roles, batches = set[str](), part.read_cells(request)
+    for kind in () if part.trace_files else part.config.exclude.get_labels():
+        while not found_roles & {kind, "metadata"} and (batch := next(batches, None)):
+            found_roles.update(name.partition(":")[0] for name in batch.cells)
+        if found_roles and not found_roles & {kind, "metadata"}:
             raise InvalidLogError(f"{part.name} has no column {kind!r}; name it in [columns] of the log config")
 
 

@@ -1,0 +1,65 @@
+"""Checks the quotes of delimited text. PyArrow accepts a stray quote, and merges all rows up to the next one."""
+
+import io
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.errors import InvalidLogError
+from fedrouter.numerics.compilation import njit
+
+_BLOCK_LENGTH = 1 << 20
+_ROW_START, _CELL_START, _UNQUOTED, _QUOTED, _AFTER_QUOTE, _STRAY_QUOTE = range(6)
+_QUOTE, _LINE_FEED = b'"\n'
+
+
+@njit(cache=True, nogil=True)
+def _scan_bytes(content: NDArray[np.uint8], delimiter: int, state: int, is_multiline: bool) -> tuple[int, bool, int]:
+    """Return the next `state` and `is_multiline`, which describes the current cell, and the number of rows ended."""
+    row_count = 0
+    for byte in content:
+        if state == _QUOTED:
+            is_multiline |= byte == _LINE_FEED
+            state = _AFTER_QUOTE if byte == _QUOTE else _QUOTED
+        elif byte == _LINE_FEED:
+            state, is_multiline, row_count = _ROW_START, False, row_count + 1
+        elif byte == delimiter:
+            state, is_multiline = _CELL_START, False
+        elif byte == _QUOTE and state != _UNQUOTED:
+            state = _QUOTED
+        elif is_multiline:
+            return _STRAY_QUOTE, True, row_count
+        else:
+            state = _UNQUOTED
+    return state, is_multiline, row_count
+
+
+class QuoteScanner:
+    """Reads `file`, whose next row has the number `row_number`, just ahead of the parser."""
+
+    def __init__(self, path: Path, file: io.TextIOWrapper, delimiter: str, row_number: int) -> None:
+        self._path, self._file, self._delimiter, self._row_number = path, file, ord(delimiter), row_number
+        self._state, self._is_multiline = _ROW_START, False
+
+    @property
+    def is_inside_quotes(self) -> bool:
+        return self._state == _QUOTED
+
+    def check_rows(self, last_number: int) -> bool:
+        """Refuse a stray quote up to the row `last_number`. Return whether that row lacks its line break."""
+        while (
+            self._row_number <= last_number and self._state != _STRAY_QUOTE and (text := self._file.read(_BLOCK_LENGTH))
+        ):
+            self._state, self._is_multiline, row_count = _scan_bytes(
+                np.frombuffer(text.encode(), np.uint8), self._delimiter, self._state, self._is_multiline
+            )
+            self._row_number += row_count
+        if self._row_number > last_number:
+            return False
+        if self._state == _STRAY_QUOTE or (self.is_inside_quotes and self._is_multiline):
+            raise InvalidLogError(
+                f"{self._path}:{self._row_number}: a cell starts with a quote that is not closed at the cell's end, "
+                "so it takes in the next lines; export the file with CSV quoting"
+            )
+        return True

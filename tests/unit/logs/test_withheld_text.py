@@ -1,0 +1,117 @@
+"""The text of an excluded or erased row reaches no hosted embedder, however the log is written."""
+
+import csv
+import json
+
+import pandas as pd
+import pytest
+
+import fedrouter
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.logs import open_log
+from fedrouter.errors import InvalidLogError
+from fedrouter.formats.identifiers import hash_identifier
+from tests.support.logs import MARKER, MODELS, serve_embeddings, write_config, write_json_lines
+
+EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
+ROW = {"query": "A question", "model": "a", "quality": 0.5, "cost": 0.01, "client": "Beta"}
+EXCLUDED_ROW = ROW | {"query": MARKER, "client": "Müller GmbH"}
+
+
+@pytest.fixture
+def server():
+    with serve_embeddings() as server:
+        server.config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\n'
+        yield server
+
+
+def read_texts(server, path, config):
+    """Return the row count of each problem."""
+    log = open_log(path, write_config(path.parent, server.config + config), cache_directory=path.parent / "cache")
+    list(log.read_batches(MODELS, log.detect_embedding_space()))
+    return {summary.code: summary.row_count for summary in log.report.problems.values()}
+
+
+@pytest.mark.parametrize("name", ["log.jsonl", "log.csv"])
+def test_log_without_the_label_column_is_refused_before_any_text_is_sent(tmp_path, server, name):
+    frame, path = pd.DataFrame([EXCLUDED_ROW]).rename(columns={"client": "customer"}), tmp_path / name
+    path.write_text(frame.to_csv() if name.endswith("csv") else frame.to_json(orient="records", lines=True))
+    with pytest.raises(InvalidLogError, match="has no column 'client'"):
+        read_texts(server, path, EXCLUSION + 'unlabeled_rows = "keep"')
+    assert server.inputs == []
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        {"id": 7, "name": "Müller GmbH"},
+        [{"id": 8, "name": "Beta"}, {"id": 7, "name": "Müller GmbH"}],
+        {"display": "Müller GmbH"},
+        {"id": 7, "billing": {"company": "Müller GmbH"}},
+        json.dumps({"name": "Müller GmbH"}),
+        repr({"id": 7, "name": "Müller GmbH", "parent": None}),
+    ],
+)
+def test_exclusion_finds_a_label_inside_an_object(tmp_path, server, label):
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW, EXCLUDED_ROW | {"client": label}])
+    assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
+
+
+@pytest.mark.parametrize(("label", "expected_count"), [("Acme", 1), ("7", 1), ("name", 0), ("Holding", 0)])
+def test_erasure_uses_the_id_and_the_name_of_an_object(tmp_path, server, label, expected_count):
+    rows = [ROW | {"query": f"Question {index}"} for index in range(50)]
+    rows[0]["client"] = {"id": 7, "name": "Acme", "parent": "Holding"}
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
+    fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
+    assert erase_rows(tmp_path / "state", {"client": [label]}).query_count == expected_count
+
+
+@pytest.mark.parametrize("line_break", ["\n", "\r\n"])
+@pytest.mark.parametrize("last_query", ['What does "as is" mean?', "A question"])
+def test_unclosed_quote_does_not_merge_rows(tmp_path, server, line_break, last_query):
+    rows = [ROW, ROW | {"query": '"The tenant shall'}, EXCLUDED_ROW, ROW | {"query": last_query}]
+    lines = ['A title with a "quote', "\t".join(ROW), *("\t".join(map(str, row.values())) for row in rows), ""]
+    (path := tmp_path / "log.tsv").write_bytes(line_break.join(lines).encode())
+    with pytest.raises(InvalidLogError, match=r"log\.tsv:4: a cell starts with a quote"):
+        read_texts(server, path, EXCLUSION)
+    assert MARKER not in "".join(server.inputs)
+
+
+def test_quotes_within_one_line_and_quoted_line_breaks_are_read(tmp_path, server):
+    queries = ['"As is" means what?', 'A 5" pipe', '"Two\n""lines"""']
+    (path := tmp_path / "log.tsv").write_text("\t".join(ROW) + "".join(f"\n{text}\ta\t1\t1\tB" for text in queries))
+    assert read_texts(server, path, "") == {}
+    assert server.inputs == ["As is means what?", 'A 5" pipe', 'Two\n"lines"']
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_row_that_is_cut_at_any_byte_is_not_used(tmp_path, server, quoting):
+    content = pd.DataFrame([ROW, EXCLUDED_ROW | {"client": "Acme Corp"}]).to_csv(index=False, quoting=quoting)
+    path, config = tmp_path / "log.csv", '[exclude]\nclients = ["Acme Corp"]\nunlabeled_rows = "keep"'
+    for length in range(content.index(MARKER) + 1, len(content)):
+        path.write_text(content[:length])
+        assert read_texts(server, path, config) in ({"incomplete_line": 1}, {"excluded": 1})
+    assert server.inputs == [ROW["query"]]
+
+
+def test_erased_text_is_not_embedded_again_for_another_row(tmp_path, server):
+    rows = [
+        ROW | {"query": f"Question {index}", "model": model, "query_id": f"{index}-{model}"}
+        for index in range(50)
+        for model in "ab"
+    ]
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
+    write_json_lines(tmp_path / "logs/2.jsonl", rows)
+    fedrouter.summarize_log(tmp_path / "logs", firm_id="f", models=MODELS, **options)
+    erase_rows(tmp_path / "state", {"query_id": ["5-b"]})
+    server.inputs.clear()
+    write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": "Question 5"}, ROW])
+    fedrouter.summarize_log(tmp_path / "logs", firm_id="f", models=MODELS, **options)
+    assert server.inputs == [ROW["query"]]
+
+
+def test_erased_text_is_no_query_for_calibration(tmp_path, server):
+    rows = [ROW | {"query": MARKER, "query_id": query_id} for query_id in ("first", "erased")] + [ROW]
+    path, config = write_json_lines(tmp_path / "log.jsonl", rows), write_config(tmp_path, server.config)
+    log = open_log(path, config, erased_hashes=[hash_identifier("query_id", "erased")])
+    assert [query.text for query in log.read_queries(MODELS, log.detect_embedding_space())] == [ROW["query"]]
