@@ -21,7 +21,10 @@ MULTIPLE_LABELS_HASH = 1
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 # NumPy separates quoted strings and numbers by spaces.
-_ENTRY_PATTERN = re.compile(r"""\s*(?:'([^']*)'|"([^"]*)"|([\d.]+)(?=(?: +[\d.]+){0,99} *$)|([^,\s][^,]*))""")
+_ENTRY_PATTERN = re.compile(r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|[\d.]+(?=(?: +[\d.]+){0,99} *$)|[^,\s][^,]*""")
+# The escapes of Python's `repr`, and of a PostgreSQL array.
+_ESCAPE_PATTERN = re.compile(r"""\\(?:x[\da-f]{2}|u[\da-f]{4}|U000[\da-f]{5}|[nrt'"\\])""")
+_NUMBER_PATTERN = re.compile(r"([1-9]\d{0,2}(?:[.,'\s]\d{3})+|\d+)(?:[.,]00?)?")
 _LABEL_KEY_PATTERN = re.compile(r"(client|matter)?[ _]?(id|name|number)", re.IGNORECASE)
 _NOTE_PATTERN = re.compile(r"^[\[{(][^]})]*[]})]\s*(?=\S)")
 # Of one name, as in `Dewey, Cheatem, Howe, LLP`.
@@ -67,13 +70,25 @@ def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
     return list(dict.fromkeys([first_hash, first_hash if kind == "query_id" else _hash_text(kind, _fold_label(value))]))
 
 
+def _unquote_entry(entry: str) -> str:
+    if not entry[0] == entry[-1] in "'\"":
+        return entry
+    text = _ESCAPE_PATTERN.sub(lambda match: match[0].encode().decode("unicode_escape"), entry[1:-1])
+    return text.encode(errors="replace").decode()
+
+
+def remove_number_format(label: str) -> str:
+    """Return the digits of an integer as a spreadsheet writes it, such as `1,042.00`, and any other label unchanged."""
+    return re.sub(r"\D", "", match[1]) if (match := _NUMBER_PATTERN.fullmatch(label)) else label
+
+
 def _list_values(value: Any, has_all_members: bool) -> list[str]:
     if isinstance(value, dict):
         members = [member for key, member in value.items() if _LABEL_KEY_PATTERN.fullmatch(str(key))]
         value = members if members and not has_all_members else [*value.values()]
     if isinstance(value, list):
         return [label for entry in value for label in _list_values(entry, has_all_members)]
-    return [] if value is None else [str(value)]
+    return [] if value is None else [str(value).removesuffix(".0") if isinstance(value, float) else str(value)]
 
 
 def split_label(text: str, has_all_members: bool = False) -> list[str]:
@@ -91,13 +106,13 @@ def split_label(text: str, has_all_members: bool = False) -> list[str]:
     if re.match(r"\[?{'[^']*':", text):
         with contextlib.suppress(ValueError, TypeError, SyntaxError, MemoryError, RecursionError):
             return _list_values(ast.literal_eval(text), has_all_members)
-    entries = ["".join(groups).strip() for groups in _ENTRY_PATTERN.findall(text[1:-1])]
+    entries = [_unquote_entry(entry.strip()) for entry in _ENTRY_PATTERN.findall(text[1:-1])]
     # Without quotes, text such as `[Acme, Inc.]` can also be one label.
     return entries if re.fullmatch(r"""(?s).(['"].*['"],?)?.""", text) else list(dict.fromkeys([text, *entries]))
 
 
 def list_possible_labels(text: str) -> list[str]:
-    """Return `split_label`, and the parts between commas or brackets. Only exclusion may use the latter.
+    """Return `split_label`, the parts between commas or brackets, and unformatted numbers. Only exclusion may use it.
 
     `Acme, Beta` can be two labels, and `Smith, John` is one.
     """
@@ -105,7 +120,7 @@ def list_possible_labels(text: str) -> list[str]:
     for parts in [re.split(r"[][{}(),]", label) for label in labels]:
         for start, length in itertools.product(range(len(parts)), range(1, _MAX_COMMA_COUNT + 2)):
             labels.append(",".join(parts[start : start + length]).strip())
-    return list(dict.fromkeys(labels))
+    return list(dict.fromkeys([*labels, *map(remove_number_format, labels)]))
 
 
 @lru_cache(maxsize=1 << 14)

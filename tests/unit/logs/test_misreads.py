@@ -179,3 +179,13 @@ def test_join_refuses_to_guess_among_id_columns(tmp_path, join, names, log_names
     with pytest.raises(InvalidLogError, match="set key and log_key"):
         read_log(path, f'{join}.path = "other.jsonl"')
     assert read_log(path, f'[{join}]\npath = "other.jsonl"\nkey = "request_id"\nlog_key = "id"')[1] == {}
+
+
+@pytest.mark.parametrize(
+    ("score_range", "expected"), [([0, 10], [1, 0]), ([1, 5], [1, 0]), ([-1, 1], [1, 0]), ([1, 0], [0, 1])]
+)
+def test_boolean_scores_are_the_ends_of_the_range(tmp_path, score_range, expected):
+    frame = pd.DataFrame([ROW | {"quality": value} for value in (True, False)])
+    for path, write in ((tmp_path / "log.parquet", frame.to_parquet), (tmp_path / "log.csv", frame.to_csv)):
+        write(path)
+        assert read_log(path, f"score_range = {score_range}")[0].quality.tolist() == expected

@@ -4,6 +4,8 @@ import csv
 import json
 
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet
 import pytest
 
 import fedrouter
@@ -115,3 +117,29 @@ def test_erased_text_is_no_query_for_calibration(tmp_path, server):
     path, config = write_json_lines(tmp_path / "log.jsonl", rows), write_config(tmp_path, server.config)
     log = open_log(path, config, erased_hashes=[hash_identifier("query_id", "erased")])
     assert [query.text for query in log.read_queries(MODELS, log.detect_embedding_space())] == [ROW["query"]]
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".csv"])
+@pytest.mark.parametrize("label", ["Müller\xa0GmbH", "Mül\u200bler GmbH", 'O\'Hara "Jr"\tLLP'])
+def test_exclusion_finds_an_escaped_label_in_a_list(tmp_path, server, suffix, label):
+    frame = pd.DataFrame([ROW | {"client": ["Beta"]}, EXCLUDED_ROW | {"client": ["Beta", label]}])
+    (frame.to_csv if suffix == ".csv" else frame.to_parquet)(path := tmp_path / f"log{suffix}")
+    config = """[exclude]\nclients = ["Müller GmbH", "O'Hara \\"Jr\\" LLP"]"""
+    assert (read_texts(server, path, config), server.inputs) == ({"excluded": 1}, [ROW["query"]])
+
+
+def test_exclusion_finds_a_label_in_a_parquet_map(tmp_path, server):
+    labels = pa.array([{"name": "Beta"}, {"name": "Müller GmbH"}], pa.map_(pa.string(), pa.string()))
+    table = pa.Table.from_pylist([ROW, EXCLUDED_ROW]).set_column(4, "client", labels)
+    pyarrow.parquet.write_table(table, path := tmp_path / "log.parquet")
+    assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
+
+
+@pytest.mark.parametrize(
+    ("label", "entry"),
+    [*((label, 1042) for label in ("1,042", "1.042", "1\u202f042", "1,042.00", [7, 1042.0])), (1042, "1,042")],
+)
+def test_exclusion_ignores_the_format_of_a_number(tmp_path, server, label, entry):
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"matter": "10.42"}, EXCLUDED_ROW | {"matter": label}])
+    problems = read_texts(server, path, f"[exclude]\nmatters = [{json.dumps(entry)}]")
+    assert (problems, server.inputs) == ({"excluded": 1}, [ROW["query"]])

@@ -10,7 +10,7 @@ import msgspec
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes
+from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, remove_number_format
 from fedrouter.formats.settings_files import load_settings_file
 
 MAX_COST_USD = 1000.0
@@ -49,8 +49,12 @@ class Exclusions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return {kind: list(map(str, values)) for kind, values in labels.items() if values}
 
     def list_hashes(self) -> list[int]:
-        pairs = ((kind, label) for kind, labels in self.get_labels().items() for label in labels)
-        return [value for pair in pairs for value in list_identifier_hashes(*pair)]
+        return [
+            value
+            for kind, labels in self.get_labels().items()
+            for label in dict.fromkeys([*labels, *map(remove_number_format, labels)])
+            for value in list_identifier_hashes(kind, label)
+        ]
 
 
 class JoinSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

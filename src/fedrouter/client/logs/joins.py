@@ -21,6 +21,7 @@ from fedrouter.client.logs.report import Problem, mark_rows, select_printable_na
 from fedrouter.client.logs.scalars import (
     convert_to_text,
     encode_categories,
+    find_booleans,
     hash_identifiers,
     map_cells,
     match_labels,
@@ -44,6 +45,8 @@ def parse_quality(cells: Any, score_range: tuple[float, float]) -> NDArray[np.fl
     """Map scores to 0 to 1: NaN if missing, infinity if unreadable, and outside 0 to 1 if out of range."""
     worst_score, best_score = score_range
     scores = parse_numbers(cells, percent_scale=max(score_range))
+    if max(score_range) != 1 or min(score_range) != 0:
+        scores = np.where(find_booleans(cells), np.where(scores, max(score_range), min(score_range)), scores)
     return (scores - worst_score) / (best_score - worst_score)
 
 

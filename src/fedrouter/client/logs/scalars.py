@@ -15,6 +15,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
+from fedrouter.client.logs.columns import list_values
 from fedrouter.formats.identifiers import HASH_PREFIX, hash_identifier, normalize_label
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
@@ -42,7 +43,7 @@ def convert_type(cells: pa.Array, target_type: pa.DataType) -> pa.Array:
 def convert_to_text(cells: pa.Array) -> pa.Array:
     """Return trimmed strings, null for every spelling of a missing value."""
     if isinstance(cells, pa.ExtensionArray) or pa.types.is_nested(cells.type):
-        cells = pa.array([None if value is None else str(value) for value in cells.to_pylist()], pa.string())
+        cells = pa.array([None if value is None else str(value) for value in list_values(cells)], pa.string())
     text = pc.utf8_trim_whitespace(cells.cast(pa.string()))
     return pc.if_else(pc.is_in(text, pa.array(NULL_SPELLINGS, pa.string())), pa.scalar(None, pa.string()), text)
 
@@ -74,6 +75,13 @@ def parse_numbers(cells: pa.Array, percent_scale: float = np.inf) -> NDArray[np.
         has_decimal_comma = any(map(_DECIMAL_COMMA_PATTERN.search, texts))
         return np.array([_parse_number(text, percent_scale, has_decimal_comma) for text in texts], np.float64)[indices]
     return numbers
+
+
+def find_booleans(cells: pa.Array) -> NDArray[np.bool_]:
+    """Return which cells `parse_numbers` reads as 1 or 0 because they are true or false."""
+    if pa.types.is_floating(cells.type) or pa.types.is_integer(cells.type):
+        return np.zeros(len(cells), np.bool_)
+    return match_labels(cells, _BOOLEANS)
 
 
 def parse_integers(cells: pa.Array) -> NDArray[np.float64]:
