@@ -49,7 +49,7 @@ At first, entries only revoked tokens, and the operator repeated lost enrolments
 | Each member presents its own signed enrolment | Not built. The store does not know its token, so the endpoint needs no authentication. A leaked signing key could then enrol any number of firms, and a revoked member could withhold its revocation |
 | Entries that only the admin reads and returns | Chosen. It grants no new authority, and `recover` already presents that copy |
 
-A revocation also overwrites the member's entry with `null`. Otherwise a lost new token, returned late, would undo a revocation made after the restore, which names only the old token. The admin's copy holds the latest entry of each key, so repeated imports of weights do not grow it.
+A revocation also overwrites the member's entry with `null`. Otherwise a lost new token, returned late, would undo a revocation made after the restore, which names only the old token. The admin's copy holds the latest entry for each token of a member, so repeated imports of weights do not grow it.
 
 ### The start-up rule
 

@@ -7,9 +7,6 @@ from tests.faults.decision_checks import decode_tables
 from tests.faults.history import PermanentChange, StoreRestore, TableRead, TokenProbe, Upload
 from tests.faults.timeline import group_by
 
-# A revocation reaches every coordinator within this time.
-_REVOCATION_DELAY_SECONDS = 1
-
 
 def _is_unconfirmed(history, event):
     """Return whether `event` met a store that had rebooted on an old disk, and may have heard from nobody yet."""
@@ -37,7 +34,7 @@ def check_revoked_firms_cannot_upload(history):
     uploads_by_firm = group_by(history.get_events(Upload), "firm_id")
     for change in history.get_events(PermanentChange):
         for upload in uploads_by_firm.get(change.revoked_firm_id, ()):
-            is_late = upload.start_time > change.end_time + _REVOCATION_DELAY_SECONDS
+            is_late = upload.start_time > change.end_time
             if upload.receipt and is_late and not _is_unconfirmed(history, upload):
                 yield f"{upload} was acknowledged after {change}"
 

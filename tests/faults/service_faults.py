@@ -10,6 +10,7 @@ import psutil
 
 from fedrouter.cluster.layout import get_coordinator_directory
 from fedrouter.cluster.processes import poll_until, send_signal
+from fedrouter.coordinator.catch_up import get_change_copy_path
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.formats.floors import open_second_floor
 from tests.faults.history import StoreRestore
@@ -185,7 +186,8 @@ class ServiceFaults(FaultInjector):
                     self.workload.wait_for_progress()
                     self._lose_recent_writes(coordinator_names, seconds)
                     self.control.restore_disk(names[0])
-                    floor.path.unlink(missing_ok=True)
+                    for path in (floor.path, get_change_copy_path(floor)):
+                        path.unlink(missing_ok=True)
                     if self.rng.random() < 0.5:
                         partition.enter_context(self.partition_party(last_name))
                     for name in restored_names:

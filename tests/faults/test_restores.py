@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
-from fedrouter.errors import AuthenticationError, ConflictError
+from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
+from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.formats.floors import open_second_floor
@@ -31,7 +33,9 @@ def reboot_coordinator_on_old_disk(federation):
     control.kill("coordinator-0")
     control.restore_disk("coordinator-0")
     directory = Path(control.get_info("coordinator-0").data_directory)
-    open_second_floor(create_volatile_directory(), directory, public_key).path.unlink()
+    floor = open_second_floor(create_volatile_directory(), directory, public_key)
+    floor.path.unlink()
+    get_change_copy_path(floor).unlink()
     control.start("coordinator-0")
 
 
@@ -109,3 +113,51 @@ def test_block_survives_a_reboot_on_an_old_disk(federation, tmp_path):
     assert "large" not in (decision.model, *decision.fallback_models)
     run_command("router", "unblock", "large", "--data-directory", directory)
     assert federation.route_query().model == "large"
+
+
+def download_table(credentials, version, retry_seconds):
+    with CoordinatorConnection(credentials, retry_seconds) as connection:
+        return connection.send_request("GET", f"/v1/tables/{version}")
+
+
+def test_rebooted_store_waits_for_a_slow_node_that_holds_a_revocation(federation):
+    admin, control, (leaked, other, _) = federation.admin, federation.control, federation.firms
+    version, node_directory = admin.list_tables()[0].version, Path(control.get_info("router-0").data_directory)
+    wait_until(admin.list_nodes)
+    control.copy_disk("coordinator-0")
+    admin.revoke_member(leaked.name)
+    wait_until(lambda: (node_directory / "changes.json").exists())
+    control.pause("router-0")
+    reboot_coordinator_on_old_disk(federation)
+    wait_until(lambda: is_ready(federation.cluster.coordinator_urls[0]))
+    for delay_seconds in (0, CATCH_UP_SECONDS + 1):
+        time.sleep(delay_seconds)
+        with pytest.raises(RetryLaterError, match="yet to confirm"):
+            download_table(leaked, version, retry_seconds=0)
+    control.resume("router-0")
+    with pytest.raises(AuthenticationError):
+        download_table(leaked, version, retry_seconds=60)
+    download_table(other, version, retry_seconds=0)
+
+
+def test_restarted_coordinator_returns_a_revocation_that_no_member_holds(federation):
+    control, leaked = federation.control, federation.firms[0]
+    version = federation.admin.list_tables()[0].version
+    control.kill("router-0")
+    control.copy_disk("coordinator-0")
+    federation.admin.revoke_member(leaked.name)
+    control.kill("coordinator-0")
+    control.restore_disk("coordinator-0")
+    control.start("coordinator-0")
+    with pytest.raises(AuthenticationError):
+        download_table(leaked, version, retry_seconds=60)
+
+
+def test_rebooted_coordinator_resumes_without_an_operator_although_a_node_is_gone(federation):
+    wait_until(federation.admin.list_nodes)
+    version = federation.admin.list_tables()[0].version
+    federation.control.kill("router-0")
+    federation.control.copy_disk("coordinator-0")
+    reboot_coordinator_on_old_disk(federation)
+    download_table(federation.firms[0], version, retry_seconds=60)
+    assert federation.admin.get_status().restore_alarm is None

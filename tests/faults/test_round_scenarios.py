@@ -4,10 +4,13 @@ import contextlib
 import http.client
 import itertools
 import json
+import re
 import select
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
+import msgspec
 import pytest
 
 from fedrouter.cluster.processes import poll_until
@@ -15,7 +18,7 @@ from fedrouter.errors import ConflictError
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
 from tests.faults.federation import DIMENSION, Federation
-from tests.faults.processes import create_trigger_environment
+from tests.faults.processes import create_trigger_environment, step_clocks
 from tests.support.cluster import wait_until
 
 STORES = [pytest.param(False, id="sqlite"), pytest.param(True, id="replicated", marks=pytest.mark.replicated)]
@@ -162,3 +165,55 @@ def test_coordinator_paused_before_it_commits_a_table(create_cluster, monkeypatc
     first_version = admin.wait_for_round(report.round_id).table_version
     second_version = federation.publish_round(seed=1)
     assert [record.version for record in admin.list_tables()] == [second_version, first_version]
+
+
+def count_store_reads(url):
+    text = httpx.get(f"{url}/metrics", trust_env=False, timeout=60).text
+    return float(re.search(r"^fedrouter_coordinator_snapshot_reads_total (\S+)", text, re.MULTILINE)[1])
+
+
+def test_forward_clock_step_does_not_seal_the_round(create_cluster, monkeypatch, tmp_path):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(coordinator_count=2, router_count=0, dimension=DIMENSION))
+    # A coordinator's round timer starts with its second read of the store.
+    wait_until(lambda: all(count_store_reads(url) > 3 for url in federation.cluster.coordinator_urls))
+    report = federation.admin.open_round()
+    with step_clocks(["coordinator-0", "coordinator-1"], 2 * 86400):
+        assert not poll_until(lambda: federation.admin.get_round().state != "open", 2)
+        for firm in federation.firms:
+            federation.send_upload(firm, report)
+        assert federation.admin.wait_for_round(report.round_id).state == "published"
+
+
+@pytest.mark.xfail(strict=True, reason="SQLite cannot take its write lock from a paused process")
+def test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store(create_cluster, monkeypatch, tmp_path):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(coordinator_count=2, router_count=0, dimension=DIMENSION))
+    report, control = federation.admin.open_round(), federation.control
+    firms = [
+        msgspec.structs.replace(federation.firms[0], coordinator_urls=(url,))
+        for url in federation.cluster.coordinator_urls
+    ]
+    content = federation.encode_summary(federation.firms[0], report)
+    control.arm_trigger("coordinator-0", 0, signal.SIGSTOP, "before commit of .*insert upload_contents")
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(federation.send_upload, firms[0], report, content)
+        wait_until(lambda: control.get_fired_step("coordinator-0"))
+        try:
+            federation.send_upload(firms[1], report, content, retry_seconds=5)
+        finally:
+            control.resume("coordinator-0")
+
+
+@pytest.mark.xfail(strict=True, reason="a starting coordinator has only its wall clock to tell a round's age")
+def test_coordinator_that_starts_with_its_clock_ahead_does_not_seal_the_round(create_cluster, monkeypatch, tmp_path):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(router_count=0, dimension=DIMENSION))
+    federation.admin.open_round()
+    federation.control.kill("coordinator-0")
+    with step_clocks(["coordinator-0"], 2 * 86400):
+        federation.control.start("coordinator-0")
+        assert not poll_until(lambda: federation.admin.get_round().state != "open", 60)

@@ -1,6 +1,7 @@
 """What a transaction on PostgreSQL must not report, and how long it may block."""
 
 import contextlib
+import functools
 import signal
 import socket
 import threading
@@ -216,3 +217,26 @@ def test_transactions_work_behind_a_pooler_in_transaction_mode(url, tmp_path):
         with ThreadPoolExecutor(6) as executor:
             list(executor.map(insert_record, range(120)))
         assert run_statement(database, "SELECT record_id FROM records ORDER BY 1") == list(range(120))
+
+
+@pytest.mark.parametrize(
+    ("sender_options", "is_refused"),
+    [
+        ("replication=true&application_name=walreceiver", True),
+        ("replication=true&application_name=pg_basebackup", False),
+        ("replication=database&application_name=subscriber", False),
+    ],
+)
+def test_write_is_refused_beside_a_standby_that_no_commit_waits_for(server, database, sender_options, is_refused):
+    insert_record = functools.partial(run_statement, database, "INSERT INTO records VALUES (1)", "shared")
+    with psycopg.connect(f"postgresql://postgres@127.0.0.1:{server.port}/postgres?{sender_options}", autocommit=True):
+        wait_until(lambda: server.execute_statement("SELECT 1 FROM pg_stat_replication"))
+        with (
+            pytest.raises(StoreUnavailableError, match="synchronous_standby_names")
+            if is_refused
+            else contextlib.nullcontext()
+        ):
+            insert_record()
+        assert run_statement(database, "SELECT count(*) FROM records") == [0 if is_refused else 1]
+    wait_until(lambda: not server.execute_statement("SELECT 1 FROM pg_stat_replication"))
+    run_statement(database, "INSERT INTO records VALUES (2)", "shared")

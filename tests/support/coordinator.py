@@ -23,6 +23,7 @@ from tests.support.samples import create_summary, create_table_data
 
 MODELS = ("a", "b", "c")
 START_TIME_MS = 1_800_000_000_000
+TRANSACTION_TIMEOUT_SECONDS = 120
 
 
 def get_caller(name):
@@ -36,6 +37,9 @@ class StoreDriver:
         self.directory, self.now_ms = directory, now_ms
         self.store = open_store(directory)
         self.store.clock = lambda: self.now_ms
+        # A coordinator retries a transaction that PostgreSQL ends after an idle second, as on a busy machine.
+        begin_transaction = self.store.database.begin_transaction
+        self.store.database.begin_transaction = lambda lock, _: begin_transaction(lock, TRANSACTION_TIMEOUT_SECONDS)
         self.run = self.store.run
         self.public_key = derive_public_key(self.store.private_key)
 

@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 
 from fedrouter.coordinator.embedder_choice import read_embedder_files
-from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.errors import AuthenticationError, FedRouterError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
 from fedrouter.formats.credentials import Credentials
@@ -51,20 +51,23 @@ class AdminClient:
     """Each call carries a request ID, so its retries, on any coordinator, take effect once."""
 
     def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
-        self.credentials = credentials
+        self.credentials, self._retry_seconds = credentials, retry_seconds
         self._connection = CoordinatorConnection(credentials, retry_seconds)
 
     def call(self, operation: Operation[RequestT, ReplyT], request: RequestT) -> ReplyT:
         path = f"{operation.path}?request_id={secrets.token_hex(16)}"
         assert isinstance(request, msgspec.Struct)
         if operation in _LOGGED_OPERATIONS or operation is api.RECOVER:
-            # A restored store catches up first, because a change of its outdated state would outrank the lost changes.
-            self.get_status()  # Waits for a coordinator that is starting.
-            self._exchange_changes()
+            self._return_changes()
         reply = self._connection.fetch_json("POST", path, operation.reply_type, request)
         if operation in _LOGGED_OPERATIONS:
             self._exchange_changes()
         return reply
+
+    def _return_changes(self) -> None:
+        """Let a restored store catch up, because a change of its outdated state would outrank the lost changes."""
+        self.get_status()  # Waits for a coordinator that is starting.
+        self._exchange_changes()
 
     def _exchange_changes(self) -> None:
         """Keep a copy of the change log for this user account, which proves a change even if no node was running."""
@@ -141,6 +144,17 @@ class AdminClient:
         return self.call(
             api.REPLACE_TOKEN, api.NewToken(_get_role(credentials), credentials.name, digest, grace_seconds)
         )
+
+    def is_token_valid(self, token: str) -> bool:
+        """Return whether the coordinators accept `token`, once they have this account's copy of the change log."""
+        self._return_changes()
+        credentials = msgspec.structs.replace(self.credentials, token=token)
+        with CoordinatorConnection(credentials, self._retry_seconds) as connection:
+            try:
+                connection.send_request("GET", "/v1/federation")
+            except AuthenticationError:
+                return False
+        return True
 
     def revoke_member(self, name: str, role: MemberRole = "firm") -> api.Member:
         return self.call(api.REVOKE_MEMBER, api.MemberName(role, name))

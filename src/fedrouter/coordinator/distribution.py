@@ -117,6 +117,10 @@ class TableDistributor:
             self._table_suppliers.add(caller)
             return PollReply(needs_table=True)
         self._record_poll(caller, poll)
+        latest = snapshot.latest_table
+        if node is None or node.is_starting or served is None or (latest and latest.version > served.version):
+            follower.check_caught_up()
+            snapshot = await follower.get_recent_snapshot()
         if node is not None and node.is_starting:
             snapshot = await self._renew_unconfirmed_table(snapshot)
         answer = await self._create_answer(snapshot, caller, poll, blocks)
@@ -157,8 +161,8 @@ class TableDistributor:
     def adopt_table(self, content: bytes) -> None:
         self._store.run(recovery.adopt_table, *decode_table(content, self._public_key), content)
 
-    async def download_table(self, version: int) -> bytes:
-        latest = (await self._follower.get_recent_snapshot()).latest_table
+    async def download_table(self, caller: Caller, version: int) -> bytes:
+        latest = (await self._follower.confirm_caller(caller)).latest_table
         if latest is not None and latest.version == version:
             return await self._get_content(latest, bytes)
         return await self._follower.run_procedure(read_table_content, version)
@@ -241,7 +245,7 @@ class TableDistributor:
     async def _create_answer(
         self, snapshot: Snapshot, caller: Caller, poll: TablePoll, blocks: Blocks
     ) -> TableRecord | PollReply | None:
-        if caller.token_digest not in snapshot.callers:
+        if caller.token_digest not in snapshot.callers or caller.has_expired(get_time_ms()):
             raise AuthenticationError("the token is revoked")
         snapshot.state.check_alarm()
         node, served, table, delta = poll.node, poll.served_table, snapshot.latest_table, None

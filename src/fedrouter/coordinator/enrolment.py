@@ -1,9 +1,9 @@
 """Enrols members and writes their credential files, so that an interrupted run can be repeated."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -12,7 +12,7 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import Enrolment, MemberRole
 from fedrouter.formats.credentials import Credentials, load_credentials
-from fedrouter.formats.files import create_private_directory, sync_directory, write_file_atomically
+from fedrouter.formats.files import create_private_directory, lock_directory, sync_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 
 WRITER_THREAD_COUNT = 16
@@ -28,32 +28,46 @@ def enrol_members(
     client: AdminClient, role: MemberRole, members: Mapping[str, tuple[Path, int | None]], firm: str | None = None
 ) -> Enrolment:
     """Enrol members given as name -> (credentials path, sample weight). Nodes may belong to `firm`."""
-    with issue_credentials(client, role, {name: path for name, (path, _) in members.items()}) as issued:
+    paths = {name: path for name, (path, _) in members.items()}
+    with _lock_output(paths.values()), issue_credentials(client, role, paths) as issued:
         return client.enrol_members({credentials: members[credentials.name][1] for credentials in issued}, firm)
 
 
 def replace_member_token(client: AdminClient, role: MemberRole, name: str, path: Path, grace_seconds: float) -> None:
     """Write a new credential to `path` and activate it.
 
-    An existing file may hold the token that is to be replaced. It is reused only if a marker beside it shows that the
-    same replacement has not been confirmed.
+    An existing file is reused if its token is not valid, as after an outage or a restore. A valid one may be the token
+    that is to be replaced, so it also needs the marker of an unconfirmed attempt at the same replacement.
     """
-    marker_path = path.with_name(f".{path.name}.pending")
-    marker = msgspec.json.encode((role, name, grace_seconds))
-    if not (path.exists() and path.stat().st_size > 0):
-        create_private_directory(path.parent)
+    marker_path, marker = path.with_name(f".{path.name}.pending"), msgspec.json.encode((role, name, grace_seconds))
+    with _lock_output([path]):
+        if _has_content(path):
+            is_repeat = marker_path.exists() and marker_path.read_bytes() == marker
+            if not is_repeat and client.is_token_valid(load_credentials(path).token):
+                raise ConflictError(f"output={path} holds a valid token, which would not be replaced; name a new file")
         write_file_atomically(marker_path, marker)
-    elif not (marker_path.exists() and marker_path.read_bytes() == marker):
-        raise ConflictError(f"output={path} exists, and may hold the token that is to be replaced; name a new file")
-    try:
-        with issue_credentials(client, role, {name: path}) as (credentials,):
-            client.replace_token(credentials, grace_seconds)
-    except FedRouterError:
-        if not path.exists():
-            marker_path.unlink()
-        raise
-    marker_path.unlink()
-    sync_directory(path.parent)
+        try:
+            with issue_credentials(client, role, {name: path}) as (credentials,):
+                client.replace_token(credentials, grace_seconds)
+        except FedRouterError as error:
+            if not isinstance(error, RetryLaterError):
+                marker_path.unlink()
+            raise
+        marker_path.unlink()
+        sync_directory(path.parent)
+
+
+@contextmanager
+def _lock_output(paths: Iterable[Path]) -> Iterator[None]:
+    """Keep a concurrent command from overwriting or deleting the files of credentials that this one enrols."""
+    with ExitStack() as stack:
+        for directory in sorted({parent.resolve() for parent in {path.parent for path in paths}}):
+            stack.enter_context(lock_directory(create_private_directory(directory)))
+        yield
+
+
+def _has_content(path: Path) -> bool:
+    return path.exists() and path.stat().st_size > 0
 
 
 @contextmanager
@@ -66,7 +80,7 @@ def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str,
     issued = []
     new_files: dict[Path, Credentials] = {}
     for name, path in paths.items():
-        if path.exists() and path.stat().st_size > 0:
+        if _has_content(path):
             credentials = load_credentials(path)
             identity = credentials.role, credentials.name, credentials.public_key
             if identity != (role, name, client.credentials.public_key):
@@ -76,8 +90,6 @@ def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str,
         issued.append(credentials)
     if len({str(path).casefold() for path in paths.values()}) < len(paths):
         raise InvalidInputError("two names differ only in letter case, so their credential files could collide")
-    for directory in {path.parent for path in new_files}:
-        create_private_directory(directory)
     # The file system commits concurrent fsyncs together.
     with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
         list(executor.map(Credentials.save, new_files.values(), new_files))

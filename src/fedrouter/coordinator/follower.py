@@ -14,12 +14,15 @@ from functools import partial
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
+from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, CatchUp
 from fedrouter.coordinator.settings import Settings, open_store
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
+from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import adopt_changes, check_proof
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Procedure
+from fedrouter.errors import AuthenticationError, RetryLaterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory
 from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.proofs import TableProof
@@ -32,8 +35,6 @@ READ_INTERVAL_SECONDS = 0.2
 # Bounds the transactions that a flood of requests, such as ones with unknown tokens, can cause.
 MIN_READ_INTERVAL_SECONDS = 0.01
 MAX_SNAPSHOT_AGE_SECONDS = 1.0
-# Running nodes retry at least once a second, so they show what they hold within this time of a start.
-CATCH_UP_SECONDS = 2.5
 STORE_THREAD_COUNT = 8
 WARNING_INTERVAL_SECONDS = 10.0
 
@@ -52,6 +53,8 @@ class StoreFollower:
         self._floor = open_second_floor(create_volatile_directory(), directory, public_key)
         self._latest_proof = self._floor.read_proof()
         self._catch_up_time = math.inf
+        self._catch_up = CatchUp(self.store, self._floor)
+        self._is_caught_up = False
         self.snapshot: Snapshot | None = None
         self.read_count = 0
         self._snapshot_time = 0.0
@@ -94,6 +97,21 @@ class StoreFollower:
         """Return once running nodes have had the time to prove a restore that preceded this coordinator's start."""
         await self.get_recent_snapshot()
         await asyncio.sleep(max(0.0, self._catch_up_time - time.monotonic()))
+
+    async def confirm_caller(self, caller: Caller) -> Snapshot:
+        """Return a new snapshot, unless another process has revoked the token since the one that authenticated it."""
+        snapshot = await self.wait_for_read()
+        if caller.token_digest not in snapshot.callers:
+            raise AuthenticationError("the token is revoked")
+        return snapshot
+
+    def check_caught_up(self) -> None:
+        """Refuse a request whose answer could be wrong if the machine has rebooted on an old disk."""
+        if not self._is_caught_up:
+            self._require_snapshot().state.check_alarm()
+            raise RetryLaterError(
+                "the coordinator's machine has started, and routing nodes have yet to confirm its store", "catching_up"
+            )
 
     def request_read(self) -> None:
         self._is_read_requested.set()
@@ -150,6 +168,7 @@ class StoreFollower:
         if self._failure is not None:
             logger.info("store_available")
         self.snapshot, self._snapshot_time, self._failure = snapshot, time.monotonic(), None
+        self._is_caught_up = self._catch_up.is_finished
         if previous is None:
             self._catch_up_time = time.monotonic() + CATCH_UP_SECONDS
         elif previous.latest_table != snapshot.latest_table or previous.change_log is not snapshot.change_log:
@@ -162,9 +181,13 @@ class StoreFollower:
         if previous is None:
             store.run(start_coordinator, is_only_coordinator=is_local and len(self._settings.coordinator_urls) == 1)
         snapshot = store.run(read_snapshot, previous)
+        if previous is None:
+            snapshot = self._catch_up.start(snapshot)
         if previous is not None and next(reversed(previous.change_counts)) not in snapshot.change_counts:
             store.run(adopt_changes, previous.change_log.changes)
             snapshot = store.run(read_snapshot, snapshot)
+        snapshot = self._catch_up.check_progress(snapshot)
+        self._catch_up.save_changes(snapshot.change_log)
         if previous is not None and previous.latest_table == snapshot.latest_table:
             return snapshot
         try:

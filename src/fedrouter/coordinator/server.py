@@ -8,12 +8,14 @@ import socket
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import uvicorn
 import uvloop
 
 from fedrouter.coordinator.api.application import create_application
 from fedrouter.coordinator.api.protocol import LimitedHttpProtocol
+from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
@@ -30,6 +32,18 @@ MAX_OPEN_FILE_COUNT = 65536
 GC_THRESHOLD = 50_000
 
 logger = logging.getLogger(__name__)
+
+
+class _EventLoop(uvloop.Loop):
+    """Uvicorn has no setting for the timeout of a TLS handshake, which is 60 s by default."""
+
+    def __init__(self, handshake_timeout_seconds: float) -> None:
+        super().__init__()
+        self._handshake_timeout_seconds = handshake_timeout_seconds
+
+    async def create_server(self, *args: Any, **kwargs: Any) -> Any:
+        timeout_seconds = self._handshake_timeout_seconds if kwargs.get("ssl") else None
+        return await super().create_server(*args, ssl_handshake_timeout=timeout_seconds, **kwargs)
 
 
 class _Server(uvicorn.Server):
@@ -68,15 +82,19 @@ def serve_coordinator(
         port = listeners[0].getsockname()[1]
     logger.info("coordinator_listening", extra={"host": host, "port": port})
     report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
-    pacer = DownloadPacer(1e6 / 8 * table_mbit_s)
+    pacer, upload_slots = DownloadPacer(1e6 / 8 * table_mbit_s), UploadSlots()
     gc.set_threshold(GC_THRESHOLD)
 
     def run_worker(index: int, heartbeat: Heartbeat | None = None) -> None:
         if heartbeat is not None:
             heartbeat.start_in_thread()
-        uvloop.run(
-            _serve(directory, settings, listeners[index], tls_certificate, tls_key, index if heartbeat else None, pacer)
-        )
+        worker_index = index if heartbeat else None
+        with asyncio.Runner(loop_factory=partial(_EventLoop, settings.header_timeout_seconds)) as runner:
+            runner.run(
+                _serve(
+                    directory, settings, listeners[index], tls_certificate, tls_key, worker_index, pacer, upload_slots
+                )
+            )
 
     if worker_count == 1:
         run_worker(0)
@@ -92,6 +110,7 @@ async def _serve(
     tls_key: Path | None,
     worker_index: int | None,
     pacer: DownloadPacer,
+    upload_slots: UploadSlots,
 ) -> None:
     follower = StoreFollower(directory, settings)
     distributor, committer = TableDistributor(follower, pacer), UploadCommitter(follower)
@@ -100,7 +119,7 @@ async def _serve(
         header_timeout_seconds = settings.header_timeout_seconds
 
     config = uvicorn.Config(
-        create_application(follower, distributor, committer, settings.body_timeout_seconds, worker_index),
+        create_application(follower, distributor, committer, upload_slots, settings.body_timeout_seconds, worker_index),
         http=HttpProtocol,
         ws="none",
         lifespan="off",

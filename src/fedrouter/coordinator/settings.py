@@ -26,7 +26,7 @@ from fedrouter.errors import ConflictError, InvalidInputError, SignatureError
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
-from fedrouter.formats.files import PathLike, create_private_directory, write_file_atomically
+from fedrouter.formats.files import PathLike, create_private_directory, lock_directory, write_file_atomically
 from fedrouter.formats.signatures import (
     derive_public_key,
     generate_private_key,
@@ -162,9 +162,12 @@ def rotate_admin_token(directory: Path) -> Credentials:
     settings, token = load_settings(directory), generate_token()
     store = open_store(directory, settings)
     try:
-        store.run(open_federation)
-        store.run(set_admin_token, compute_token_digest(token))
-        return _save_admin_credentials(directory, settings, store, token)
+        # Otherwise `admin.json` could end with the token that a concurrent command has just revoked.
+        with lock_directory(directory):
+            store.reload_private_key()
+            store.run(open_federation)
+            store.run(set_admin_token, compute_token_digest(token))
+            return _save_admin_credentials(directory, settings, store, token)
     finally:
         store.close()
 
@@ -173,15 +176,20 @@ def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> in
     """Replace the signing key by a successor, and return the version of the first table that it signs."""
     store, admin_path = open_store(directory), directory / ADMIN_FILE_NAME
     try:
-        store.run(check_key_rotation, ignore_old_nodes)
-        # Saved first: a key that the store names but no file holds would stop every coordinator.
-        key_path = directory / KEY_FILE_NAME
-        write_file_atomically(key_path, generate_successor_key(store.private_key).encode() + b"\n", template=key_path)
-        store.reload_private_key()
-        if admin_path.exists():
-            key_chain = get_key_chain(store.private_key)
-            msgspec.structs.replace(load_credentials(admin_path), key_chain=key_chain).save(admin_path)
-        return retry_while_unavailable(partial(store.run, activate_signing_key))
+        # A concurrent command would overwrite the only copy of the key that this one activates.
+        with lock_directory(directory):
+            store.reload_private_key()
+            store.run(check_key_rotation, ignore_old_nodes)
+            # Saved first: a key that the store names but no file holds would stop every coordinator.
+            key_path = directory / KEY_FILE_NAME
+            write_file_atomically(
+                key_path, generate_successor_key(store.private_key).encode() + b"\n", template=key_path
+            )
+            store.reload_private_key()
+            if admin_path.exists():
+                key_chain = get_key_chain(store.private_key)
+                msgspec.structs.replace(load_credentials(admin_path), key_chain=key_chain).save(admin_path)
+            return retry_while_unavailable(partial(store.run, activate_signing_key))
     finally:
         store.close()
 

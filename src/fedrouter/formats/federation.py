@@ -89,6 +89,16 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     def current_output_price(self) -> float | None:
         return self.get_list_prices(*self.price_changes[-1:])[1]
 
+    def list_paid_factors(self) -> list[float]:
+        """Return the factor that a logged cost is divided by, before the first price change and after each.
+
+        A cost above 0 in a period with list prices of 0 was paid at another time, so it gets the preceding factor.
+        """
+        factors = [1.0]
+        for change in self.price_changes:
+            factors.append(factors[-1] if self.get_list_prices(change) == (0, 0) else change.factor)
+        return factors
+
     def get_list_prices(self, change: PriceChange | None = None) -> tuple[float | None, float | None]:
         """Return the input and output prices under `change`, or else at registration."""
         if change is None:

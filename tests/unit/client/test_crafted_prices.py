@@ -71,3 +71,7 @@ def test_retirements_under_small_price_changes_do_not_bisect_a_cost(release_cost
         is_retired = release_cost(change_prices(MODEL, (0, 1 / (1.02 + 1e-6 / threshold)))) == 0
         low, high = (threshold, high) if is_retired else (low, threshold)
     assert low != pytest.approx(np.median(COSTS[:5]), rel=0.005)
+
+
+def test_paid_rows_in_a_free_period_keep_their_cost(release_cost):
+    assert release_cost(change_prices(MODEL, (0, 0.0, 0.0))) == pytest.approx(COSTS[:5].sum(), rel=1e-3)

@@ -1,10 +1,16 @@
 """Every `fedrouter admin` command, against a coordinator process."""
 
+import contextlib
+import functools
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fedrouter.cli.main import main
+from fedrouter.coordinator import settings
+from fedrouter.coordinator.enrolment import enrol_members
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
@@ -165,3 +171,45 @@ def test_recover_returns_the_files_of_a_later_embedder(run_admin, coordinator, t
         assert run_admin("recover --json")["adopted"] == ["files of embedder test-model"]
         with CoordinatorConnection(restored.admin.credentials) as connection:
             assert all(compute_digest(connection.fetch_file(file["digest"])) == file["digest"] for file in files)
+
+
+def test_lost_token_replacement_is_repeated_with_the_same_file(run_admin, coordinator, tmp_path, monkeypatch):
+    coordinator.admin.add_firm("x", 100)
+    run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
+    run_admin("firm replace-token x --output new.json")
+    token = load_credentials(tmp_path / "new.json").token
+    coordinator.process.kill()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-account"))
+    with run_coordinator(tmp_path / "backup") as restored:
+        run_admin("recover")
+        assert not restored.admin.is_token_valid(token)
+        run_admin("firm replace-token x --output new.json")
+        assert restored.admin.is_token_valid(token)
+
+
+def run_twice_at_once(function, monkeypatch, owner, step_name):
+    """Run `function` in two threads, which wait for each other before the step unless a lock keeps one out."""
+    barrier, run_step = threading.Barrier(2), getattr(owner, step_name)
+
+    def wait_and_run_step(*arguments):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait(1)
+        return run_step(*arguments)
+
+    monkeypatch.setattr(owner, step_name, wait_and_run_step)
+    with ThreadPoolExecutor(2) as executor:
+        return list(executor.map(lambda _: function(), range(2)))
+
+
+def test_concurrent_enrolments_keep_their_credentials(coordinator, tmp_path, monkeypatch):
+    members = {name: (tmp_path / f"keys/{name}.json", 100) for name in "xyz"}
+    enrol_firms = functools.partial(enrol_members, coordinator.admin, "firm", members)
+    results = run_twice_at_once(enrol_firms, monkeypatch, coordinator.admin, "create_credentials")
+    assert sorted(result.added_count for result in results) == [0, 3]
+    assert all(coordinator.admin.is_token_valid(load_credentials(path).token) for path, _ in members.values())
+
+
+def test_concurrent_key_rotations_keep_the_active_key(coordinator, monkeypatch):
+    rotate_key = functools.partial(settings.rotate_signing_key, coordinator.directory)
+    run_twice_at_once(rotate_key, monkeypatch, settings, "generate_successor_key")
+    assert coordinator.admin.get_status().key_rotation_count == 2

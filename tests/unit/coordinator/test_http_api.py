@@ -9,9 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import jsonschema
 import pytest
 
+from fedrouter.coordinator.store import members
 from fedrouter.errors import AuthenticationError, InvalidInputError, SignatureError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change, ChangeLog
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
@@ -259,3 +261,22 @@ def test_trickled_headers_and_bodies_hit_a_total_deadline(tmp_path):
         (firm,) = add_firms(coordinator, 1)
         assert trickle_until_reply(send_raw(coordinator, b"GET /healthz HTTP/1.1\r\nhost: ")) == b""
         assert b" 408 " in trickle_until_reply(send_raw(coordinator, create_upload_head(firm.token, 1, 9000)))
+
+
+def test_revocation_by_another_process_applies_at_once(tmp_path, open_driver):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        firms = add_firms(coordinator, 6)
+        version = coordinator.run_round(firms).table_version
+        round_id, driver = coordinator.admin.open_round().round_id, open_driver(coordinator.directory, get_time_ms())
+        for index, firm in enumerate(firms[1:]):
+            headers = {"authorization": f"Bearer {firm.token}"}
+            content = create_summary(firm.name, round_id=round_id).to_bytes()
+            driver.run(members.revoke_member, api.MemberName("firm", firm.name))
+            if index % 2:
+                response = coordinator.http.put(f"/v1/rounds/{round_id}/upload", content=content, headers=headers)
+            else:
+                response = coordinator.http.get(f"/v1/tables/{version}", headers=headers)
+            assert response.status_code == 401
+        driver.run(members.set_admin_token, "1" * 64)
+        headers = {"authorization": f"Bearer {coordinator.admin.credentials.token}"}
+        assert coordinator.http.post(api.RETIRE_MODEL.path, json={"name": "a"}, headers=headers).status_code == 401

@@ -3,6 +3,7 @@
 import itertools
 import shutil
 
+import msgspec
 import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
@@ -190,3 +191,18 @@ def test_members_from_a_pending_upgrade_are_logged_when_it_finishes(driver, rest
     restored = restore_store()
     return_copy(driver, restored, "admin")
     assert read_snapshot(restored).callers == read_snapshot(driver).callers
+
+
+def test_unlogged_retirement_from_a_pending_upgrade_is_logged_when_it_finishes(driver, restore_store):
+    @procedure("exclusive")
+    def retire_as_release_0_2(transaction):
+        *models, retired = transaction.state.models
+        fields = {"models": tuple(models), "retired_models": (retired,), "is_upgrade_pending": True}
+        transaction.write_state(msgspec.structs.replace(transaction.state, **fields))
+
+    driver.run(tables.add_model, api.NewModel("d"))
+    driver.run(retire_as_release_0_2)
+    driver.run(federation.finish_upgrade, api.Request())
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    assert [model.name for model in read_snapshot(restored).state.models] == ["a", "b", "c"]

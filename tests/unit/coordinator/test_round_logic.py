@@ -1,3 +1,5 @@
+import dataclasses
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -23,7 +25,6 @@ SCHEDULE = Schedule(interval_seconds=10, deadline_seconds=5)
         ("refused", False, SCHEDULE, 10_000, RoundAction.OPEN),
         # The times were written by a clock that is a little, or far, ahead.
         ("open", True, None, -1000, RoundAction.WAIT),
-        ("open", True, None, -3_600_000, RoundAction.SEAL),
         ("sealed", False, None, 8000, RoundAction.WAIT),
         ("sealed", False, None, -3_600_000, RoundAction.BUILD),
         ("published", False, SCHEDULE, -1000, RoundAction.WAIT),
@@ -32,7 +33,33 @@ SCHEDULE = Schedule(interval_seconds=10, deadline_seconds=5)
 )
 def test_round_action(state, has_pending_firm, schedule, now_ms, expected):
     progress = RoundProgress(1, state, 0, 5000, 12_000, has_pending_firm)
-    assert round_logic.decide_round_action(progress, schedule, now_ms) is expected
+    timer = round_logic.RoundTimer()
+    age = timer.measure_age(progress, now_ms, 0.0)
+    assert round_logic.decide_round_action(progress, schedule, now_ms, age) is expected
+
+
+@pytest.mark.parametrize("step_ms", [0, 30_000, 86_400_000, -30_000, -86_400_000])
+@pytest.mark.parametrize("is_stepped_before_opening", [False, True])
+def test_round_lasts_its_duration_whatever_the_wall_clock_says(step_ms, is_stepped_before_opening):
+    timer, progress = round_logic.RoundTimer(), RoundProgress(1, "open", 100, 5100, 0, True)
+    timer.measure_age(None, 0, 0.0)
+    timer.measure_age(progress, 200 + step_ms * is_stepped_before_opening, 0.2)
+    for state, time_ms, expected in (
+        ("open", 4990, RoundAction.WAIT),
+        ("open", 5210, RoundAction.SEAL),
+        ("published", 9990, RoundAction.WAIT),
+        ("published", 10_210, RoundAction.OPEN),
+    ):
+        progress = dataclasses.replace(progress, state=state)
+        age = timer.measure_age(progress, time_ms + step_ms, time_ms / 1000)
+        assert round_logic.decide_round_action(progress, SCHEDULE, time_ms + step_ms, age) is expected
+
+
+def test_starting_coordinator_whose_clock_is_behind_waits_one_duration():
+    timer, progress = round_logic.RoundTimer(), RoundProgress(1, "open", 0, 5000, 0, True)
+    ages = [timer.measure_age(progress, -3_600_000, seconds) for seconds in (0, 4.9, 5)]
+    actions = [round_logic.decide_round_action(progress, None, -3_600_000, age) for age in ages]
+    assert actions == [RoundAction.WAIT, RoundAction.WAIT, RoundAction.SEAL]
 
 
 @pytest.mark.parametrize("transition", [("open", "published"), ("published", "refused"), ("refused", "sealed")])

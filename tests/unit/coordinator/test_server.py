@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import functools
+import select
 import shutil
+import socket
 import sqlite3
 from unittest.mock import Mock
 
@@ -17,9 +19,11 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
 from fedrouter.errors import AuthenticationError, RetryLaterError
+from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
+from tests.faults.federation import connect_to, encode_request_head, read_until_closed
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
 
@@ -130,3 +134,29 @@ def test_workers_share_a_port_and_label_their_metrics(tmp_path):
 
         for index in range(2):
             wait_until(functools.partial(has_metric, f'store_up{{worker="{index}"}} 1'))
+
+
+def test_header_timeout_covers_the_tls_handshake(tmp_path):
+    authority, pem_path = trustme.CA(), tmp_path / "server.pem"
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem_path)
+    options = (f"--tls-certificate={pem_path}", f"--tls-key={pem_path}"), "https", authority.cert_pem.bytes().decode()
+    with (
+        run_coordinator(tmp_path / "tls", *options, header_timeout_seconds=2) as coordinator,
+        socket.create_connection(("127.0.0.1", coordinator.port), timeout=30) as connection,
+    ):
+        assert read_until_closed(connection) == b""
+
+
+def test_workers_share_the_limit_of_concurrent_uploads(tmp_path):
+    with run_coordinator(tmp_path / "coordinator", ["--workers=2"]) as coordinator, contextlib.ExitStack() as stack:
+        firm = coordinator.admin.add_firm("x", 100)
+        head = encode_request_head("PUT", f"/v1/rounds/{coordinator.admin.open_round().round_id}/upload", firm.token, 9)
+        connections = [stack.enter_context(connect_to(coordinator.url)) for _ in range(40)]
+        for connection in connections:
+            connection.sendall(head)
+        wait_until(lambda: len(select.select(connections, [], [], 0)[0]) >= 8, timeout_seconds=30)
+        replies = [connection.recv(12) for connection in select.select(connections, [], [], 0)[0]]
+        assert replies == [b"HTTP/1.1 429"] * 8
+        stack.close()
+        with CoordinatorConnection(firm) as member:
+            member.send_request("POST", "/v1/changes", ChangeLog())

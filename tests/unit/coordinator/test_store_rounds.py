@@ -1,6 +1,7 @@
 """Contract of rounds, builds and tables, on every dialect."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -11,8 +12,9 @@ from alembic.migration import MigrationContext
 from sqlalchemy import update
 
 from fedrouter.coordinator.rounds.build_worker import finish_round, prefetch_summaries
-from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT
+from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT, RoundAge, RoundTimer
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
+from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import compute_next_identifier
@@ -67,11 +69,13 @@ def test_opening_freezes_firms_and_weights(driver):
 
 def test_round_seals_at_its_deadline_and_not_at_60_percent(driver):
     driver.add_firms(x=700, y=1)
-    driver.upload("x", driver.open_round(deadline_seconds=5))
-    driver.now_ms += 4999
-    assert driver.run(rounds.advance_round) is None
-    driver.now_ms += 1
-    assert driver.run(rounds.advance_round).state == "sealed"
+    round_id = driver.open_round(deadline_seconds=5)
+    driver.upload("x", round_id)
+    # The scheduler's timer decides which round is overdue, and not the wall clock.
+    driver.now_ms += 86_400_000
+    for age in (RoundAge(round_id, 4999), RoundAge(round_id - 1, 5000)):
+        assert driver.run(rounds.advance_round, age) is None
+    assert driver.run(rounds.advance_round, RoundAge(round_id, 5000)).state == "sealed"
 
 
 def test_round_seals_when_every_firm_that_can_upload_is_in(driver):
@@ -85,9 +89,11 @@ def test_schedule_opens_one_round_per_interval(driver):
     driver.run(federation.set_schedule, api.ScheduleChange(api.Schedule(10, 4)))
     assert driver.run(rounds.advance_round) is None
     driver.add_firms(x=1)
-    states = []
-    for _ in range(6):
-        states += [getattr(driver.run(rounds.advance_round), "state", None)]
+    states, timer = [], RoundTimer()
+    for index in range(6):
+        progress = driver.run(federation.read_snapshot, None).progress
+        age = timer.measure_age(progress, driver.now_ms, 2 * index)
+        states += [getattr(driver.run(rounds.advance_round, age), "state", None)]
         driver.now_ms += 2000
     assert states == ["open", None, "refused", None, None, "open"]
 
@@ -260,3 +266,12 @@ def test_round_reports_new_and_earlier_model_changes(driver):
     report = driver.get_round()
     assert [(change.model, change.is_new) for change in report.changed_models] == [("a", True), ("b", False)]
     assert report.provisional_models == ("c",)
+
+
+def test_procedure_in_a_test_survives_a_stall_of_the_test_process(driver):
+    @procedure("read")
+    def read_after_stall(transaction):
+        time.sleep(1.3)
+        return transaction.state.min_cell_size
+
+    assert driver.run(read_after_stall) == 5

@@ -64,11 +64,11 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
         times = np.full(len(keys), UNKNOWN_TIMESTAMP) if batch.timestamps_ms is None else batch.timestamps_ms
         cost = batch.cost.copy()
         for index, model in enumerate(pool):
-            previous_factor = 1.0
-            for change in model.price_changes:
-                is_earlier = (batch.model_indices == index) & (times >= 0) & (times < change.effective_time_ms)
-                cost[is_earlier] *= change.factor / previous_factor
-                previous_factor = change.factor
+            if model.price_changes:
+                is_dated = (batch.model_indices == index) & (times >= 0)
+                change_times = [change.effective_time_ms for change in model.price_changes]
+                factors = np.array(model.list_paid_factors())[np.searchsorted(change_times, times[is_dated], "right")]
+                cost[is_dated] *= model.price_factor / factors
         lengths = np.zeros_like(times) if batch.input_tokens is None else np.maximum(batch.input_tokens, 0)
         yield Rows(queries, keys, batch.model_indices, batch.quality, cost, times, lengths)
 

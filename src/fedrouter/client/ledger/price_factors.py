@@ -57,4 +57,4 @@ def compute_price_bands(factors: Array) -> Array:
 def _look_up_factors(model: ModelSpec, times_ms: Array) -> tuple[Array, Array]:
     """Return the number of price changes up to each time, and the factor of the last one."""
     change_counts = np.searchsorted([change.effective_time_ms for change in model.price_changes], times_ms, "right")
-    return change_counts, np.array([1.0, *(change.factor for change in model.price_changes)])[change_counts]
+    return change_counts, np.array(model.list_paid_factors())[change_counts]

@@ -78,8 +78,9 @@ def _create_endpoint(
         request_id = request.query_params.get("request_id", secrets.token_hex(16))
         if not re.fullmatch(r"[\w-]{1,64}", request_id, re.ASCII):
             raise InvalidInputError("request_id must be 1 to 64 letters, digits, underscores or hyphens")
+        snapshot = await follower.confirm_caller(caller)
         # A change of a restored store's outdated state would outrank the lost changes that nodes are about to return.
-        if operation is api.RECOVER or (await follower.get_recent_snapshot()).state.restore_alarm is not None:
+        if operation is api.RECOVER or snapshot.state.restore_alarm is not None:
             await follower.wait_for_catch_up()
         reply = await follower.call(lambda: follower.store.run_once(f"{operation.name} {request_id}", target, message))
         fields = {"member_count": len(message.members)} if isinstance(message, api.NewMembers) else {"request": message}
@@ -98,4 +99,5 @@ def _create_endpoint(
         operation.reply_type,
         description=inspect.getdoc(target.function),
         has_request_id=target.lock != "read",
+        serves_catch_up=target.lock == "read" or operation is api.RECOVER,
     )

@@ -15,6 +15,7 @@ from fedrouter.coordinator.api.console_routes import add_console_routes
 from fedrouter.coordinator.api.endpoints import Endpoint, create_openapi_document
 from fedrouter.coordinator.api.member_api import MemberApi
 from fedrouter.coordinator.api.requests import authenticate_token, create_json_response, get_bearer_token
+from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.metrics import CoordinatorMetrics
@@ -31,13 +32,14 @@ def create_application(
     follower: StoreFollower,
     distributor: TableDistributor,
     committer: UploadCommitter,
+    upload_slots: UploadSlots,
     body_timeout_seconds: float,
     worker_index: int | None = None,
 ) -> FastAPI:
     # FastAPI's own documentation pages load scripts from other hosts, and its schema cannot describe msgspec types.
     application = FastAPI(openapi_url=None, exception_handlers={HTTPException: _handle_routing_error})
     metrics = CoordinatorMetrics(follower, distributor, worker_index)
-    endpoints = MemberApi(follower, distributor, committer, body_timeout_seconds).endpoints
+    endpoints = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds).endpoints
     endpoints += create_admin_endpoints(follower, body_timeout_seconds)
     get_document = cache(lambda: create_openapi_document(endpoints))
 
@@ -69,7 +71,11 @@ def _create_handler(endpoint: Endpoint, follower: StoreFollower, metrics: Coordi
     async def handle_request(request: Request) -> Response:
         start_time, caller, code = time.monotonic(), None, "ok"
         try:
-            caller = await authenticate_token(follower, get_bearer_token(request), endpoint.roles)
+            token = get_bearer_token(request)
+            if not endpoint.serves_catch_up:
+                await follower.get_recent_snapshot()
+                follower.check_caught_up()
+            caller = await authenticate_token(follower, token, endpoint.roles)
             return await endpoint.handler(request, caller)
         except Exception as cause:
             error = _convert_error(cause)

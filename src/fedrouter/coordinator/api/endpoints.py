@@ -18,7 +18,10 @@ from fedrouter.formats.messages import ErrorReply
 
 @dataclass(frozen=True)
 class Endpoint:
-    """A body type is a message type, `bytes`, or None for no body. `description` defaults to the docstring."""
+    """A body type is a message type, `bytes`, or None for no body. `description` defaults to the docstring.
+
+    One that `serves_catch_up` also answers while the store may be outdated, because members return losses through it.
+    """
 
     method: str
     path: str
@@ -29,6 +32,7 @@ class Endpoint:
     description: str | None = None
     has_empty_reply: bool = False
     has_request_id: bool = False
+    serves_catch_up: bool = False
 
 
 def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:

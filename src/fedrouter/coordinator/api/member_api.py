@@ -2,22 +2,19 @@
 
 import logging
 import re
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 from fastapi import Request, Response
 
 from fedrouter.coordinator.api.endpoints import Endpoint
 from fedrouter.coordinator.api.requests import (
     BoundedStreamingResponse,
-    TooManyRequestsError,
     create_binary_response,
     create_json_response,
     decode_message,
     get_path_integer,
     read_body,
 )
+from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
@@ -35,8 +32,6 @@ from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
 MAX_CHANGE_LOG_SIZE = 32 << 20
-# Bounds the memory that one firm's stalled bodies can hold.
-MAX_CONCURRENT_UPLOAD_COUNT = 32
 _ALL_ROLES: tuple[Role, ...] = ("firm", "node", "admin")
 
 logger = logging.getLogger(__name__)
@@ -48,6 +43,7 @@ class MemberApi:
         follower: StoreFollower,
         distributor: TableDistributor,
         committer: UploadCommitter,
+        upload_slots: UploadSlots,
         body_timeout_seconds: float,
     ) -> None:
         self._follower = follower
@@ -56,29 +52,38 @@ class MemberApi:
         self._distributor = distributor
         self._committer = committer
         self._body_timeout_seconds = body_timeout_seconds
-        self._upload_counts: Counter[str] = Counter()
+        self._upload_slots = upload_slots
         self.endpoints = [
             Endpoint("GET", "/v1/federation", _ALL_ROLES, self.get_status, None, FederationStatus),
-            Endpoint("POST", "/v1/ledger", ("firm",), self.advance_ledger, LedgerAdvance, has_empty_reply=True),
+            Endpoint(
+                "POST",
+                "/v1/ledger",
+                ("firm",),
+                self.advance_ledger,
+                LedgerAdvance,
+                has_empty_reply=True,
+                serves_catch_up=True,
+            ),
             Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
-            Endpoint("POST", "/v1/tables/poll", _ALL_ROLES, self.poll_table, TablePoll, bytes, has_empty_reply=True),
+            Endpoint(
+                "POST",
+                "/v1/tables/poll",
+                _ALL_ROLES,
+                self.poll_table,
+                TablePoll,
+                bytes,
+                has_empty_reply=True,
+                serves_catch_up=True,
+            ),
             Endpoint("GET", "/v1/tables/{version}", _ALL_ROLES, self.download_table, None, bytes),
-            Endpoint("POST", "/v1/tables", _ALL_ROLES, self.adopt_table, bytes, has_empty_reply=True),
-            Endpoint("POST", "/v1/changes", _ALL_ROLES, self.exchange_changes, ChangeLog, ChangeLog),
+            Endpoint(
+                "POST", "/v1/tables", _ALL_ROLES, self.adopt_table, bytes, has_empty_reply=True, serves_catch_up=True
+            ),
+            Endpoint(
+                "POST", "/v1/changes", _ALL_ROLES, self.exchange_changes, ChangeLog, ChangeLog, serves_catch_up=True
+            ),
             Endpoint("GET", "/v1/files/{digest}", _ALL_ROLES, self.download_file, None, bytes),
         ]
-
-    @contextmanager
-    def _limit_uploads(self, caller: Caller) -> Iterator[None]:
-        if self._upload_counts[caller.token_digest] >= MAX_CONCURRENT_UPLOAD_COUNT:
-            raise TooManyRequestsError(
-                f"{caller.role}={caller.name!r} has {MAX_CONCURRENT_UPLOAD_COUNT} uploads in progress"
-            )
-        self._upload_counts[caller.token_digest] += 1
-        try:
-            yield
-        finally:
-            self._upload_counts[caller.token_digest] -= 1
 
     async def get_status(self, request: Request, caller: Caller) -> Response:
         """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
@@ -92,6 +97,7 @@ class MemberApi:
         def check_and_advance() -> None:
             if advance.latest_receipt is not None:
                 check_proof(self._store, advance.latest_receipt)
+            self._follower.check_caught_up()
             self._store.run(uploads.advance_ledger, caller, advance)
 
         await self._follower.call(check_and_advance)
@@ -100,7 +106,7 @@ class MemberApi:
     async def accept_upload(self, request: Request, caller: Caller) -> Response:
         """Upload a summary. The same bytes again return the same receipt."""
         round_id = get_path_integer(request, "round_id")
-        with self._limit_uploads(caller):
+        with self._upload_slots.hold_slot(caller):
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
             # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
             upload = uploads.parse_upload(caller, round_id, content, self._public_key)
@@ -125,7 +131,9 @@ class MemberApi:
 
     async def download_table(self, request: Request, caller: Caller) -> Response:
         """Download a signed table."""
-        return create_binary_response(await self._distributor.download_table(get_path_integer(request, "version")))
+        return create_binary_response(
+            await self._distributor.download_table(caller, get_path_integer(request, "version"))
+        )
 
     async def adopt_table(self, request: Request, caller: Caller) -> Response:
         """Return a signed table that a restored store has lost, after a poll's reply has asked for it."""
@@ -136,7 +144,7 @@ class MemberApi:
 
     async def exchange_changes(self, request: Request, caller: Caller) -> Response:
         """Send a copy of the change log, from which a restored store adopts what it lost, and get the current one."""
-        with self._limit_uploads(caller):
+        with self._upload_slots.hold_slot(caller):
             log = decode_message(await read_body(request, MAX_CHANGE_LOG_SIZE, self._body_timeout_seconds), ChangeLog)
             return create_json_response(await self._distributor.exchange_changes(caller, log))
 

@@ -31,10 +31,12 @@ class LimitedHttpProtocol(HttpToolsProtocol):
         self._is_reading_headers = False
         self._header_size = 0
         self._idle_size = 0
+        self._accept_time = self.loop.time()
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
-        self._start_idle_timer()
+        # The TLS handshake counts toward the first request's headers.
+        self._timer = self.loop.call_at(self._accept_time + self.header_timeout_seconds, self._close_connection)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._cancel_timer()

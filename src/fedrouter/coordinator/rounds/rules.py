@@ -4,6 +4,7 @@ A round is `open`, then `sealed`, then `published` or `refused`. It seals at its
 on command, and never merely because its coverage suffices: the largest firms could reach that alone.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from decimal import Decimal
@@ -50,15 +51,46 @@ class RoundProgress:
     has_pending_firm: bool
 
 
-def decide_round_action(progress: RoundProgress | None, schedule: Schedule | None, now_ms: int) -> RoundAction:
+@dataclass(frozen=True)
+class RoundAge:
+    round_id: int
+    age_ms: float
+
+
+class RoundTimer:
+    """Times the latest round on the monotonic clock, so that a wrong wall clock neither ends it nor opens the next."""
+
+    def __init__(self) -> None:
+        self._round_id, self._opening_time, self._previous_time = 0, 0.0, -math.inf
+
+    def measure_age(self, progress: RoundProgress | None, now_ms: int, monotonic_time: float) -> RoundAge | None:
+        """Call this for each read of the store. Only for a round that precedes the first read does `now_ms` count."""
+        previous_time, self._previous_time = self._previous_time, monotonic_time
+        if progress is None:
+            return None
+        if progress.round_id != self._round_id:
+            self._round_id, age_ms = progress.round_id, now_ms - progress.opened_ms
+            # Whatever the clocks say, the round opened between the previous read and this one.
+            self._opening_time = min(max(monotonic_time - age_ms / 1000, previous_time), monotonic_time)
+            if previous_time == -math.inf and progress.state != "open" and age_ms < -MAX_CLOCK_SKEW_MS:
+                # A start in the future comes from a wrong clock. Each restart would postpone the next round again.
+                self._opening_time = -math.inf
+        return RoundAge(progress.round_id, 1000 * (monotonic_time - self._opening_time))
+
+
+def decide_round_action(
+    progress: RoundProgress | None, schedule: Schedule | None, now_ms: int, age: RoundAge | None
+) -> RoundAction:
     if progress is None:
         return RoundAction.WAIT if schedule is None else RoundAction.OPEN
+    # Another coordinator may have opened the round since `age` was measured.
+    age_ms = age.age_ms if age is not None and age.round_id == progress.round_id else 0
     if progress.state == "open":
-        is_late = has_elapsed(progress.opened_ms, progress.deadline_ms - progress.opened_ms, now_ms)
+        is_late = age_ms >= progress.deadline_ms - progress.opened_ms
         return RoundAction.SEAL if is_late or not progress.has_pending_firm else RoundAction.WAIT
     if progress.state == "sealed":
         return RoundAction.BUILD if has_lease_expired(progress.build_lease_ms, now_ms) else RoundAction.WAIT
-    is_due = schedule is not None and has_elapsed(progress.opened_ms, 1000 * schedule.interval_seconds, now_ms)
+    is_due = schedule is not None and age_ms >= 1000 * schedule.interval_seconds
     return RoundAction.OPEN if is_due else RoundAction.WAIT
 
 

@@ -4,12 +4,19 @@ import asyncio
 import logging
 import secrets
 import sys
+import time
 from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.rounds.rules import BUILD_LEASE_MS, RoundAction, decide_round_action, is_unfinished
+from fedrouter.coordinator.rounds.rules import (
+    BUILD_LEASE_MS,
+    RoundAction,
+    RoundTimer,
+    decide_round_action,
+    is_unfinished,
+)
 from fedrouter.coordinator.store.builds import claim_build, record_build_failure, renew_build_lease
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
@@ -35,6 +42,7 @@ class RoundScheduler:
         self._build_timeout_seconds = build_timeout_seconds
         self._owner = secrets.token_hex(8)
         self._worker: Process | None = None
+        self._timer = RoundTimer()
 
     async def run(self) -> None:
         try:
@@ -45,13 +53,15 @@ class RoundScheduler:
             await self._stop_worker()
 
     async def _act(self, snapshot: Snapshot) -> None:
+        age = self._timer.measure_age(snapshot.progress, get_time_ms(), time.monotonic())
         snapshot.state.check_alarm()
+        self._follower.check_caught_up()
         progress, has_firm = snapshot.progress, any(caller.role == "firm" for caller in snapshot.callers.values())
-        action = decide_round_action(progress, snapshot.state.schedule if has_firm else None, get_time_ms())
+        action = decide_round_action(progress, snapshot.state.schedule if has_firm else None, get_time_ms(), age)
         if action is RoundAction.BUILD and progress is not None:
             await self._finish_round(progress.round_id)
         elif action is not RoundAction.WAIT:
-            if (report := await self._follower.run_procedure(advance_round)) is not None:
+            if (report := await self._follower.run_procedure(advance_round, age)) is not None:
                 fields = {"round_id": report.round_id, "state": report.state, "reason": report.refusal_reason}
                 logger.info("round_advanced", extra=fields)
             self._follower.request_read()

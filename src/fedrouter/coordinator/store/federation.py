@@ -25,6 +25,7 @@ from fedrouter.formats.admin_messages import (
     TableRecord,
 )
 from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.messages import Blocks
 from fedrouter.formats.signatures import count_rotations, derive_public_key, get_key_chain
 
@@ -73,13 +74,25 @@ def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> No
         transaction.update_state(is_upgrade_pending=False)
 
 
-@procedure("exclusive")
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def finish_upgrade(transaction: Transaction, request: Request) -> FederationReport:
     """Confirm that no coordinator of release 0.2 runs any more, so that firms may upload the current summary format."""
     if transaction.state.is_upgrade_pending:
         transaction.update_state(is_upgrade_pending=False)
+        _log_missed_changes(transaction)
         log_enrolments(transaction)
     return get_status(transaction, request)
+
+
+def _log_missed_changes(transaction: Transaction) -> None:
+    """Log what a coordinator of release 0.2 has changed: the values that differ from the log, or else the default."""
+    state = transaction.state
+    models = tuple(ModelSpec(model.name) for model in (*state.models, *state.retired_models))
+    logged_state = FederationState(embedding_space=state.embedding_space, embedder=state.embedder, models=models)
+    logged_values = {key: encode_json(value) for key, value in logged_state.get_logged_values().items()}
+    logged_values |= {change.key: change.value for change in read_change_log(transaction).changes}
+    values = state.get_logged_values().items()
+    transaction.log_changes({key: value for key, value in values if encode_json(value) != logged_values[key]})
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -46,6 +46,15 @@ def record_polls(transaction: Transaction, polls: Collection[NodePoll]) -> None:
     transaction.execute(_UPSERT_NODE, [poll._asdict() for poll in sorted(polls)])
 
 
+@procedure("read")
+def list_recent_polls(transaction: Transaction, age_ms: int) -> set[tuple[str, str, int]]:
+    """Return the member name, node ID and time of each node's last poll, if it is within `age_ms` of the latest."""
+    latest_ms = select(func.max(nodes.c.last_poll_ms)).correlate(None).scalar_subquery()
+    rows = transaction.execute(select(nodes).where(nodes.c.node_id != "", nodes.c.last_poll_ms >= latest_ms - age_ms))
+    callers = list_callers(transaction)
+    return {(row.member_name, row.node_id, row.last_poll_ms) for row in rows if row.token_digest in callers}
+
+
 def read_blocks(transaction: Transaction) -> dict[tuple[str, str], Blocks]:
     """Return the blocks by member name and node ID."""
     rows = transaction.execute(select(node_blocks))

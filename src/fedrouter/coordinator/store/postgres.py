@@ -28,6 +28,13 @@ _LOCK_STATEMENTS = {
     "exclusive": f"SELECT pg_advisory_xact_lock({_ROUND_LOCK_KEY})",
 }
 _BARRIER_STATEMENT = "UPDATE commit_barriers SET counter = counter + 1 WHERE slot = %s"
+# Any role can read these columns. A sender with a database is a logical one, and the two programs only copy files.
+_ASYNCHRONOUS_STANDBY_CLAUSE = """
+RETURNING CASE WHEN current_setting('synchronous_standby_names') = '' THEN EXISTS (
+  SELECT FROM pg_stat_replication JOIN pg_stat_activity AS sender USING (pid)
+  WHERE datid IS NULL AND sender.application_name NOT IN ('pg_basebackup', 'pg_receivewal')
+) END
+"""
 # The idle timeout misses a client that is paused in the middle of a large parameter or result.
 _EVICTION_STATEMENT = """
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
@@ -65,11 +72,18 @@ def _select_result_format(cursor: psycopg.Cursor[Any], context: ExecutionContext
         cursor.format = psycopg.pq.Format.BINARY
 
 
-def _write_barrier(connection: sqlalchemy.Connection) -> None:
+def _write_barrier(connection: sqlalchemy.Connection, lock: LockMode) -> None:
     """Make COMMIT wait for a standby. Without a write it would not, although it may have read unreplicated rows."""
     slot = random.randrange(BARRIER_SLOT_COUNT)
-    if connection.exec_driver_sql(_BARRIER_STATEMENT, (slot,)).rowcount != 1:
+    is_write = lock != "read"
+    result = connection.exec_driver_sql(_BARRIER_STATEMENT + is_write * _ASYNCHRONOUS_STANDBY_CLAUSE, (slot,))
+    if result.rowcount != 1:
         raise StoreUnavailableError(f"the table commit_barriers has no row with slot={slot}")
+    if is_write and result.scalar():
+        raise StoreUnavailableError(
+            "PostgreSQL has a standby, but synchronous_standby_names is empty, so a failover could lose an "
+            "acknowledged upload; name a standby in that setting, or run the server without standbys"
+        )
 
 
 def _commit_transaction(connection: sqlalchemy.Connection) -> None:
@@ -116,7 +130,7 @@ class PostgresDatabase:
                 try:
                     self._start_transaction(connection, _create_begin_statement(lock, timeout_seconds), deadline)
                     yield connection
-                    _write_barrier(connection)
+                    _write_barrier(connection, lock)
                     _commit_transaction(connection)
                 except DBAPIError as error:
                     if isinstance(error.orig, psycopg.errors.LockNotAvailable):

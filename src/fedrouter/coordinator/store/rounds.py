@@ -7,7 +7,7 @@ from sqlalchemy import Row, func, insert, literal, select, update
 
 from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
-from fedrouter.coordinator.rounds.rules import RoundAction, RoundProgress
+from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundProgress
 from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError
@@ -132,10 +132,10 @@ def cancel_round(transaction: Transaction, request: RoundSelector) -> RoundRepor
 
 
 @procedure("exclusive")
-def advance_round(transaction: Transaction) -> RoundReport | None:
+def advance_round(transaction: Transaction, age: RoundAge | None = None) -> RoundReport | None:
     """Open or seal a round if that is due. Deciding under the lock lets every coordinator call this."""
     schedule = transaction.state.schedule
-    action = round_logic.decide_round_action(get_progress(transaction), schedule, transaction.now_ms)
+    action = round_logic.decide_round_action(get_progress(transaction), schedule, transaction.now_ms, age)
     if action is RoundAction.OPEN and schedule is not None and count_active_firms(transaction) > 0:
         return open_round(transaction, NewRound(schedule.deadline_seconds))
     return seal_round(transaction, RoundSelector()) if action is RoundAction.SEAL else None

@@ -1,0 +1,15 @@
+# A paused coordinator blocks a shared SQLite store (open)
+
+**Found by** a review of the docs (by a model), which admitted it.
+
+**How it shows.** A coordinator that is stopped inside a write holds SQLite's write lock. Other coordinators and workers on that file answer 503 to uploads until it resumes or ends. Nothing is lost, and routing continues.
+
+**Cause.** The kernel releases a file lock only when its holder does, or exits. There is no server that could end the session, as PostgreSQL does.
+
+| Option | Verdict |
+|---|---|
+| Break the lock, by replacing the lock or shared-memory file | The paused process would resume and write into a WAL that has moved on, which corrupts the store |
+| One writer process for all coordinators | It can be paused too |
+| Kill the holder after a timeout | It works, but ends a process that the operator or a freezer has paused on purpose, may be a backup, and cannot cross containers. Not built |
+
+**Test.** `test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store`, in `tests/faults/test_round_scenarios.py`, is expected to fail.

@@ -1,0 +1,20 @@
+# A store on an old disk answered before its members were heard
+
+**Found by** a review of the docs (by a model), which admitted it.
+
+**How it showed.** A coordinator came back on a disk from before a revocation. The revoked token downloaded tables until a node that held the revocation reported. Only starting nodes waited, and only for 2.5 s, so a slower node did not keep a retired model out either. Without a reboot, the coordinator's floor confirmed the latest table but said nothing about a revocation, which publishes none.
+
+**Cause.** The coordinator trusted its store for everything but the version given to a starting node.
+
+**Fix** (`coordinator/catch_up.py`).
+
+- The coordinator keeps the change log beside its floor in memory-backed storage, and returns it to the store at a start. A restart needs no other witness.
+- Without that copy it waits until each node that polled in the store's last 30 s has polled again, for at least 2.5 s and at most 25 s, which is longer than a node takes to give up a dead connection. Until then it answers 503 `catching_up` to everything that grants access, publishes or hands out a table. The requests that return lost state still work, and `admin recover` ends the wait.
+
+**Cost.** After a reboot, and at the first start of this release or of a new coordinator, uploads and new tables wait 2.5 to 25 s on that coordinator. Running nodes keep serving.
+
+**What no fix can reach.** In one history the machine has rebooted on its current disk, and its nodes are gone for good. In another it has an old disk, and the only holders of a revocation are cut off. The coordinator reads the same disk and gets the same requests in both. The first must resume without an operator, and the second must not, so every finite wait is wrong for one of them.
+
+The same holds for versions. If every copy of the latest version is lost and the clock is behind it too, the process sees exactly what it would if that version had never been published, and must issue a number.
+
+**Tests.** The last three in `tests/faults/test_restores.py`.
