@@ -46,6 +46,8 @@ A second check, which also chose the pool and the tables, found these. The tests
 
 ## Rows that return with another embedding
 
+[bug-relocated-rows.md](bug-relocated-rows.md) later widened this search.
+
 Release 0.2.1 embedded a Gemini request as raw JSON, and the new reader extracts its text. In a log of 60 rows without IDs, 29
 such rows looked new, and 19 were released again at once. A row that was absent at a change of the embedder also looked new on
 its return, and so would a redacted text.

@@ -12,14 +12,18 @@ from unittest import mock
 
 import httpx
 import msgspec
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from fedrouter.client import uploader
-from fedrouter.client.erasure.erase import erase_rows, reset_ledger
+from fedrouter.client.erasure.erase import erase_rows, reset_ledger, withhold_existing_queries
 from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs import open_log
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.client.upload import session
 from fedrouter.client.upload.preview import preview_upload
 from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
@@ -28,12 +32,14 @@ from fedrouter.cluster.processes import kill_group
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
 from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_cluster, run_command
 from tests.support.leak_checker import TRACEABLE_MODELS, TraceableRows
+from tests.support.logs import compute_mock_vector, create_text_frame, serve_embeddings, write_config
 
 ROWS = create_rows(600)
 _firm_numbers = itertools.count()
@@ -220,7 +226,51 @@ def test_reset_bars_the_queries_of_a_client_that_is_excluded_by_then(firm, tmp_p
     log_path, config_path = ROWS[:400].write_parquet(tmp_path / "log.parquet"), tmp_path / "log.toml"
     config_path.write_text('exclude = {clients = ["client-0"]}')
     reset_ledger(log_path, firm.credentials, firm.directory, log_config=config_path)
-    assert firm.upload_rows(ROWS.write_parquet(log_path)).statistics.released_query_count <= 200
+    with pytest.raises(InvalidInputError, match="no log config"):
+        firm.upload_rows(ROWS.write_parquet(log_path))
+    config_path.write_text("exclude = {clients = []}")
+    assert firm.upload_rows(log_path, log_config=config_path).statistics.released_query_count <= 200
+
+
+@pytest.mark.parametrize("has_vectors", [False, True])
+def test_reset_bars_excluded_rows_without_sending_them_to_a_hosted_embedder(tmp_path, has_vectors):
+    frame, path = create_text_frame(400).assign(client=["Acme", "Cole"] * 200), tmp_path / "log.parquet"
+    if has_vectors:
+        frame["embedding"] = list(map(compute_mock_vector, frame["query"]))
+    frame[:200].to_parquet(path)
+    with serve_embeddings() as server:
+        settings = f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}\n'
+        space = open_log(path, write_config(tmp_path, settings)).detect_embedding_space()
+        settings += f'embedding_space = "{space.name}"\n'
+        (ledger := Ledger()).bind_identity("firm", space)
+        source = open_log(
+            path, write_config(tmp_path, settings + 'exclude = {clients = ["Acme"]}'), cache_directory=tmp_path
+        )
+        source.accept_all_queries(MODELS)
+        withhold_existing_queries(ledger, source, parse_model_pool(MODELS), ReleaseSettings())
+        assert not set(server.inputs) & set(frame["query"][::2])
+        frame.to_parquet(path)
+        source = open_log(path, write_config(tmp_path, settings), cache_directory=tmp_path)
+        assert summarize_with_ledger(ledger, source, firm_id="firm", models=MODELS).sizes.sum() == 200
+
+
+@pytest.mark.parametrize("damage", ["ledger", "missing", "block"])
+def test_reset_of_a_damaged_ledger_keeps_erasures_and_exclusions(firm, tmp_path, monkeypatch, damage):
+    monkeypatch.setattr(ledger_store, "BLOCK_SIZE", 1024)
+    path, config = (
+        ROWS[:200].write_parquet(tmp_path / "log.parquet"),
+        write_config(tmp_path, 'exclude = {clients = ["client-0"]}'),
+    )
+    firm.upload_rows(path, log_config=config)
+    erase_rows(firm.directory, {"client": ["client-1"]})
+    firm.start_round()
+    damaged_path = next(firm.directory.glob("blocks/*")) if damage == "block" else firm.directory / "ledger"
+    damaged_path.unlink() if damage == "missing" else damaged_path.write_bytes(b"damaged")
+    reset_ledger(path, firm.credentials, firm.directory, log_config=config)
+    with pytest.raises(InvalidInputError, match="no log config"):
+        firm.upload_rows(ROWS.write_parquet(path))
+    statistics = firm.upload_rows(path, log_config=config).statistics
+    assert statistics.released_query_count <= np.isin(ROWS.client[200:], ["client-2", "client-3"]).sum()
 
 
 def test_reset_bars_the_queries_of_a_model_that_has_left_the_pool(firm, tmp_path):

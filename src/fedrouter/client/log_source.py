@@ -1,14 +1,16 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol, runtime_checkable
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.identifiers import IdentifierKind
 
 UNKNOWN_TIMESTAMP = -1
 UNKNOWN_TOKEN_COUNT = -1
@@ -22,7 +24,7 @@ class LogBatch:
 
     embeddings: NDArray[np.float32]  # [n, dimension]; C-contiguous, finite and nonzero, of any length.
     model_indices: NDArray[np.int32]  # [n]; into the `models` that the reader was given.
-    quality: NDArray[np.float64]  # [n]; 0 to 1.
+    quality: NDArray[np.float64]  # [n]; 0 to 1, or NaN for a label copy: a repeated row with a further label.
     cost: NDArray[np.float64]  # [n]; USD.
     query_id_hashes: NDArray[np.uint64] | None = None  # [n]
     timestamps_ms: NDArray[np.int64] | None = None  # [n]; Unix time, or UNKNOWN_TIMESTAMP.
@@ -35,8 +37,13 @@ class LogBatch:
     is_exploration: NDArray[np.bool_] | None = None  # [n]
     expected_quality: NDArray[np.float64] | None = None  # [n]; NaN if unknown.
     expected_cost: NDArray[np.float64] | None = None  # [n]; USD, NaN if unknown.
+    text_hashes: NDArray[np.uint64] | None = None  # [n]; from `hash_text`, or 0 for a row that has its own vector.
     # Only from `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
     previous_embeddings: NDArray[np.float32] | None = None
+
+
+def hash_text(text: str) -> int:
+    return xxhash.xxh3_64_intdigest(text.encode(errors="replace"))
 
 
 class LogSource(Protocol):
@@ -103,6 +110,10 @@ class DescribedLogSource(LogSource, Protocol):
 
     def get_excluded_hashes(self) -> Sequence[int]:
         """Return the hashes of the excluded clients and matters. `read_batches` omits their rows."""
+        ...
+
+    def get_exclusion_kinds(self) -> Mapping[IdentifierKind, bool]:
+        """Return each kind of label that has exclusions, and whether a row needs such a label to be released."""
         ...
 
     def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:

@@ -3,13 +3,18 @@
 import shutil
 from pathlib import Path
 
+import pandas as pd
 import pytest
 
 from fedrouter import summarize_log
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.errors import LedgerError, RetryLaterError
+from fedrouter.client.logs import open_log
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.errors import InvalidLogError, LedgerError, RetryLaterError
+from fedrouter.formats.identifiers import hash_identifier
 from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
 
 ROWS = create_rows(4000, dimension=64)
@@ -90,3 +95,29 @@ def test_ledger_of_format_version_1_still_recognizes_its_queries(tmp_path):
     summary = summarize_log(fixture / "log.parquet", firm_id="firm", models=MODELS, state_directory=tmp_path)
     # The ledger holds the first 60 of the log's 65 rows. A new ledger would release all 65.
     assert (summary.ledger_sequence, summary.sizes.sum()) == (2, 60)
+
+
+def test_ledger_of_format_version_3_keeps_its_sums_and_restrictions(tmp_path):
+    fixture = Path(__file__).parents[2] / "fixtures" / "ledger-v3"
+    shutil.copytree(fixture / "state", tmp_path, dirs_exist_ok=True)
+    (tmp_path / "ledger").write_bytes(b"damaged")
+    assert LedgerStore(tmp_path).recover_header().erased_hashes == [hash_identifier("client", "withdrawn")]
+    shutil.copy(fixture / "state/ledger", tmp_path)
+    summary = summarize_log(fixture / "log.parquet", firm_id="firm", models=MODELS, state_directory=tmp_path)
+    # The ledger holds the first 60 of the log's 65 rows. A new ledger would release all 65.
+    assert (summary.ledger_sequence, summary.sizes.sum()) == (3, 60)
+
+
+def test_ledger_of_format_version_2_recognizes_rows_that_are_redacted_at_the_upgrade(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "fixtures" / "ledger-v2", tmp_path, dirs_exist_ok=True)
+    ledger, frame = LedgerStore(tmp_path / "state").load_ledger(), pd.read_parquet(tmp_path / "log.parquet")
+    embeddings = create_rows(len(frame), seed=9, dimension=len(frame["embedding"][0])).embedding
+    frame.assign(embedding=list(embeddings), query_id="").to_parquet(tmp_path / "log.parquet")
+    with pytest.raises(InvalidLogError, match="nothing to release"):
+        summarize_with_ledger(
+            ledger,
+            open_log(tmp_path / "log.parquet"),
+            firm_id="firm",
+            models=MODELS,
+            settings=ReleaseSettings(expired_round_count=0),
+        )

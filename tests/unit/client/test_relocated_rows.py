@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.formats.federation import ModelSpec, PriceChange
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.unit.client.test_space_change import NEW_ROWS, OLD_ROWS, convert_rows
 
@@ -51,3 +52,70 @@ def test_rotation_with_repeated_values_and_reused_ids_withholds_few_rows(cost_co
         cost = (1 + np.random.default_rng(seed + 10).integers(cost_count, size=2000)) * 1e-5
         summarize_rows(rows.replace_columns(cost=cost, query_id=np.arange(2000).astype(str)), ledger)
     assert ledger.queries.values["is_barred"].sum() <= 4
+
+
+ROWS, OTHER_VALUES = create_rows(300, models=["small"], dimension=64), create_rows(300, seed=5)
+OTHER_ROWS = create_rows(300, seed=1, models=["large"], dimension=64)
+EDITS = {
+    "none": {},
+    "rounded": {"quality": ROWS.quality.round(2), "cost": ROWS.cost.round(5)},
+    "regraded": {"quality": OTHER_VALUES.quality},
+    "repriced": {"cost": OTHER_VALUES.cost},
+    "renamed": {"model": "medium"},
+}
+
+
+def redact_rows(rows):
+    return replace(rows, embedding=create_rows(len(rows), seed=7, topics=range(4, 8), dimension=64).embedding)
+
+
+def count_released_queries(ledger, first_query):
+    return np.count_nonzero(ledger.queries.values["is_barred"][first_query:] == 0)
+
+
+@pytest.mark.parametrize("edit", EDITS)
+@pytest.mark.parametrize("link", ["order", "query_id", "timestamp"])
+@pytest.mark.parametrize("keeps_original", [False, True])
+def test_rows_that_are_redacted_and_edited_at_once_are_withheld(edit, link, keeps_original):
+    columns = {"query_id": ROWS.query_id if link == "query_id" else ""}
+    rows = ROWS.replace_columns(**columns, timestamp=np.arange(1, 301) if link == "timestamp" else -1)
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    order = np.arange(300) if link == "order" else np.random.default_rng(0).permutation(300)
+    redacted_rows = redact_rows(rows).replace_columns(**EDITS[edit])[order]
+    summarize_rows(OTHER_ROWS + rows[: 300 * keeps_original] + redacted_rows, ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (900, 0)
+
+
+def test_row_with_its_own_timestamp_is_withheld_whatever_its_values():
+    rows = ROWS.replace_columns(query_id="", timestamp=np.arange(300))
+    summarize_rows(rows, ledger := Ledger())
+    summarize_rows(rows[1:] + redact_rows(rows[:1]).replace_columns(quality=0, cost=1), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 300)) == (301, 0)
+
+
+def test_row_that_is_redacted_after_a_price_change_is_withheld():
+    rows, ledger = ROWS.replace_columns(query_id=""), Ledger()
+    summarize_rows(rows, ledger)
+    change = PriceChange(int(ledger.evaluations.values["time_ms"].max()) + 1, 0.7)
+    summarize_rows(rows[1:] + redact_rows(rows[:1]), ledger, [ModelSpec("small", price_changes=(change,))])
+    assert (ledger.queries.count, count_released_queries(ledger, 300)) == (301, 0)
+
+
+@pytest.mark.parametrize("pass_rate", [0.5, 0.98])
+def test_rotation_with_row_numbers_dates_and_default_costs_withholds_no_row(pass_rate):
+    ledger = Ledger()
+    for seed in range(4):
+        rows, rng = create_rows(2000, seed, dimension=64), np.random.default_rng(seed + 10)
+        rows = rows[np.argsort(rows.model, kind="stable")]
+        columns = {"quality": rng.random(2000) < pass_rate, "timestamp": 86_400_000 * rng.integers(3, size=2000)}
+        cost = np.where(rows.model == "small", 0.001, 0.01) * rng.uniform(0.5, 2, 2000)
+        summarize_rows(rows.replace_columns(**columns, cost=cost, query_id=np.arange(2000).astype(str)), ledger)
+    assert ledger.queries.values["is_barred"].sum() <= 4
+
+
+@pytest.mark.xfail(strict=True, reason="such a log is indistinguishable from one that was rotated")
+def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_withheld():
+    rows = round_values(ROWS).replace_columns(query_id="")
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    summarize_rows(OTHER_ROWS + redact_rows(rows)[np.random.default_rng(0).permutation(300)], ledger)
+    assert count_released_queries(ledger, 600) == 0

@@ -6,6 +6,7 @@ import pytest
 from fedrouter import summarize_log
 from fedrouter.client.ledger.state import Ledger
 from tests.support.client_logs import create_rows, summarize_rows
+from tests.unit.client.test_space_change import NEW_ROWS, OLD_ROWS, convert_rows
 
 POOL = ("small", "large", "huge")
 ROWS = create_rows(21, topics=[0], models=["small"])
@@ -40,8 +41,50 @@ def test_parts_of_cells_are_withheld():
 
 def test_new_evaluations_of_the_same_queries_are_released():
     summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
-    rows = rename_models(ROWS, "large").replace_columns(quality=ROWS.quality / 2)
+    answers = create_rows(21, seed=1)
+    rows = rename_models(ROWS, "large").replace_columns(quality=answers.quality, cost=answers.cost)
     assert summarize_rows(rows, ledger, POOL).quality_sums.sum(axis=0) == pytest.approx([0, rows.quality.sum(), 0])
+
+
+def test_binary_scores_of_a_model_that_replaces_another_are_released():
+    rows, rng = create_rows(400, topics=[0], models=["small"]), np.random.default_rng(1)
+    summarize_rows(rows.replace_columns(quality=np.rint(rows.quality)), ledger := Ledger(), POOL)
+    quality = np.where(rng.random(400) < 0.8, np.rint(rows.quality), 1 - np.rint(rows.quality))
+    summary = summarize_rows(rows.replace_columns(model="large", quality=quality, cost=0.5), ledger, POOL)
+    assert summary.quality_sums.sum(axis=0).tolist() == [0, quality.sum(), 0]
+
+
+@pytest.mark.parametrize("is_rounded_earlier", [False, True])
+def test_rounded_rows_keep_their_cells(is_rounded_earlier):
+    summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
+    rows = ROWS.replace_columns(quality=ROWS.quality.round(2), cost=ROWS.cost.round(6))
+    if is_rounded_earlier:
+        summarize_rows(rows[:20], ledger, POOL)
+    summary = summarize_rows(rename_models(rows, "large"), ledger, POOL)
+    assert summary.quality_sums.sum(axis=0) == pytest.approx([0, ROWS.quality[:20].sum(), 0])
+
+
+def test_rows_that_are_renamed_at_a_change_of_the_embedder_keep_their_cells():
+    summarize_rows(OLD_ROWS[:-1].replace_columns(model="small"), ledger := Ledger())
+    summary = convert_rows(NEW_ROWS.replace_columns(model="large", query_id=""), ledger)
+    assert summary.counts.sum(axis=0).tolist() == [0, 0, 599]
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"quality": ROWS.quality / 2},
+        {"quality": 1 - ROWS.quality, "cost": 0.5},
+        {"quality": create_rows(21, seed=1).quality},
+        {"quality": np.where(np.arange(21) % 5, ROWS.quality, 0), "cost": 0.5},
+    ],
+    ids=["scaled", "inverted_with_new_cost", "regraded", "partly_regraded_with_new_cost"],
+)
+def test_rows_that_are_renamed_and_regraded_at_once_are_withheld(columns):
+    other_rows = create_rows(100, seed=2, topics=[0], models=["huge"])
+    summarize_rows(other_rows + ROWS[:20], ledger := Ledger(), POOL)
+    summary = summarize_rows(other_rows + rename_models(ROWS, "large").replace_columns(**columns), ledger, POOL)
+    assert summary.counts.sum(axis=0).tolist() == [0, 0, 100]
 
 
 def test_waiting_rows_that_return_to_their_first_model_are_not_released_again():

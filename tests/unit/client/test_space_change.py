@@ -12,10 +12,13 @@ import pytest
 import fedrouter
 from fedrouter.client.erasure.erase import withhold_existing_queries
 from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs import open_log
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.space_change import follow_embedding_space
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import hash_identifier
@@ -91,6 +94,41 @@ def test_group_is_released_whole_and_distinct_or_not_at_all(cause):
     summary = convert_rows(rows, ledger)
     np.testing.assert_allclose(summary.sizes @ summary.centroids, NEW_ROWS.embedding[~is_member].sum(axis=0), atol=0.02)
     assert ledger.queries.values["is_barred"][600:].all()
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+@pytest.mark.parametrize("grows_at_change", [False, True])
+def test_vectors_in_several_files_are_linked_by_position(tmp_path, is_binary, grows_at_change):
+    (tmp_path / "logs").mkdir()
+
+    def summarize_files(rows, end):
+        rows = rows.replace_columns(query_id="", quality=np.rint(rows.quality) if is_binary else rows.quality)
+        (rows[:250] + rows[500:end]).write_parquet(tmp_path / "logs/a.parquet")
+        rows[250:500].write_parquet(tmp_path / "logs/b.parquet")
+        source, space = open_log(tmp_path / "logs"), EmbeddingSpace(dimension=rows.embedding.shape[1])
+        follow_embedding_space(ledger, source, parse_model_pool(MODELS), space, ReleaseSettings())
+        return summarize_with_ledger(ledger, source, firm_id="firm", models=MODELS, embedding_space=space)
+
+    ledger = Ledger()
+    summarize_files(OLD_ROWS, 500)
+    old_summary = summarize_files(OLD_ROWS, 550)
+    summary = summarize_files(NEW_ROWS, 600 if grows_at_change else 550)
+    # With binary scores, the rows at the end of a file can be ambiguous.
+    assert summary.sizes.sum() >= old_summary.sizes.sum() - 120 * is_binary
+    assert_no_wrong_link(ledger, 550)
+
+
+def assert_no_wrong_link(ledger, query_count):
+    signatures = compute_signatures(NEW_ROWS.embedding[:query_count].astype(np.float32), ledger.origin.values)
+    is_linked = ledger.queries.values["is_barred"][:query_count] == 0
+    np.testing.assert_array_equal(ledger.signatures.values[:query_count][is_linked], signatures[is_linked])
+
+
+def test_shifted_row_numbers_link_no_wrong_query():
+    summarize_rows(OLD_ROWS[:500].replace_columns(query_id=np.arange(500).astype(str)), ledger := Ledger())
+    convert_rows((NEW_ROWS[500:550] + NEW_ROWS[100:500]).replace_columns(query_id=np.arange(450).astype(str)), ledger)
+    assert_no_wrong_link(ledger, 500)
+    assert not ledger.queries.values["is_barred"][100:500].any()
 
 
 def test_log_that_cannot_be_linked_is_refused():

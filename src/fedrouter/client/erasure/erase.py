@@ -11,14 +11,15 @@ from fedrouter.client.erasure.cache_locations import list_cache_directories
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.retirement import find_tagged_queries, find_unknown_hashes, withhold_queries
-from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
+from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import LogSource
+from fedrouter.client.log_source import LogSource, hash_text
 from fedrouter.client.logs import FileLog
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
-from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, open_source
+from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, get_excluded_hashes, open_source
 from fedrouter.client.upload.session import LedgerSession, open_session
 from fedrouter.embedders.cache import erase_cached_embeddings, read_cached_embeddings
 from fedrouter.errors import InvalidInputError, LedgerError
@@ -29,6 +30,8 @@ from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes
 from fedrouter.http.transport import CoordinatorConnection
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
+
+_FIELDS_KEPT_BY_RESET = ("releases", "erased_hashes", "barred_text_hashes", "has_exclusions")
 
 
 class ReleaseRecord(msgspec.Struct, frozen=True):
@@ -153,6 +156,7 @@ def _erase_identifiers(ledger: Ledger, store: LedgerStore, identifiers: Identifi
     hashes = sorted(hash_identifiers(identifiers))
     header, query_indices = ledger.header, find_tagged_queries(ledger, hashes)
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
+    header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if any(map(str.strip, identifiers.get(kind, ())))}
     groups, cells = withhold_queries(ledger, query_indices)
     intervals: set[tuple[int, int]] = set()
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
@@ -187,11 +191,10 @@ def reset_ledger(
     """
     with CoordinatorConnection(credentials) as connection, open_session(connection, state_directory) as session:
         store, status = session.store, session.status
-        ledger, is_usable = Ledger(), False
+        # The restrictions and the history may be readable although a block is not.
+        old_header, is_usable = store.recover_header(), False
+        ledger = Ledger(LedgerHeader(**{name: getattr(old_header, name) for name in _FIELDS_KEPT_BY_RESET}))
         with suppress(LedgerError):
-            # The erased identifiers and the history may be readable although a block is not.
-            old_header = store.load_header()
-            ledger = Ledger(LedgerHeader(releases=old_header.releases, erased_hashes=old_header.erased_hashes))
             if old_header.embedding_space in (None, status.embedding_space):
                 ledger = store.load_ledger()
                 session.check_ledger(ledger.header)
@@ -204,6 +207,7 @@ def reset_ledger(
             )
         ledger.bind_identity(credentials.name, status.embedding_space)
         source = open_source(log, log_config, store)
+        ledger.header.has_exclusions |= bool(get_excluded_hashes(source))
         if isinstance(source, FileLog):
             source.set_default_embedder(status.embedder, connection.fetch_file)
             # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
@@ -225,3 +229,18 @@ def withhold_existing_queries(
     ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:
         raise LedgerError("the log has no usable row; a reset needs every row that may have been released")
+    if isinstance(source, FileLog) and source.get_excluded_hashes():
+        _withhold_excluded_rows(ledger, source)
+
+
+def _withhold_excluded_rows(ledger: Ledger, source: FileLog) -> None:
+    """Bar the rows that stay excluded because the embedder is hosted: by their vectors, or else by their texts."""
+    header = ledger.header
+    assert header.embedding_space is not None
+    text_hashes, index = set(header.barred_text_hashes), QueryIndex(ledger, 0, np.zeros(0, np.bool_))
+    for embeddings, texts in source.read_excluded_rows(header.embedding_space):
+        text_hashes.update(map(hash_text, texts))
+        if len(embeddings):
+            index.identify_rows(compute_signatures(embeddings, ledger.origin.values), None)
+    ledger.queries.extend(ledger.signatures.count - ledger.queries.count)[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, True)
+    header.barred_text_hashes = sorted(text_hashes)

@@ -4,21 +4,23 @@ The ledger never records an excluded row, so it finds such a row by its signatur
 are searched: another client may have asked the same query, and those sums must stay. See journal/erasure-reach.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.ledger.cells import compute_current_values
-from fedrouter.client.ledger.retirement import erase_frozen_sums
+from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.retirement import erase_frozen_sums, find_tagged_queries, find_unlabeled_evaluations
 from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.log_source import DescribedLogSource
 from fedrouter.numerics.arrays import Array
 
 _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 _VALUE_BIT_COUNT = np.uint64(32)
 _PART_KEY_COUNT = 1 << 16
+_MIN_DISTINCT_ID_SHARE = 0.9
 
 
 def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
@@ -32,14 +34,25 @@ def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
 
 
 def retire_excluded_queries(
-    ledger: Ledger, old_row_keys: NDArray[np.uint64], excluded_embeddings: Iterable[NDArray[np.float32]]
+    ledger: Ledger, old_row_keys: NDArray[np.uint64], source: DescribedLogSource, id_hashes: Sequence[int]
 ) -> None:
-    """Call after a pass, with the `compute_row_keys` from before it. The embeddings are read only if a row was lost."""
+    """Call after a pass, with the `compute_row_keys` from before it and the query IDs of the excluded rows.
+
+    The embeddings of those rows are read only if a row was lost.
+    """
+    assert ledger.header.embedding_space is not None
     is_candidate = _find_queries_with_lost_rows(ledger, old_row_keys)
-    if not is_candidate.any():
+    # IDs can be row numbers. A labeled query is another client's, unless it lost a row and IDs are not reused.
+    known_hashes = ledger.query_ids.values["hash"]
+    is_attributed = ~is_candidate | (len(np.unique(known_hashes)) < _MIN_DISTINCT_ID_SHARE * len(known_hashes))
+    for kind in source.get_exclusion_kinds():
+        is_attributed[ledger.evaluations.values["query"][find_unlabeled_evaluations(ledger, kind)]] = False
+    tagged_queries = find_tagged_queries(ledger, id_hashes)
+    erase_frozen_sums(ledger, tagged_queries[~is_attributed[tagged_queries]])
+    if not (ledger.header.releases and is_candidate.any()):
         return
     candidates, matches = MissingQueries(ledger.signatures.values, is_candidate, None), [np.empty(0, np.int32)]
-    for embeddings in filter(len, excluded_embeddings):
+    for embeddings in filter(len, source.read_excluded_embeddings(ledger.header.embedding_space)):
         queries = candidates.match_rows(compute_signatures(embeddings, ledger.origin.values))
         matches.append(queries[queries != NO_INDEX])
     erase_frozen_sums(ledger, np.concatenate(matches))
@@ -48,7 +61,7 @@ def retire_excluded_queries(
 def _find_queries_with_lost_rows(ledger: Ledger, old_row_keys: Array) -> NDArray[np.bool_]:
     """A row is lost if the pass before had it, or if its evaluation has none, or fewer than when it was frozen."""
     evaluations, keys = ledger.evaluations.values, compute_row_keys(ledger)
-    has_lost_row = compute_current_values(ledger).row_counts < np.maximum(evaluations["row_count"], 1)
+    has_lost_row = count_current_rows(ledger) < np.maximum(evaluations["row_count"], 1)
     for start in range(0, len(old_row_keys), _PART_KEY_COUNT):
         part = old_row_keys[start : start + _PART_KEY_COUNT]
         lost_keys = part[_count_keys(keys, part) < _count_keys(old_row_keys, part)]

@@ -1,87 +1,112 @@
 """Recognizes rows that return with an unrelated embedding, which no signature can match.
 
 That happens to a row that was absent at a change of the embedder, or whose text is now extracted or redacted in
-another way. Released again, it would be in two groups and two cells. Such a row repeats the model, quality and cost
-of an absent evaluation, and also its timestamp, its query ID, or the values of so many neighbors that chance cannot
-explain the match. See journal/privacy-check.md.
+another way. Released again, it would be in two groups and two cells. Such a row repeats the timestamp, the query ID
+or the values of an earlier evaluation, in a way that chance cannot explain. Its model, score or cost may have been
+edited at the same time. See journal/privacy-check.md and journal/bug-relocated-rows.md.
 """
-
-import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.cells import compute_current_values
-from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.identity.value_runs import extend_keys, match_runs, select_run_length
+from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.numerics.arrays import Array
 
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _MAX_FALSE_MATCH_RATE = 1e-4
-_MAX_RUN_LENGTH = 128
+# For runs of edited rows. They are searched in three ways, and among the present evaluations too.
+_MAX_EDITED_MATCH_RATE, _MIN_EDITED_RUN_LENGTH, _MAX_GAP_RATIO = 1e-7, 4, 4
 # A timestamp or ID identifies rows if this share of those that reuse one also have its values. A row number does not.
 _MIN_AGREEMENT_SHARE = 0.9
+_MAX_CHANCE_PROBABILITY = 0.01
+# Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
+_BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
 
-def hash_values(model_indices: Array, quality: Array, cost: Array) -> NDArray[np.uint64]:
+def hash_values(quality: Array, cost: Array) -> NDArray[np.uint64]:
     """Return one key per row. `quality` and `cost` are float32."""
-    return _extend_keys(_extend_keys(model_indices.astype(np.uint64), quality.view(np.uint32)), cost.view(np.uint32))
-
-
-def record_waiting_values(ledger: Ledger) -> None:
-    """Call before a pass. It may drop the rows of an evaluation that is in no cell, but whose query is in a group."""
-    evaluations, values = ledger.evaluations.values, compute_current_values(ledger)
-    indices = np.flatnonzero((evaluations["cell"] == NO_INDEX) & (values.row_counts > 0))
-    evaluations["quality"][indices], evaluations["cost"][indices] = values.quality[indices], values.cost[indices]
+    return extend_keys(quality.view(np.uint32).astype(np.uint64), cost.view(np.uint32))
 
 
 def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
-    """Return those of the queries from `old_query_count` on that repeat an earlier evaluation which now has no row."""
+    """Return those of the queries from `old_query_count` on that repeat an evaluation of an earlier query."""
     if old_query_count in (0, ledger.queries.count):
         return np.empty(0, np.intp)
-    evaluations, values = ledger.evaluations.values, compute_current_values(ledger)
-    queries = evaluations["query"]
-    is_new, is_absent = queries >= old_query_count, values.row_counts == 0
-    if not is_absent.any():
-        return np.empty(0, np.intp)
-    quality, cost = (np.where(is_new, getattr(values, name), evaluations[name]) for name in ("quality", "cost"))
-    keys, id_hashes = hash_values(evaluations["model"], quality, cost), np.zeros(ledger.queries.count, np.uint64)
+    evaluations = ledger.evaluations.values
+    queries, models, times_ms = evaluations["query"], evaluations["model"], evaluations["time_ms"]
+    is_new = queries >= old_query_count
+    is_absent = (count_current_rows(ledger) == 0) & ~is_new
+    quality, cost = evaluations["logged_quality"], evaluations["logged_cost"]
+    coarse_quality, coarse_cost = (
+        np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
+        for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
+    )
+    id_hashes = np.zeros(ledger.queries.count, np.uint64)
     id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
-    is_relocated = _match_runs(keys[is_new], keys[is_absent], keys[~is_new])
-    for labels in (evaluations["time_ms"], id_hashes[queries]):
-        is_reused = np.isin(labels[is_new], labels[is_absent & (labels != 0)])
-        if is_reused.any():
-            labeled_keys = _extend_keys(keys, labels)
-            is_equal = is_reused & np.isin(labeled_keys[is_new], labeled_keys[is_absent])
-            is_relocated |= is_equal & (is_equal.sum() >= _MIN_AGREEMENT_SHARE * is_reused.sum())
+    label_columns = times_ms.astype(np.uint64), id_hashes[queries]
+    is_relocated = np.zeros(np.count_nonzero(is_new), np.bool_)
+    if is_absent.any():
+        keys = extend_keys(hash_values(quality, cost), models)
+        is_relocated |= _match_unedited_rows(keys, label_columns, is_new, is_absent)
+        is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
+    for column in (quality.view(np.uint32), cost.view(np.uint32), extend_keys(coarse_quality, coarse_cost)):
+        is_relocated |= _match_edited_runs(column[is_new], column[~is_new])
+    for labels in label_columns:
+        is_relocated |= _match_edited_labels(labels, (coarse_quality, coarse_cost), models, is_new)
     return np.unique(queries[is_new][is_relocated])
 
 
-def _match_runs(new_keys: Array, absent_keys: Array, old_keys: Array) -> NDArray[np.bool_]:
-    """Return which `new_keys` are in a run that `absent_keys` has too. `old_keys` show how often runs are equal."""
-    max_probability = _MAX_FALSE_MATCH_RATE / len(absent_keys)
-    probability = _compute_collision_probability(old_keys)
-    length = math.ceil(math.log(max_probability, probability)) if 0 < probability < 1 else 1
-    while length <= min(_MAX_RUN_LENGTH, len(new_keys), len(absent_keys)):
-        if _compute_collision_probability(_hash_runs(old_keys, length)) <= max_probability:
-            is_start = np.isin(_hash_runs(new_keys, length), _hash_runs(absent_keys, length))
-            return np.convolve(is_start, np.ones(length)) > 0
-        # Neighbors are not independent, as in a log that is sorted by model.
-        length *= 2
-    return np.zeros(len(new_keys), np.bool_)
+def _match_unedited_rows(keys: Array, label_columns: tuple[Array, ...], is_new: Array, is_absent: Array) -> Array:
+    """Return which new evaluations have the key of an absent one, and also its label or its neighbors."""
+    length = select_run_length(keys[~is_new], _MAX_FALSE_MATCH_RATE / np.count_nonzero(is_absent))
+    is_match = match_runs(keys[is_new], keys[is_absent], length)
+    for labels in label_columns:
+        is_reused = np.isin(labels[is_new], labels[is_absent & (labels != 0)])
+        if is_reused.any():
+            labeled_keys = extend_keys(keys, labels)
+            is_equal = is_reused & np.isin(labeled_keys[is_new], labeled_keys[is_absent])
+            is_match |= is_equal & (is_equal.sum() >= _MIN_AGREEMENT_SHARE * is_reused.sum())
+    return is_match
 
 
-def _compute_collision_probability(keys: Array) -> float:
-    counts = np.unique(keys, return_counts=True)[1]
-    return float(counts @ (counts - 1)) / max(len(keys) * (len(keys) - 1), 1)
+def _list_own_timestamps(absent: Array, old: Array) -> Array:
+    """Return the times of the `absent` evaluations that only one query of the `old` ones has, unlike a date."""
+    times_ms, positions, indices = np.unique(old["time_ms"], return_index=True, return_inverse=True)
+    is_shared = np.bincount(indices, old["query"] != old["query"][positions][indices]) > 0
+    # If most rows share their time, the other times are rare dates.
+    return np.intersect1d(absent["time_ms"], times_ms[~is_shared & (is_shared[indices].mean() < 0.5)])
 
 
-def _hash_runs(keys: Array, length: int) -> Array:
-    run_keys = np.zeros(len(keys) - length + 1, np.uint64)
-    for offset in range(length):
-        run_keys = _extend_keys(run_keys, keys[offset:][: len(run_keys)])
-    return run_keys
+def _match_edited_runs(new_keys: Array, old_keys: Array) -> Array:
+    """Return which `new_keys` are in a run of `old_keys`, or in a short gap beside such a run."""
+    length = select_run_length(old_keys, _MAX_EDITED_MATCH_RATE / len(old_keys), _MIN_EDITED_RUN_LENGTH)
+    is_match = match_runs(new_keys, old_keys, length)
+    if is_match.any():
+        # Rounding moves some values to another bin, which ends a run.
+        rows = np.flatnonzero(np.concatenate([[True], is_match, [True]]))
+        gap_sizes = np.diff(rows) - 1
+        is_match[~is_match] = np.repeat(gap_sizes <= _MAX_GAP_RATIO * length, gap_sizes)
+    return is_match
 
 
-def _extend_keys(keys: Array, values: Array) -> NDArray[np.uint64]:
-    products = keys * _HASH_MULTIPLIER
-    return np.asarray((products ^ (products >> np.uint64(32))) + values.astype(np.uint64))
+def _match_edited_labels(labels: Array, value_columns: tuple[Array, ...], models: Array, is_new: Array) -> Array:
+    """Return which new evaluations reuse a label, if their scores or costs show that the labels identify rows."""
+    is_old = ~is_new & (labels != 0)
+    is_reused = np.isin(labels[is_new], labels[is_old])
+    if not is_reused.any():
+        return is_reused
+    # The next row of the same model has the same default cost, so it shows how often values agree by chance.
+    rows = np.flatnonzero(is_new)[is_reused]
+    rows = rows[np.argsort(models[rows], kind="stable")]
+    for values in value_columns:
+        old_keys = extend_keys(labels[is_old], values[is_old])
+        share, chance_share = (
+            np.isin(extend_keys(labels[rows], values[value_rows]), old_keys).mean()
+            for value_rows in (rows, np.roll(rows, 1))
+        )
+        # Hoeffding's bound on the probability of such a share.
+        probability = np.exp(-2 * len(rows) * (share - chance_share) ** 2)
+        if 2 * share > 1 + chance_share and probability <= _MAX_CHANCE_PROBABILITY:
+            return is_reused
+    return np.zeros_like(is_reused)

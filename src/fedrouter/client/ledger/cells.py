@@ -5,6 +5,7 @@ those of the nearest clusters, so that a change shows in the next upload. So are
 no more may follow. Later unrouted ones wait until their cluster fills a cell.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,11 +35,30 @@ class CurrentValues(NamedTuple):
 
 
 def compute_current_values(ledger: Ledger) -> CurrentValues:
+    return CurrentValues(count_current_rows(ledger), *_compute_means(ledger, VALUE_FIELDS))
+
+
+def count_current_rows(ledger: Ledger) -> NDArray[np.int32]:
+    """Return the number of rows, label copies included, that each evaluation has in `ledger.rows`."""
+    return np.bincount(ledger.rows.values["evaluation"], minlength=ledger.evaluations.count).astype(np.int32)
+
+
+def record_logged_values(ledger: Ledger) -> None:
+    """Update `logged_quality` and `logged_cost` of the evaluations that have a row."""
+    evaluations, is_present = ledger.evaluations.values, count_current_rows(ledger) > 0
+    quality, cost = _compute_means(ledger, ("quality", "logged_cost"))
+    np.copyto(evaluations["logged_quality"], quality, where=is_present)
+    np.copyto(evaluations["logged_cost"], cost, where=is_present)
+
+
+def _compute_means(ledger: Ledger, names: Sequence[str]) -> list[NDArray[np.float32]]:
+    """Return each evaluation's means of the row fields `names`, or 0 if it has no row."""
     rows, count = ledger.rows.values, ledger.evaluations.count
+    if (is_label_copy := np.isnan(rows["quality"])).any():
+        rows = rows[~is_label_copy]
     indices = rows["evaluation"].astype(np.intp)
-    row_counts = np.bincount(indices, minlength=count).astype(np.int32)
-    means = (np.bincount(indices, rows[name], count) / np.maximum(row_counts, 1) for name in VALUE_FIELDS)
-    return CurrentValues(row_counts, *(values.astype(np.float32) for values in means))
+    divisors = np.maximum(np.bincount(indices, minlength=count), 1)
+    return [(np.bincount(indices, rows[name], count) / divisors).astype(np.float32) for name in names]
 
 
 class CellCutter:
@@ -95,7 +115,9 @@ class CellCutter:
         """Return their indices in the order of their periods, and then of the log."""
         evaluations, queries = self._ledger.evaluations.values, self._ledger.queries.values
         is_releasable = (queries["is_barred"] == 0) & (queries["cluster"] != NO_INDEX)
-        is_waiting = (evaluations["cell"] == NO_INDEX) & (evaluations["time_ms"] >= self._min_time_ms)
+        is_waiting = (evaluations["cell"] == NO_INDEX) & (
+            evaluations["oldest_time_seconds"] >= self._min_time_ms // 1000
+        )
         members = np.flatnonzero(is_waiting & (self._values.row_counts > 0) & is_releasable[evaluations["query"]])
         return members[np.argsort(evaluations["period"][members], kind="stable")]
 

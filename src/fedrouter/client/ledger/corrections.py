@@ -22,6 +22,14 @@ _QUALITY_FIELD, _COST_FIELD = 1, 2
 ALL_FIELDS = _QUALITY_FIELD | _COST_FIELD
 
 
+def compare_logged_values(evaluations: Array, others: Array) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return which pairs of evaluations have the same logged score, and the same logged cost, up to rounding."""
+    costs = others["logged_cost"]
+    cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, _RELATIVE_COST_TOLERANCE * costs)
+    has_same_score = np.abs(evaluations["logged_quality"] - others["logged_quality"]) <= _QUALITY_TOLERANCE
+    return has_same_score, np.abs(evaluations["logged_cost"] - costs) <= cost_tolerances
+
+
 def mark_reweighted_cells(ledger: Ledger, change_counts: Array) -> None:
     """Allow only a common ratio, from now on, for the costs of each cell that spans a price change."""
     if not change_counts.any():

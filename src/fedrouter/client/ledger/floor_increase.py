@@ -74,7 +74,7 @@ def _merge_records(records: GrowableArray, targets: Array, memberships: Array) -
     np.maximum.at(merged["first_sequence"], targets, values["first_sequence"])
     was_released = values["first_sequence"] > 0
     np.minimum.at(merged["first_sequence"], targets[was_released], values["first_sequence"][was_released])
-    for name in {"is_erased", "corrected_fields", "flags"}.intersection(values.dtype.names or ()):
+    for name in {"is_erased", "corrected_fields", "flags", "has_shared_queries"}.intersection(values.dtype.names or ()):
         np.bitwise_or.at(merged[name], targets, values[name])
     if "offsets" in (values.dtype.names or ()):
         merged["offsets"] = 0

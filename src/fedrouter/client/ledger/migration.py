@@ -1,36 +1,57 @@
-"""Converts a ledger of format version 1, whose records lack token counts, periods and offsets."""
+"""Converts ledgers of earlier format versions, whose records have only the leading fields of the current ones."""
 
 import numpy as np
 
+from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
     EVALUATION_DTYPE,
     ROW_DTYPE,
+    UNKNOWN_LABEL_BIT,
     GrowableArray,
     Ledger,
     LedgerHeader,
 )
+from fedrouter.client.ledger.token_sums import mark_shared_queries
 
-# Array name -> its current dtype, and the number of leading fields that version 1 has.
-_RECORD_TYPES = {"evaluations": (EVALUATION_DTYPE, 8), "rows": (ROW_DTYPE, 3), "cells": (CELL_DTYPE, 7)}
+LEDGER_FORMAT_VERSION = 3
+# Array name -> its current dtype, and the number of leading fields by format version.
+_RECORD_TYPES = {
+    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13}),
+    "rows": (ROW_DTYPE, {1: 3, 2: 4}),
+    "cells": (CELL_DTYPE, {1: 7, 2: 10}),
+}
 
 
-def create_version_1_ledger(header: LedgerHeader) -> Ledger:
-    """Return an empty ledger with the record types of version 1. Fill it, then call `upgrade_ledger`."""
+def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
+    """Return a ledger with the record types of `format_version`. Fill it, then call `upgrade_ledger`."""
     ledger = Ledger(header)
-    for name, (dtype, field_count) in _RECORD_TYPES.items():
-        setattr(ledger, name, GrowableArray(dtype.descr[:field_count]))
+    for name, (dtype, field_counts) in _RECORD_TYPES.items():
+        if format_version in field_counts:
+            setattr(ledger, name, GrowableArray(dtype.descr[: field_counts[format_version]]))
     return ledger
 
 
-def upgrade_ledger(ledger: Ledger) -> None:
+def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
+    if format_version == LEDGER_FORMAT_VERSION:
+        return
     for name, (dtype, _) in _RECORD_TYPES.items():
         old_records, array = getattr(ledger, name).values, GrowableArray(dtype)
         array.replace(np.zeros(len(old_records), dtype))
         array.values[list(old_records.dtype.names)] = old_records
         setattr(ledger, name, array)
     evaluations = ledger.evaluations.values
-    evaluations["offsets"] = ledger.cells.values["offsets"] = np.nan
-    evaluations["input_tokens"][evaluations["row_count"] > 0] = np.nan
-    # The next pass reads the whole log again, for its token counts.
+    if format_version == 1:
+        evaluations["offsets"] = ledger.cells.values["offsets"] = np.nan
+        evaluations["input_tokens"][evaluations["row_count"] > 0] = np.nan
+    # These costs are divided by a price factor if one was in force. The next pass replaces those of present rows.
+    evaluations["logged_quality"], evaluations["logged_cost"] = evaluations["quality"], evaluations["cost"]
+    ledger.rows.values["logged_cost"] = ledger.rows.values["cost"]
+    record_logged_values(ledger)
+    evaluations["oldest_time_seconds"] = np.minimum(evaluations["time_ms"] // 1000, 2**32 - 1)
+    evaluations["label_kinds"][np.isin(evaluations["query"], ledger.clients_and_matters.values["query"])] = (
+        UNKNOWN_LABEL_BIT
+    )
+    mark_shared_queries(ledger)
+    # The next pass reads the whole log again, for the new fields.
     ledger.header.segments = []

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, UNKNOWN_LABEL_BIT, Ledger
 from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.summarize.windows import Window
 from fedrouter.formats.period_sums import INITIAL_PERIOD
@@ -41,13 +41,18 @@ def register_rows(
     queries.reserve(len(query_indices))
     evaluations.reserve(len(query_indices))
     records, is_new = ledger.rows.extend(len(query_indices)), np.empty(len(query_indices), np.bool_)
+    label_kinds = np.zeros(len(query_indices), np.uint32)
+    for kind, bit in LABEL_BITS.items():
+        if (hashes := getattr(window, f"{kind}_hashes")) is not None:
+            label_kinds[hashes != 0] |= bit
     queries.count, evaluations.count = _register_rows(
         (queries.buffer, queries.count, evaluations.buffer, evaluations.count),
-        (query_indices, window.model_indices, window.timestamps_ms, window.quality, window.cost),
+        (query_indices, window.model_indices, window.timestamps_ms, window.quality, window.cost, label_kinds),
         now_ms,
         (records, is_new),
     )
     new_evaluations = evaluations.values[old_evaluation_count:]
+    records["logged_cost"] = window.cost
     records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
     new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = 0
     versions = window.table_versions[find_first_rows(records, old_evaluation_count)]
@@ -74,14 +79,15 @@ def _register_rows(
     state: tuple[Array, int, Array, int], columns: tuple[Array, ...], now_ms: int, outputs: tuple[Array, Array]
 ) -> tuple[int, int]:
     queries, query_count, evaluations, evaluation_count = state
-    query_indices, model_indices, timestamps_ms, quality, cost = columns
+    query_indices, model_indices, timestamps_ms, quality, cost, label_kinds = columns
     records, is_new = outputs
     for row in range(len(query_indices)):
         query, time_ms = queries[query_indices[row]], timestamps_ms[row] if timestamps_ms[row] >= 0 else now_ms
+        time_seconds = min(time_ms // 1000, 2**32 - 1)
         is_new[row] = query_indices[row] == query_count
         if is_new[row]:
             query.cluster = query.group = query.last_evaluation = NO_INDEX
-            query.time_seconds, query.is_barred = min(time_ms // 1000, 2**32 - 1), False
+            query.time_seconds, query.is_barred = time_seconds, False
             query_count += 1
         index = query.last_evaluation
         while index != NO_INDEX and evaluations[index].model != model_indices[row]:
@@ -91,7 +97,12 @@ def _register_rows(
             evaluation.query, evaluation.model = query_indices[row], model_indices[row]
             evaluation.time_ms, evaluation.previous, evaluation.cell = time_ms, query.last_evaluation, NO_INDEX
             evaluation.quality = evaluation.cost = evaluation.row_count = 0
+            evaluation.logged_quality = evaluation.logged_cost = evaluation.label_kinds = 0
+            evaluation.oldest_time_seconds = time_seconds
             query.last_evaluation = index
             evaluation_count += 1
+        evaluation = evaluations[index]
+        evaluation.oldest_time_seconds = min(evaluation.oldest_time_seconds, time_seconds)
+        evaluation.label_kinds = (evaluation.label_kinds & ~UNKNOWN_LABEL_BIT) | label_kinds[row]
         records[row].evaluation, records[row].quality, records[row].cost = index, quality[row], cost[row]
     return query_count, evaluation_count

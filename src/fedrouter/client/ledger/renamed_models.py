@@ -6,13 +6,16 @@ values, or its moved rows are never released. See journal/privacy-check.md.
 
 import numpy as np
 
-from fedrouter.client.ledger.cells import compute_current_values
-from fedrouter.client.ledger.corrections import ALL_FIELDS
+from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.corrections import ALL_FIELDS, compare_logged_values
 from fedrouter.client.ledger.state import NO_INDEX, VALUE_FIELDS, Ledger
 from fedrouter.numerics.arrays import Array
 
 # Two different models seldom get equal scores on this share of the same queries.
 _MIN_AGREEMENT_SHARE = 0.95
+_MIN_CORRELATION = 0.95
+# Evaluations that replace those of another model are the same rows if this share keeps its score or its cost.
+_MIN_UNEDITED_SHARE = 0.5
 
 
 def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
@@ -30,7 +33,9 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     for name in ("row_count", *VALUE_FIELDS):
         evaluations[name][new_indices] = evaluations[name][old_indices]
     cells, sizes = ledger.cells.values[old_cells], np.bincount(member_cells, evaluations["row_count"][new_indices] > 0)
-    cells["is_erased"] |= sizes != cells["size"]
+    # A regraded member may be another model's answer, to which the frozen score does not apply.
+    is_regraded = ~compare_logged_values(evaluations[new_indices], evaluations[old_indices])[0]
+    cells["is_erased"] |= (sizes != cells["size"]) | (np.bincount(member_cells, is_regraded) > 0)
     cells["model"], cells["size"], cells["corrected_fields"] = models, sizes, ALL_FIELDS
     cells["first_sequence"] = cells["end_sequence"] = 0
     ledger.cells.extend(len(cells))[:] = cells
@@ -44,19 +49,34 @@ def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int) -> tupl
     pairs = _list_frozen_siblings(ledger, np.flatnonzero(is_new))
     if not pairs.size:
         return pairs[0], pairs[1]
-    values = compute_current_values(ledger)
-    new_indices, old_indices = pairs[:, values.row_counts[pairs[0]] > 0]
-    new, old, is_absent = evaluations[new_indices], evaluations[old_indices], values.row_counts[old_indices] == 0
-    # A near copy has no frozen values.
-    has_same_score, has_same_cost = (
-        (getattr(values, name)[new_indices] == old[name]) | (old["row_count"] == 0) for name in ("quality", "cost")
-    )
+    row_counts = count_current_rows(ledger)
+    new_indices, old_indices = pairs[:, row_counts[pairs[0]] > 0]
+    new, old, is_absent = evaluations[new_indices], evaluations[old_indices], row_counts[old_indices] == 0
+    has_same_score, has_same_cost = compare_logged_values(new, old)
+    is_renamed = is_absent & has_same_score & (has_same_cost | (new["time_ms"] == old["time_ms"]))
     model_pairs = 2 * (old["model"].astype(np.intp) * len(ledger.header.models) + new["model"]) + is_absent
-    agreement_counts = np.bincount(model_pairs, has_same_score & (is_absent | has_same_cost))
-    is_renamed = (agreement_counts >= _MIN_AGREEMENT_SHARE * np.bincount(model_pairs))[model_pairs]
-    is_renamed |= is_absent & has_same_score & (has_same_cost | (new["time_ms"] == old["time_ms"]))
+    for model_pair in np.unique(model_pairs):
+        rows = np.flatnonzero(model_pairs == model_pair)
+        if is_absent[rows[0]]:
+            is_renamed[rows] |= _has_related_values(new[rows], old[rows])
+        else:
+            is_renamed[rows] = (has_same_score & has_same_cost)[rows].mean() >= _MIN_AGREEMENT_SHARE
     new_indices, positions = np.unique(new_indices[is_renamed], return_index=True)
     return new_indices, old_indices[is_renamed][positions]
+
+
+def _has_related_values(new: Array, old: Array) -> bool:
+    """Return whether the evaluations `new` may be `old` again, with their scores or their costs edited."""
+    has_same_score, has_same_cost = compare_logged_values(new, old)
+    chance_share = compare_logged_values(new, np.roll(old, 1))[0].mean()
+    if has_same_score.mean() >= min(_MIN_AGREEMENT_SHARE, chance_share + _MIN_UNEDITED_SHARE):
+        return True
+    # Scores on another scale lie on a line.
+    new_scores, old_scores = (values["logged_quality"] - values["logged_quality"].mean() for values in (new, old))
+    is_rescaled = abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(
+        old_scores
+    )
+    return bool(is_rescaled or has_same_cost.mean() >= _MIN_UNEDITED_SHARE)
 
 
 def _list_frozen_siblings(ledger: Ledger, indices: Array) -> Array:

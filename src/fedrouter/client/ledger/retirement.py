@@ -14,7 +14,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import Ledger, is_in_last_release
+from fedrouter.client.ledger.state import LABEL_BITS, UNKNOWN_LABEL_BIT, Ledger, is_in_last_release
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import Array
 
 _ABSENT_ROWS_PER_REMAINING_ROW = 2
@@ -66,16 +67,45 @@ def withhold_queries(ledger: Ledger, query_indices: Array) -> tuple[Array, Array
 def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
     """Update, once per pass, the number of consecutive passes in which each evaluation had no row."""
     counts = ledger.evaluations.values["absent_pass_count"]
-    counts[:] = np.where(row_counts > 0, 0, np.minimum(counts, np.iinfo(counts.dtype).max - 1) + 1)
+    max_count, header = np.iinfo(counts.dtype).max, ledger.header
+    counts[:] = np.where(row_counts > 0, 0, np.minimum(counts, max_count - 1) + 1)
+    header.passes_since_erasure = {
+        kind: min(count + 1, max_count) for kind, count in header.passes_since_erasure.items()
+    }
+
+
+def find_unlabeled_evaluations(ledger: Ledger, kind: IdentifierKind) -> NDArray[np.bool_]:
+    """Return the evaluations of which no row had a label of `kind`."""
+    return np.asarray(ledger.evaluations.values["label_kinds"] & (LABEL_BITS[kind] | UNKNOWN_LABEL_BIT) == 0)
+
+
+def _find_unattributed_evaluations(ledger: Ledger, required_kinds: Collection[IdentifierKind]) -> NDArray[np.bool_]:
+    """Return the unlabeled evaluations whose rows left the log before an erasure or exclusion could be applied to them.
+
+    Such a row may have got the erased label after the last pass that read it.
+    """
+    counts = ledger.evaluations.values["absent_pass_count"]
+    is_unattributed = np.zeros(len(counts), np.bool_)
+    for kind, min_count in (ledger.header.passes_since_erasure | dict.fromkeys(required_kinds, 1)).items():
+        is_unattributed |= find_unlabeled_evaluations(ledger, kind) & (counts >= min_count)
+    return is_unattributed
 
 
 class LogCoverage:
     """Which evaluations and queries the log still has, and which of the others a rotation dropped.
 
-    A sum retires if it is erased, if a member is too old, or if most members are deleted or edited.
+    A sum retires if it is erased, if a member is too old or unattributed, or if most members are deleted or edited.
+    `required_kinds` are the kinds of label without which a row may not be released.
     """
 
-    def __init__(self, ledger: Ledger, is_edited: Array, min_time_ms: int, expired_round_count: int | None) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        is_edited: Array,
+        min_time_ms: int,
+        expired_round_count: int | None,
+        required_kinds: Collection[IdentifierKind],
+    ) -> None:
         self._ledger, self._is_edited, self._min_time_ms = ledger, is_edited, min_time_ms
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
@@ -84,18 +114,21 @@ class LogCoverage:
             self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
         self._is_query_rotated = self._find_queries(self._is_evaluation_rotated)
+        self._is_unattributed = _find_unattributed_evaluations(ledger, required_kinds)
 
     def classify_groups(self) -> Liveness:
         queries = self._ledger.queries.values
-        is_too_old = queries["time_seconds"] < self._min_time_ms // 1000
+        is_withheld = queries["time_seconds"] < self._min_time_ms // 1000
+        # A query that the log still has belongs to the owner of that row too.
+        is_withheld |= self._find_queries(self._is_unattributed) & ~self.is_query_present
         groups = self._ledger.groups.values
-        return _classify_sums(groups, queries["group"], self.is_query_present, self._is_query_rotated, is_too_old)
+        return _classify_sums(groups, queries["group"], self.is_query_present, self._is_query_rotated, is_withheld)
 
     def classify_cells(self) -> Liveness:
         evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values
         is_unchanged = self.is_evaluation_present & ~self._is_edited
-        is_too_old = evaluations["time_ms"] < self._min_time_ms
-        return _classify_sums(cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_too_old)
+        is_withheld = (evaluations["oldest_time_seconds"] < self._min_time_ms // 1000) | self._is_unattributed
+        return _classify_sums(cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_withheld)
 
     def _find_queries(self, is_evaluation_selected: Array) -> NDArray[np.bool_]:
         is_selected = np.zeros(self._ledger.queries.count, np.bool_)
@@ -115,15 +148,15 @@ def _find_rotated_evaluations(evaluations: Array, is_present: Array) -> NDArray[
 
 
 def _classify_sums(
-    records: Array, memberships: Array, is_present: Array, is_rotated: Array, is_too_old: Array
+    records: Array, memberships: Array, is_present: Array, is_rotated: Array, is_withheld: Array
 ) -> Liveness:
     """`memberships` holds each member's index into `records`, or a negative value."""
     bins = np.maximum(memberships + 1, 0).astype(np.intp)
-    member_counts, present_counts, retained_counts, old_counts = (
+    member_counts, present_counts, retained_counts, withheld_counts = (
         np.bincount(bins, weights, len(records) + 1)[1:]
-        for weights in (None, is_present, is_present | is_rotated, is_too_old)
+        for weights in (None, is_present, is_present | is_rotated, is_withheld)
     )
-    is_allowed = (records["is_erased"] == 0) & (old_counts == 0)
+    is_allowed = (records["is_erased"] == 0) & (withheld_counts == 0)
     is_in_log = 2 * present_counts >= member_counts
     is_expired = ~is_in_log & (2 * retained_counts >= member_counts) & is_in_last_release(records)
     return Liveness(is_allowed & (is_in_log | is_expired), is_allowed & is_expired)

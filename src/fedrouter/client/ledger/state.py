@@ -19,6 +19,7 @@ from numpy.typing import DTypeLike, NDArray
 from fedrouter.errors import LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import Array
 
 NO_INDEX = -1
@@ -36,25 +37,32 @@ QUERY_DTYPE = np.dtype(
 # `cost` is at the registered price, and `input_tokens` is NaN if unknown.
 VALUE_FIELDS = ("quality", "cost", "input_tokens")
 # VALUE_FIELDS are the means of `row_count` rows when the cell was frozen or corrected. `offsets` is the predicted
-# score minus that at the cluster's center, or NaN; see `summarize.predictions`.
+# score minus that at the cluster's center, or NaN; see `summarize.predictions`. `logged_quality` and `logged_cost` are
+# the means in the last pass that had a row, with no price factor. They identify rows and are never transmitted.
+# `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
         *[("quality", "<f4"), ("cost", "<f4"), ("row_count", "<u2"), ("model", "<u2")],
         *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
-        ("offsets", "<2f4"),
+        *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
+        *[("oldest_time_seconds", "<u4"), ("label_kinds", "<u4")],
     ]
 )
-# The rows of the log at the latest pass, in the order of `LedgerHeader.segments`.
-ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in VALUE_FIELDS]])
+LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
+# A ledger before version 3 did not record the kind of a label.
+UNKNOWN_LABEL_BIT = 4
+# The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
+ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "logged_cost")]])
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
 _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
 GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
-# `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag.
+# `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag. A cell with
+# `has_shared_queries` has no token sum; see `ledger.token_sums`.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
-        *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4")],
+        *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u8")],
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
@@ -91,7 +99,11 @@ class EarlierSpace(msgspec.Struct, frozen=True):
 
 
 class LedgerHeader(msgspec.Struct, kw_only=True):
-    """`models` lists every model that has been in the pool; evaluations and cells hold indices into it."""
+    """`models` lists every model that has been in the pool; evaluations and cells hold indices into it.
+
+    `passes_since_erasure` counts the passes since the latest erasure of a client, and of a matter.
+    `barred_text_hashes` are the texts that a reset had to bar without embedding them.
+    """
 
     firm_id: str | None = None
     embedding_space: EmbeddingSpace | None = None
@@ -101,6 +113,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     segments: list[LedgerSegment] = []
     releases: list[Release] = []
     erased_hashes: list[int] = []
+    passes_since_erasure: dict[IdentifierKind, int] = {}
+    barred_text_hashes: list[int] = []
     has_exclusions: bool = False
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
@@ -198,6 +212,10 @@ class Ledger:
     def get_query_clusters(self, query_indices: Array) -> Array:
         """Return the queries' indices into `cluster_centers`."""
         return np.asarray(self.cluster_indices.values[self.queries.values["cluster"][query_indices]])
+
+    def count_log_rows(self) -> int:
+        """Return the number of `rows` that are no label copies."""
+        return self.rows.count - int(np.count_nonzero(np.isnan(self.rows.values["quality"])))
 
     def bind_identity(self, firm_id: str, embedding_space: EmbeddingSpace) -> None:
         """Record the firm and space of a new ledger, and require the same ones afterwards."""

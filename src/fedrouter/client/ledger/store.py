@@ -2,6 +2,7 @@
 
     lock                              held with flock while a process uses the ledger
     ledger                            header, block digests and the last partial block of each array
+    restrictions.json                 a second copy of the header's restrictions, for a reset of an unreadable ledger
     blocks/<digest>                   immutable full blocks, so a round writes only those that changed
     uploads/<sequence>.summary        the exact bytes of an upload
     uploads/<sequence>.receipt.json   its verified receipt
@@ -13,16 +14,17 @@ import fcntl
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import numpy as np
 import xxhash
 
-from fedrouter.client.ledger.migration import create_version_1_ledger, upgrade_ledger
+from fedrouter.client.ledger.migration import LEDGER_FORMAT_VERSION, create_empty_ledger, upgrade_ledger
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
 from fedrouter.errors import LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
@@ -43,8 +45,19 @@ class _Manifest(msgspec.Struct):
     format_version: int = 1
 
 
-_FORMAT = ContainerFormat("ledger", b"FRLEDGER", 2, _Manifest, LedgerError)
-_VERSION_1_FORMAT = replace(_FORMAT, format_version=1)
+class _Restrictions(msgspec.Struct):
+    """The fields of LedgerHeader that a reset cannot derive from the log."""
+
+    erased_hashes: list[int] = []
+    barred_text_hashes: list[int] = []
+    has_exclusions: bool = False
+    format_version: Literal[1] = 1
+
+
+_FORMAT = ContainerFormat("ledger", b"FRLEDGER", LEDGER_FORMAT_VERSION, _Manifest, LedgerError)
+_EARLIER_FORMATS = {
+    _FORMAT.magic + version.to_bytes(2, "little"): replace(_FORMAT, format_version=version) for version in (1, 2)
+}
 
 
 def _split_blocks(values: Array) -> tuple[Array, Array]:
@@ -60,6 +73,7 @@ class LedgerStore:
     def __init__(self, state_directory: PathLike) -> None:
         self.directory = Path(state_directory)
         self.ledger_path = self.directory / "ledger"
+        self._restrictions_path = self.directory / "restrictions.json"
         self._block_directory = self.directory / "blocks"
         self._upload_directory = self.directory / "uploads"
 
@@ -78,12 +92,18 @@ class LedgerStore:
     def load_header(self) -> LedgerHeader:
         return self._load_manifest()[0].header if self._has_ledger() else LedgerHeader()
 
+    def recover_header(self) -> LedgerHeader:
+        """Return the stored header. If it is missing or damaged, return one with the copy of its restrictions."""
+        with suppress(LedgerError):
+            return self.load_header()
+        return msgspec.convert(self._load_restrictions(), LedgerHeader, from_attributes=True)
+
     def load_ledger(self) -> Ledger:
         """Return the stored ledger, or an empty one for a directory that has never had one."""
         if not self._has_ledger():
             return Ledger()
         manifest, tails = self._load_manifest()
-        ledger = create_version_1_ledger(manifest.header) if manifest.format_version == 1 else Ledger(manifest.header)
+        ledger = create_empty_ledger(manifest.header, manifest.format_version)
         blocks: list[tuple[str, Array]] = []
         for name, array in ledger.get_arrays().items():
             if array is ledger.earlier_signatures and not manifest.header.earlier_spaces:
@@ -97,8 +117,7 @@ class LedgerStore:
             blocks += zip(digests, content[:tail_offset].reshape(-1, block_size), strict=True)
         with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
             list(executor.map(lambda block: self._read_block(*block), blocks))
-        if manifest.format_version == 1:
-            upgrade_ledger(ledger)
+        upgrade_ledger(ledger, manifest.format_version)
         return ledger
 
     @contextmanager
@@ -149,6 +168,9 @@ class LedgerStore:
             sync_directory(self._block_directory)
         manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests, _FORMAT.format_version), tails)
         self._write_file(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
+        restrictions = msgspec.convert(ledger.header, _Restrictions, from_attributes=True)
+        if restrictions != self._load_restrictions():
+            self._write_file(self._restrictions_path, msgspec.json.encode(restrictions))
         self._delete_block_files(stored_digests.difference(*block_digests.values()))
         for path in self.directory.glob(".ledger.*.tmp"):
             path.unlink()
@@ -180,8 +202,8 @@ class LedgerStore:
     def _has_ledger(self) -> bool:
         if self.ledger_path.exists():
             return True
-        if self.get_last_upload_sequence():
-            raise self._create_error("is missing although the directory holds earlier uploads")
+        if self.get_last_upload_sequence() or self._restrictions_path.exists():
+            raise self._create_error("is missing although the directory holds earlier uploads or erasures")
         return False
 
     def _load_manifest(self) -> tuple[_Manifest, dict[str, Array]]:
@@ -189,7 +211,13 @@ class LedgerStore:
         manifest = content[:-_CHECKSUM_SIZE]
         if xxhash.xxh3_128_digest(manifest) != content[-_CHECKSUM_SIZE:]:
             raise self._create_error("is damaged: its checksum does not match")
-        return (_VERSION_1_FORMAT if manifest.startswith(_FORMAT.magic + b"\1\0") else _FORMAT).decode(manifest)
+        return _EARLIER_FORMATS.get(manifest[: len(_FORMAT.magic) + 2], _FORMAT).decode(manifest)
+
+    def _load_restrictions(self) -> _Restrictions:
+        try:
+            return msgspec.json.decode(self._restrictions_path.read_bytes(), type=_Restrictions)
+        except (FileNotFoundError, ValueError):
+            return _Restrictions()
 
     def _list_block_files(self) -> set[str]:
         return set(os.listdir(self._block_directory)) if self._block_directory.exists() else set()

@@ -75,9 +75,10 @@ class ConvertedBatch:
                 getattr(self.rows, f"{kind}_hashes")[extra_rows] = MULTIPLE_LABELS_HASH
 
     def list_ledger_rows(self) -> Iterator[LogBatch]:
-        """Yield the usable rows, and then a copy of a row for each of its further labels.
+        """Yield the usable rows, and then a label copy of a row for each of its further labels.
 
-        The ledger averages repeats into one vote and records the label of each, so an erasure finds the query by any.
+        The ledger records the label of each, so an erasure finds the query by any. With quality=NaN, a copy has no
+        weight in the mean of its query's repeats.
         """
         if len((rows := self.select_usable_rows()).quality):
             yield rows
@@ -85,6 +86,7 @@ class ConvertedBatch:
             extra_rows, extra_hashes = labels.split_first(len(self.problems))[1]
             if (is_usable := self.problems[extra_rows] == Problem.NONE).any():
                 rows, hashes = self._select_rows(extra_rows[is_usable]), extra_hashes[is_usable]
+                rows.quality[:] = np.nan
                 yield replace(rows, client_hashes=hashes) if kind == "client" else replace(rows, matter_hashes=hashes)
 
     def _select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> LogBatch:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedrouter.client.erasure.cache_locations import record_cache_directory
-from fedrouter.client.log_source import LogBatch
+from fedrouter.client.log_source import LogBatch, hash_text
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
@@ -37,6 +37,7 @@ from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogE
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.identifiers import IdentifierKind
 
 logger = logging.getLogger(__name__)
 
@@ -127,6 +128,9 @@ class FileLog:
     def get_excluded_hashes(self) -> list[int]:
         return self.config.exclude.list_hashes()
 
+    def get_exclusion_kinds(self) -> dict[IdentifierKind, bool]:
+        return dict.fromkeys(self.config.exclude.get_labels(), self.config.exclude.unlabeled_rows != "keep")
+
     def detect_embedding_space(self) -> EmbeddingSpace:
         """Return the embedder's space, or else the declared name with the dimension of the first rows."""
         if self.embedder:
@@ -206,19 +210,27 @@ class FileLog:
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
+            if batch.texts:
+                text_hashes = np.zeros(len(batch.problems), np.uint64)
+                text_hashes[list(batch.texts)] = list(map(hash_text, batch.texts.values()))
+                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, text_hashes=text_hashes))
             yield from ((index, rows) for rows in batch.list_ledger_rows())
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
 
     def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
         """Yield the embeddings of the excluded rows. Their text reaches only an inline embedder."""
+        for embeddings, texts in self.read_excluded_rows(embedding_space):
+            yield embeddings
+            if self.cached_texts and texts:
+                yield self.cached_texts.look_up_texts(texts)
+
+    def read_excluded_rows(self, embedding_space: EmbeddingSpace) -> Iterator[tuple[NDArray[np.float32], list[str]]]:
+        """Yield the embeddings of the excluded rows, and the texts of those that have none."""
         for part in self._listed_parts:
             convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
             request = create_field_request(part.config, bool(self.embedder))
-            for embeddings, texts in readers.map_batches(part.segments, request, part.config.encoding, convert):
-                yield embeddings
-                if self.cached_texts and texts:
-                    yield self.cached_texts.look_up_texts(texts)
+            yield from readers.map_batches(part.segments, request, part.config.encoding, convert)
 
     def read_queries(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LoggedQuery]:
         """Use no query before the pass has ended, nor one whose ID is then in `report.excluded_query_id_hashes`."""
@@ -241,7 +253,7 @@ class FileLog:
         previous_space: EmbeddingSpace,
         previous_spec: EmbedderSpec | None,
     ) -> Iterator[LogBatch]:
-        """Yield the rows of `read_segments`, with the `previous_embeddings` of their texts."""
+        """Yield the rows of `read_segments` but no label copies, with the `previous_embeddings` of their texts."""
         embedder = load_embedder(previous_spec, fetch_file=self._fetch_file) if previous_spec else None
         directory, self._listed_parts = self.config.cache_directory or self._cache_directory, self._list_parts()
         for _, batch in self._read_embedded_batches(models, space, None, omits_erased_rows=False):
@@ -254,7 +266,8 @@ class FileLog:
             elif texts and directory:
                 vectors[list(batch.texts)] = read_cached_texts(directory, previous_space, texts)
             batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
-            yield from batch.list_ledger_rows()
+            if len((rows := batch.select_usable_rows()).quality):
+                yield rows
 
     def delete_erased_embeddings(self) -> None:
         """Delete the cached vectors of rows that got an erased identifier after they were embedded.

@@ -13,6 +13,7 @@ from threadpoolctl import ThreadpoolController
 
 from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.query_index import QueryIndex
+from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.price_factors import compute_row_factors
 from fedrouter.client.ledger.registration import (
@@ -65,6 +66,7 @@ def ingest_log(
         row_count += _ingest_changed_segments(ledger, source, pool, settings, now_ms, predictor, withhold_queries)
         if not (isinstance(source, MutableLogSource) and source.has_replaced_file()):
             break
+    record_logged_values(ledger)
     return row_count
 
 
@@ -102,7 +104,7 @@ def _ingest_changed_segments(
                 if settings.report_progress:
                     settings.report_progress(row_count, row_count_estimate)
         ingestion.finish_pass()
-    return ledger.rows.count - kept_row_count
+    return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:])))
 
 
 @contextmanager
@@ -156,6 +158,7 @@ class _Ingestion:
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
         self._erased_hashes = np.array(ledger.header.erased_hashes, np.uint64)
+        self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
         for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
             array.reserve(total_row_count - array.count)
         ledger.group_means.reserve(total_row_count // settings.min_centroid_size - ledger.group_means.count)
@@ -209,6 +212,9 @@ class _Ingestion:
         self._append_identifiers(window, query_indices, is_new)
         if self._withhold_queries:
             ledger.queries.values["is_barred"][query_indices] = True
+        if window.text_hashes is not None and len(self._barred_text_hashes):
+            barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
+            ledger.queries.values["is_barred"][barred_queries] = True
         return select_candidates(ledger, query_indices, is_new)
 
     def finish_pass(self) -> None:

@@ -80,6 +80,7 @@ def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
     bins = evaluations["cell"].astype(np.intp) + 1
     sums = (np.bincount(bins, evaluations[name], len(cells) + 1)[1:] for name in VALUE_FIELDS)
     entries["quality"], entries["cost"], input_tokens = sums
+    input_tokens = np.where(cells["has_shared_queries"], np.nan, input_tokens)
     prices_by_name = {model.name: model.input_price for model in pool}
     token_costs = np.array([prices_by_name.get(name) or np.nan for name in ledger.header.models]) / 1e6
     net_costs = entries["cost"] - input_tokens * token_costs[cells["model"]]

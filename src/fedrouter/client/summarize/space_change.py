@@ -12,17 +12,21 @@ import numpy as np
 from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.identity.relocated_rows import find_relocated_queries, hash_values, record_waiting_values
+from fedrouter.client.identity.relocated_rows import find_relocated_queries, hash_values
+from fedrouter.client.identity.value_runs import link_runs, select_run_length
 from fedrouter.client.ledger.groups import compute_group_mean
+from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import withhold_queries
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, EarlierSpace, Ledger
-from fedrouter.client.log_source import DescribedLogSource, LogSource
+from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.errors import LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
+
+_MAX_FALSE_LINK_RATE, _MIN_RUN_LENGTH = 1e-9, 4
 
 
 def follow_embedding_space(
@@ -38,8 +42,8 @@ def follow_embedding_space(
 def _convert_ledger(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, settings: ReleaseSettings
 ) -> None:
-    header, old_query_count = ledger.header, ledger.queries.count
-    record_waiting_values(ledger)
+    header, old_query_count, old_evaluation_count = ledger.header, ledger.queries.count, ledger.evaluations.count
+    header.models += [model.name for model in pool if model.name not in header.models]
     old_keys, old_queries = _compute_value_keys(ledger)
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
@@ -49,6 +53,7 @@ def _convert_ledger(
     # A row that seems new, but has the values of a query that was not found, may be that query.
     keys, queries = _compute_value_keys(ledger)
     is_unlinked = (queries >= old_query_count) & np.isin(keys, old_keys[~is_found[old_queries]])
+    is_unlinked |= np.isin(queries, find_relocated_queries(ledger, old_query_count))
     if 2 * np.count_nonzero(is_unlinked) > len(keys):
         raise LedgerError(
             f"the federation now uses embedding_space={space.name!r}, but {np.count_nonzero(is_unlinked)} of "
@@ -56,46 +61,85 @@ def _convert_ledger(
             "their order, or run `fedrouter client reset-ledger` to release only later rows",
             "embedding_space_changed",
         )
-    withhold_queries(ledger, np.union1d(queries[is_unlinked], find_relocated_queries(ledger, old_query_count)))
+    withhold_queries(ledger, np.unique(queries[is_unlinked]))
+    move_renamed_cells(ledger, old_evaluation_count)
+
+
+def _select_log_rows(ledger: Ledger) -> tuple[Array, Array]:
+    """Return `ledger.rows` without the label copies, and the query of each."""
+    rows = ledger.rows.values[~np.isnan(ledger.rows.values["quality"])]
+    return rows, ledger.evaluations.values["query"][rows["evaluation"]]
 
 
 def _compute_value_keys(ledger: Ledger) -> tuple[Array, Array]:
-    """Return a hash of the model, quality and cost of each of `ledger.rows`, and its query."""
-    rows, evaluations = ledger.rows.values, ledger.evaluations.values
-    keys = hash_values(evaluations["model"][rows["evaluation"]], rows["quality"], rows["cost"])
-    return keys, evaluations["query"][rows["evaluation"]]
+    """Return a hash of the quality and cost of each row, and its query."""
+    rows, queries = _select_log_rows(ledger)
+    return hash_values(rows["quality"], rows["logged_cost"]), queries
 
 
 def _link_rows(ledger: Ledger, source: LogSource, space: EmbeddingSpace) -> Iterator[tuple[Array, Array]]:
     """Yield embeddings in `space` and their queries, or NO_INDEX: by text, else by position, else by query ID."""
-    header, evaluations, query_ids = ledger.header, ledger.evaluations.values, ledger.query_ids.values
-    assert header.embedding_space is not None
-    if isinstance(source, DescribedLogSource):
-        batches = source.read_in_two_spaces(header.models, space, header.embedding_space, header.embedder)
-    else:
-        batches = source.read_batches(header.models, space)
+    columns = [(np.empty(0, np.int32), np.empty(0, np.float32), np.empty(0, np.uint64))]
+    columns += (_select_columns(batch) for batch in _read_batches(ledger, source, space))
+    models, quality, id_hashes = map(np.concatenate, zip(*columns, strict=True))
+    position_queries, id_queries = _link_positions(ledger, models, quality), _link_query_ids(ledger, id_hashes)
+    has_both = (position_queries != NO_INDEX) & (id_queries != NO_INDEX)
+    # Row numbers shift when the oldest rows are dropped.
+    if 2 * np.count_nonzero(has_both & (position_queries != id_queries)) > np.count_nonzero(has_both):
+        id_queries[:] = NO_INDEX
+    linked_queries, start = np.where(position_queries == NO_INDEX, id_queries, position_queries), 0
     search = MissingQueries(ledger.signatures.values, np.ones(ledger.queries.count, np.bool_), None)
-    # An ID of several queries is a reused one, such as a row number after a rotation.
-    hashes, positions, counts = np.unique(query_ids["hash"], return_index=True, return_counts=True)
-    hashes = np.append(np.uint64(0), hashes[counts == 1])
-    id_queries = np.append(NO_INDEX, query_ids["query"][positions[counts == 1]])
-    remaining_rows = ledger.rows.values
-    for batch in batches:
-        queries = np.full(len(batch.quality), NO_INDEX)
-        if batch.query_id_hashes is not None:
-            positions = np.searchsorted(hashes, batch.query_id_hashes, "right") - 1
-            queries = np.where(hashes[positions] == batch.query_id_hashes, id_queries[positions], NO_INDEX)
-        rows, remaining_rows = np.split(remaining_rows, [len(queries)])
-        has_same_models = np.array_equal(evaluations["model"][rows["evaluation"]], batch.model_indices[: len(rows)])
-        if has_same_models and np.array_equal(rows["quality"], batch.quality[: len(rows)].astype(np.float32)):
-            queries[: len(rows)] = evaluations["query"][rows["evaluation"]]
-        else:
-            remaining_rows = remaining_rows[:0]
+    for batch in _read_batches(ledger, source, space):
+        rows = slice(start, start := start + len(batch.quality))
+        queries = linked_queries[rows]
+        if not all(map(np.array_equal, _select_columns(batch), (models[rows], quality[rows], id_hashes[rows]))):
+            # The log has changed since the first read.
+            queries = _link_query_ids(ledger, _select_columns(batch)[-1])
         if batch.previous_embeddings is not None:
             known_rows = np.flatnonzero(batch.previous_embeddings.any(axis=1))
             signatures = compute_signatures(batch.previous_embeddings[known_rows], ledger.origin.values)
             queries[known_rows] = search.find_nearest_queries(signatures, MAX_DUPLICATE_DISTANCE)
         yield batch.embeddings, queries
+
+
+def _read_batches(ledger: Ledger, source: LogSource, space: EmbeddingSpace) -> Iterator[LogBatch]:
+    header = ledger.header
+    assert header.embedding_space is not None
+    if isinstance(source, DescribedLogSource):
+        return source.read_in_two_spaces(header.models, space, header.embedding_space, header.embedder)
+    return source.read_batches(header.models, space)
+
+
+def _select_columns(batch: LogBatch) -> tuple[Array, Array, Array]:
+    """Return copies of the models, scores and query ID hashes. A view could keep the embeddings in memory."""
+    id_hashes = np.zeros(len(batch.quality)) if batch.query_id_hashes is None else batch.query_id_hashes
+    return batch.model_indices.astype(np.int32), batch.quality.astype(np.float32), id_hashes.astype(np.uint64)
+
+
+def _link_query_ids(ledger: Ledger, id_hashes: Array) -> Array:
+    query_ids = ledger.query_ids.values
+    # An ID of several queries is a reused one, such as a row number after a rotation.
+    hashes, positions, counts = np.unique(query_ids["hash"], return_index=True, return_counts=True)
+    hashes = np.append(np.uint64(0), hashes[counts == 1])
+    queries = np.append(NO_INDEX, query_ids["query"][positions[counts == 1]])
+    positions = np.searchsorted(hashes, id_hashes, "right") - 1
+    return np.where(hashes[positions] == id_hashes, queries[positions], NO_INDEX)
+
+
+def _link_positions(ledger: Ledger, models: Array, quality: Array) -> Array:
+    """Return the query of each row of the log whose scores continue like those of the last pass, or NO_INDEX.
+
+    `ledger.rows` has the unchanged segments first, and any file may have grown, so the two orders can differ.
+    """
+    rows, queries = _select_log_rows(ledger)
+    count, old_models = min(len(rows), len(quality)), ledger.evaluations.values["model"][rows["evaluation"]]
+    if np.array_equal(old_models[:count], models[:count]) and np.array_equal(rows["quality"][:count], quality[:count]):
+        return np.append(queries[:count], np.full(len(quality) - count, NO_INDEX))
+    old_keys = rows["quality"].view(np.uint32)
+    # Repeated rows are no chance matches.
+    first_rows = np.sort(np.unique(rows["evaluation"], return_index=True)[1])
+    length = select_run_length(old_keys[first_rows], _MAX_FALSE_LINK_RATE / len(rows), _MIN_RUN_LENGTH)
+    return link_runs(quality.view(np.uint32), old_keys, queries, length)
 
 
 def _replace_embeddings(

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
-from fedrouter.client.identity.relocated_rows import find_relocated_queries, record_waiting_values
+from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
@@ -27,6 +27,7 @@ from fedrouter.client.ledger.retirement import (
 )
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.client.log_source import DescribedLogSource, LogSource, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
@@ -34,9 +35,10 @@ from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.space_change import follow_embedding_space
-from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError, check_type, convert_os_errors
+from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import SUMMARY_FORMAT_VERSION, Summary
@@ -145,10 +147,8 @@ def open_source(
         # Imported on use: PyArrow adds to the start-up time of callers that bring their own source.
         from fedrouter.client.logs import open_log
 
-        header = LedgerHeader()
         # Only a reset continues with an unreadable ledger. Every other caller reports it when it loads the ledger.
-        with suppress(LedgerError):
-            header = store.load_header()
+        header = store.recover_header()
         check_log_config(header, log_config)
         return open_log(
             log,
@@ -201,14 +201,15 @@ def create_summary(
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
-    record_waiting_values(ledger)
     old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
         withhold_queries(ledger, relocated_queries)
     move_renamed_cells(ledger, old_evaluation_count)
+    exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
+    required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
     coverage, groups, cells = _freeze_evidence(
-        ledger, pool, settings, settings.get_min_time_ms(now_ms), predictor, format_version
+        ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor, format_version
     )
     changes = table.header.model_changes if table else ()
     summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
@@ -216,7 +217,7 @@ def create_summary(
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     if not (len(entries) and ledger.rows.count):
         raise InvalidLogError(
-            f"the log has nothing to release: row_count={ledger.rows.count} usable rows of models="
+            f"the log has nothing to release: row_count={ledger.count_log_rows()} usable rows of models="
             f"{list(summary.models)}, distinct_query_count={coverage.is_query_present.sum()}. A centroid needs "
             f"{settings.min_centroid_size} distinct queries that are not all alike, {settings.min_cell_size} of them "
             "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count"
@@ -227,7 +228,7 @@ def create_summary(
     evaluations, is_expired = ledger.evaluations.values, has_flag(entries, SumFlag.EXPIRED)
     waiting_queries = evaluations["query"][coverage.is_evaluation_present & (evaluations["cell"] == NO_INDEX)]
     statistics = ReleaseStatistics(
-        row_count=ledger.rows.count,
+        row_count=ledger.count_log_rows(),
         read_row_count=read_row_count,
         distinct_query_count=int(coverage.is_query_present.sum()),
         released_query_count=int(summary.sizes.sum()),
@@ -256,15 +257,13 @@ def _ingest_with_exclusions(
     ledger.header.has_exclusions = bool(excluded_hashes)
     if not excluded_hashes:
         return ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
-    assert isinstance(source, DescribedLogSource) and ledger.header.embedding_space is not None
+    assert isinstance(source, DescribedLogSource)
     erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
     old_row_keys = compute_row_keys(ledger)
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     # The ledger knows a row that was released before it had its label only by its query ID and its signature.
-    if hasattr(source, "report"):
-        erase_frozen_sums(ledger, find_tagged_queries(ledger, source.report.excluded_query_id_hashes))
-    if ledger.header.releases:
-        retire_excluded_queries(ledger, old_row_keys, source.read_excluded_embeddings(ledger.header.embedding_space))
+    id_hashes = source.report.excluded_query_id_hashes if hasattr(source, "report") else ()
+    retire_excluded_queries(ledger, old_row_keys, source, id_hashes)
     return read_row_count
 
 
@@ -273,6 +272,7 @@ def _freeze_evidence(
     pool: Sequence[ModelSpec],
     settings: ReleaseSettings,
     min_time_ms: int,
+    required_kinds: Sequence[IdentifierKind],
     predictor: Predictor | None,
     format_version: int,
 ) -> tuple[LogCoverage, Liveness, Liveness]:
@@ -281,7 +281,7 @@ def _freeze_evidence(
     mark_reweighted_cells(ledger, prices.change_counts)
     is_edited = apply_corrections(ledger, values, prices.factors, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
-    coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count)
+    coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
     masses = _update_cluster_masses(ledger, groups)
     if masses[masses < settings.min_centroid_size].sum() > _MAX_STRANDED_SHARE * masses.sum():
@@ -293,8 +293,10 @@ def _freeze_evidence(
     cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
     # The operator may withdraw a price change before the next pass.
     mark_reweighted_cells(ledger, prices.change_counts)
+    mark_shared_queries(ledger)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
+        mark_shared_queries(ledger)
         groups, cells = coverage.classify_groups(), coverage.classify_cells()
     groups.is_live[ledger.groups.values["size"] < settings.min_centroid_size] = False
     cells.is_live[ledger.cells.values["size"] < settings.min_cell_size] = False

@@ -29,6 +29,7 @@ class Window(NamedTuple):
     query_id_hashes: Array | None
     client_hashes: Array | None
     matter_hashes: Array | None
+    text_hashes: Array | None
 
 
 def get_window_row_count(dimension: int) -> int:
@@ -75,5 +76,5 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("input_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("table_versions", np.int64, NOT_ROUTED),
-        *map(join_hashes, ("query_id_hashes", "client_hashes", "matter_hashes")),
+        *map(join_hashes, ("query_id_hashes", "client_hashes", "matter_hashes", "text_hashes")),
     )

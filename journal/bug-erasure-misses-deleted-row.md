@@ -1,0 +1,21 @@
+# An erasure missed a row that was labeled and then deleted
+
+**Found by** a review of the docs (by a model).
+
+**Symptom.** A row was uploaded without a client, got one later, and was deleted before the next upload. After `erase --client`, its
+sums stayed in every upload. Likewise `unlabeled_rows = "exclude"` did not reach the sums of unlabeled rows that had been rotated out.
+
+**Cause.** No pass ever read the label, and a few deleted rows change no sum.
+
+**Fix.** The ledger records which kinds of label each evaluation had. After an erasure by client or matter, a sum is left out while it
+holds an absent row that never had such a label and that no pass has read since. With exclusions, the same holds for every absent
+unlabeled row, unless `unlabeled_rows` is `keep`. The sum returns with the row.
+
+Having `erase` read the log was rejected: the firm may delete the rows first.
+
+**What no rule can fix.** A row that was uploaded as Beta's, relabeled as Acme's and deleted looks like a deleted row of Beta. Only
+withholding every deleted or rotated row at each erasure would cover it.
+
+**Cost.** A firm loses the sums of its unlabeled, rotated rows at its first erasure by client or matter.
+
+**Test.** `tests/unit/client/test_withdrawn_rows.py`.

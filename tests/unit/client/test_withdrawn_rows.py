@@ -1,0 +1,98 @@
+"""Erasures, exclusions and the age limit reach the rows that they must, and no others."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.upload.preview import preview_offline
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.period_sums import SumFlag, has_flag
+from tests.support.client_logs import MODELS, create_rows, summarize_rows
+from tests.support.logs import write_config
+
+ROWS = create_rows(400, topics=[0], models=["small"])
+ROUTED_ROWS = create_rows(400, seed=1, topics=[0], models=["large"]).replace_columns(table_version=7)
+
+
+@pytest.fixture
+def summarize(tmp_path):
+    def summarize_files(*parts, config_text=None):
+        (directory := tmp_path / "logs").mkdir(exist_ok=True)
+        for index, rows in enumerate(parts):
+            rows.write_parquet(directory / f"{index}.parquet")
+        config = config_text and write_config(tmp_path, config_text)
+        return summarize_log(directory, firm_id="f", models=MODELS, state_directory=tmp_path, log_config=config)
+
+    return summarize_files
+
+
+def count_evidence(summary):
+    return summary.sizes.sum(), summary.list_entries()["count"].sum()
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+@pytest.mark.parametrize(("client", "kind"), [("", "client"), ("Acme", "matter")])
+def test_erasure_withholds_an_unlabeled_row_that_has_left_the_log(summarize, tmp_path, is_deleted_first, client, kind):
+    """The row may have got the erased label after the last pass that read it."""
+    rows = ROWS.replace_columns(client=client)
+    expected_counts = count_evidence(summarize(rows))
+    if is_deleted_first:
+        summarize(rows[1:])
+    erase_rows(tmp_path, {kind: ["withdrawn"]})
+    for _ in range(2):
+        assert (np.subtract(expected_counts, count_evidence(summarize(rows[1:]))) >= (20, 5)).all()
+    assert count_evidence(summarize(rows)) == expected_counts
+    # A pass has read the row since the erasure.
+    assert count_evidence(summarize(rows[1:])) == expected_counts
+
+
+def test_erasure_keeps_a_deleted_row_of_another_client(summarize, tmp_path):
+    expected_counts = count_evidence(summarize(ROWS))
+    erase_rows(tmp_path, {"client": ["withdrawn"]})
+    assert count_evidence(summarize(ROWS[1:])) == expected_counts
+
+
+@pytest.mark.parametrize(
+    ("client", "mode", "is_sent"), [("", "exclude", False), ("", "keep", True), ("Cole", "exclude", True)]
+)
+def test_unlabeled_rows_setting_reaches_expired_sums(summarize, client, mode, is_sent):
+    summarize(ROWS.replace_columns(client=client))
+    assert has_flag(summarize(ROUTED_ROWS).period_sums, SumFlag.EXPIRED).any()
+    summary = summarize(ROUTED_ROWS, config_text=f'exclude = {{clients = ["Acme"], unlabeled_rows = "{mode}"}}')
+    assert has_flag(summary.period_sums, SumFlag.EXPIRED).any() == is_sent
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_exclusion_with_row_numbers_as_ids_keeps_the_sums_of_other_clients(summarize, is_rotated):
+    row_numbers, config_text = np.arange(400).astype(str), 'exclude = {clients = ["Acme"]}'
+    rows, routed_rows = (part.replace_columns(query_id=row_numbers) for part in (ROWS, ROUTED_ROWS))
+    excluded_rows = create_rows(400, seed=2).replace_columns(query_id=row_numbers, client="Acme")
+    summarize(rows)
+    log = routed_rows if is_rotated else rows
+    expected_counts = count_evidence(summarize(log))
+    assert count_evidence(summarize(log, excluded_rows, config_text=config_text)) == expected_counts
+
+
+@pytest.mark.parametrize("is_newest_first", [False, True])
+def test_age_limit_reaches_an_old_repeat_in_any_order(is_newest_first):
+    new_rows = ROWS.replace_columns(timestamp=get_time_ms(), quality=1)
+    old_rows = ROWS[:100].replace_columns(timestamp=get_time_ms() - 100 * 86_400_000, quality=0)
+    rows, ledger = new_rows + old_rows if is_newest_first else old_rows + new_rows, Ledger()
+    summarize_rows(rows, ledger)
+    for summary in (summarize_rows(rows, ledger, max_age_days=30), summarize_rows(rows, max_age_days=30)):
+        assert summary.quality_sums.sum() == summary.counts.sum() > 200
+
+
+def test_row_with_several_labels_counts_once(tmp_path):
+    columns = {"embedding": list(ROWS.embedding), "model": "small", "cost": 0.01}
+    repeats = [
+        pd.DataFrame(columns | {"quality": 0, "client": "A; B"}),
+        pd.DataFrame(columns | {"quality": 1, "client": "A"}),
+    ]
+    pd.concat(repeats).to_parquet(tmp_path / "log.parquet")
+    preview = preview_offline(tmp_path / "log.parquet", MODELS, tmp_path / "state")
+    assert (preview.statistics.row_count, preview.statistics.read_row_count) == (800, 800)
+    assert {sums.quality_sum / sums.count for centroid in preview.centroids for sums in centroid.sums} == {0.5}
