@@ -6,7 +6,7 @@
 
 **Cause.** A replacement gave an expiry to the current token only.
 
-**Fix.** The grace period limits all earlier tokens of the member, also if the request repeats the current token. Without a grace period the expiry is 0 and not the present time, which a coordinator with a slower clock took for the future.
+**Fix.** The grace period limits all earlier tokens of the member, also if the request repeats the current token. Without a grace period the expiry is 0 and not the present time, which a coordinator with a slower clock took for the future, as another tester (a model) showed.
 
 **Cost.** A short grace period now also ends an earlier, longer one.
 

@@ -4,7 +4,9 @@ Every copy carries the restore alarm, so it publishes nothing until `admin recov
 a proof that it does not know.
 """
 
+import os
 import shutil
+import tempfile
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -51,7 +53,13 @@ def back_up_coordinator(directory: Path, output_directory: Path) -> CopyReport:
 
 
 def restore_coordinator(backup_directory: Path, directory: Path, database_url: str | None = None) -> CopyReport:
-    return _copy_coordinator(backup_directory, directory, database_url)
+    if not backup_directory.is_dir() or os.access(backup_directory, os.W_OK):
+        return _copy_coordinator(backup_directory, directory, database_url)
+    # Opening the store needs lock files, and may need a migration, so a read-only backup is copied first.
+    with tempfile.TemporaryDirectory() as copy_directory:
+        for path in filter(Path.is_file, backup_directory.iterdir()):
+            shutil.copyfile(path, Path(copy_directory, path.name))
+        return _copy_coordinator(Path(copy_directory), directory, database_url)
 
 
 def _copy_coordinator(source_directory: Path, target_directory: Path, database_url: str | None) -> CopyReport:

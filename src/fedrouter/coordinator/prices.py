@@ -4,10 +4,8 @@ import msgspec
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import NewPrice
-from fedrouter.formats.federation import ModelSpec, PriceChange
+from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec, PriceChange
 
-# The share of input tokens in a typical request. It turns two list prices into one factor.
-_INPUT_SHARE = 0.75
 _MIN_FACTOR, _MAX_FACTOR = 1e-6, 1e6
 
 
@@ -56,4 +54,4 @@ def _get_factor(model: ModelSpec, time_ms: int) -> float:
 
 
 def _compute_typical_price(input_price: float | None, output_price: float | None) -> float:
-    return _INPUT_SHARE * (input_price or 0) + (1 - _INPUT_SHARE) * (output_price or 0)
+    return INPUT_TOKEN_SHARE * (input_price or 0) + (1 - INPUT_TOKEN_SHARE) * (output_price or 0)

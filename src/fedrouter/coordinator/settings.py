@@ -26,7 +26,13 @@ from fedrouter.errors import ConflictError, InvalidInputError, SignatureError
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
-from fedrouter.formats.files import PathLike, create_private_directory, lock_directory, write_file_atomically
+from fedrouter.formats.files import (
+    PathLike,
+    create_private_directory,
+    lock_directory,
+    sync_directory,
+    write_file_atomically,
+)
 from fedrouter.formats.signatures import (
     derive_public_key,
     generate_private_key,
@@ -147,7 +153,7 @@ def initialize_coordinator(
     store = open_store(path, settings)
     try:
         token = load_credentials(path / ADMIN_FILE_NAME).token if (path / ADMIN_FILE_NAME).exists() else None
-        credentials = _save_admin_credentials(path, settings, store, token or generate_token())
+        credentials = _save_admin_credentials(path / ADMIN_FILE_NAME, settings, store, token or generate_token())
         retry_while_unavailable(lambda: store.run(create_federation, state, compute_token_digest(credentials.token)))
         for content in read_embedder_files(embedder):
             retry_while_unavailable(partial(store.run, store_embedder_file, content))
@@ -166,8 +172,13 @@ def rotate_admin_token(directory: Path) -> Credentials:
         with lock_directory(directory):
             store.reload_private_key()
             store.run(open_federation)
+            # Saved first, so that a full disk cannot lose the only valid token.
+            new_path = directory / f"{ADMIN_FILE_NAME}.new"
+            credentials = _save_admin_credentials(new_path, settings, store, token)
             store.run(set_admin_token, compute_token_digest(token))
-            return _save_admin_credentials(directory, settings, store, token)
+            new_path.replace(directory / ADMIN_FILE_NAME)
+            sync_directory(directory)
+            return credentials
     finally:
         store.close()
 
@@ -194,7 +205,7 @@ def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> in
         store.close()
 
 
-def _save_admin_credentials(directory: Path, settings: Settings, store: Store, token: str) -> Credentials:
+def _save_admin_credentials(path: Path, settings: Settings, store: Store, token: str) -> Credentials:
     credentials = Credentials(
         role="admin",
         name=ADMIN_NAME,
@@ -204,5 +215,5 @@ def _save_admin_credentials(directory: Path, settings: Settings, store: Store, t
         ca_certificate=settings.ca_certificate,
         key_chain=get_key_chain(store.private_key),
     )
-    credentials.save(directory / ADMIN_FILE_NAME)
+    credentials.save(path)
     return credentials

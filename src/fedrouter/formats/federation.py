@@ -14,6 +14,8 @@ MIN_COVERAGE_PERCENT = 60
 MAX_CENTROID_COUNT = 256
 MAX_MODEL_COUNT = 64
 MAX_DIMENSION = 4096
+# The share of input tokens in a typical request. It turns two list prices into one factor.
+INPUT_TOKEN_SHARE = 0.75
 DEFAULT_DIMENSION = 256
 DEFAULT_EMBEDDING_SPACE_NAME = "default"
 DEFAULT_RUBRIC = """\

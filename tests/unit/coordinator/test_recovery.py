@@ -1,11 +1,13 @@
 """Backups, restore detection and recovery."""
 
+import errno
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
-from fedrouter.coordinator.settings import initialize_coordinator, rotate_signing_key
+from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token, rotate_signing_key
 from fedrouter.coordinator.store import builds, federation, members, rounds, tables, uploads
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
@@ -17,6 +19,7 @@ from fedrouter.coordinator.store.recovery import (
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats import admin_messages as api
+from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import LedgerAdvance
 from fedrouter.formats.proofs import Receipt, TableProof
 from fedrouter.formats.signatures import generate_private_key
@@ -257,3 +260,26 @@ def test_interrupted_initialization_can_be_repeated(driver, database_url):
     (driver.directory / "settings.json").unlink()
     credentials = initialize_coordinator(*arguments, database_url=database_url)
     assert credentials.public_key == driver.public_key
+
+
+def test_read_only_backup_is_restored_without_a_write_to_it(open_driver, tmp_path, database_url, monkeypatch):
+    initialize_coordinator(tmp_path / "source", MODELS, ["http://127.0.0.1:1"])
+    source, backup = open_driver(tmp_path / "source"), tmp_path / "backup"
+    source.add_firms(x=100)
+    record = source.publish_round()
+    back_up_coordinator(source.directory, backup)
+    (backup / "store.sqlite.lock").unlink()
+    # File modes do not bind root.
+    monkeypatch.setattr("os.access", lambda path, mode: path != backup)
+    contents = {path: path.read_bytes() for path in backup.iterdir()}
+    restore_coordinator(backup, tmp_path / "restored", database_url)
+    assert {path: path.read_bytes() for path in backup.iterdir()} == contents
+    assert open_driver(tmp_path / "restored").list_tables() == [record]
+
+
+def test_admin_token_stays_valid_if_its_successor_cannot_be_saved(driver, monkeypatch):
+    callers = driver.run(federation.read_snapshot, None).callers
+    monkeypatch.setattr(Credentials, "save", Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+    with pytest.raises(OSError, match="No space"):
+        rotate_admin_token(driver.directory)
+    assert driver.run(federation.read_snapshot, None).callers == callers

@@ -1,8 +1,14 @@
-"""Carried regions take the measured prompt length once the uploads have token counts."""
+"""The split of a cost into the prompt and the rest, where the uploads have had no token counts."""
 
+import numpy as np
 import pytest
 
+from fedrouter.coordinator.prices import change_price
+from fedrouter.formats.admin_messages import NewPrice
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import TableData
 from fedrouter.policy.builder.succession.carry_over import split_costs
+from fedrouter.policy.table.pricing import complete_input_costs
 from tests.support.samples import change_table, create_table_data
 
 
@@ -20,3 +26,13 @@ def test_assumed_length_gives_way_to_the_measured_one(assumed_length):
     arrays = split_costs(previous.arrays, current.arrays)
     assert arrays.costs + 200 * arrays.input_token_costs == pytest.approx(whole_cost)
     assert arrays.compute_typical_costs() == pytest.approx(whole_cost)
+
+
+@pytest.mark.parametrize("new_prices", [(5, 10), (1.25, 2), (0, 10)])
+def test_logged_costs_return_after_one_list_price_has_changed_without_token_counts(new_prices):
+    changed = change_price(ModelSpec("b", None, (), 1.25, 10), NewPrice("b", None, None, *new_prices), 1000)
+    models, logged_costs = (ModelSpec("a", None, (), 0.25, 2), changed), [0.002, 0.01]
+    data = change_table(create_table_data(models=models), costs=np.divide(logged_costs, [1, changed.price_factor]))
+    data = TableData(data.header, complete_input_costs(data.arrays, models))
+    costs, token_costs = data.compute_current_costs()
+    assert costs[-1] + data.arrays.typical_input_tokens[-1] * token_costs == pytest.approx(logged_costs, rel=0.05)

@@ -3,13 +3,14 @@
 See journal/prompt-length.md.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
 import numpy as np
 
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec
 from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays, TableData
 
 TOKENS_PER_PRICE_UNIT = 1e6
@@ -41,7 +42,17 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     if not lengths.any():
         is_priced = (token_costs > 0) & (totals[-1] > 0)
         max_lengths = (totals[:, is_priced] / token_costs[is_priced]).min(axis=1, initial=MAX_MAGNITUDE)
-        lengths = np.minimum(_DEFAULT_INPUT_SHARE * equivalent_length, _MAX_INPUT_SHARE * max_lengths)
+        # Clients have divided such a model's costs by a factor that assumes INPUT_TOKEN_SHARE. Only a split at the same
+        # share gives the logged costs back when each part is multiplied by its own price ratio.
+        implied_lengths = [
+            totals[:, index] / (token_costs[index] * (1 + price_ratio * (1 / INPUT_TOKEN_SHARE - 1)))
+            for index, price_ratio in enumerate(map(_get_outdated_price_ratio, models))
+            if price_ratio and is_priced[index]
+        ]
+        assumed_lengths = (
+            np.median(implied_lengths, axis=0) if implied_lengths else _DEFAULT_INPUT_SHARE * equivalent_length
+        )
+        lengths = np.minimum(assumed_lengths, _MAX_INPUT_SHARE * max_lengths)
     costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)
     return replace(
         arrays,
@@ -50,6 +61,14 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
         typical_input_tokens=lengths.astype(np.float32),
         has_assumed_split=arrays.has_assumed_split | is_missing,
     )
+
+
+def _get_outdated_price_ratio(model: ModelSpec) -> float | None:
+    """Return the registered output price over the input price, if the two have since changed by different factors."""
+    if not (model.input_price and model.output_price):
+        return None
+    ratio = model.output_price / model.input_price
+    return None if math.isclose(ratio * (model.current_input_price or 0), model.current_output_price or 0) else ratio
 
 
 def remove_input_costs(table: TableData) -> TableData:
