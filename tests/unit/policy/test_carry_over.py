@@ -123,3 +123,17 @@ def test_carried_regions_follow_a_change_in_cost(cooperative):
 def test_table_of_another_embedding_space_is_not_carried(summaries):
     previous = build_table(create_cooperative(dimension=32).create_summaries(50), MODELS)
     assert not build_table(summaries, MODELS, previous).data.arrays.region_ages.any()
+
+
+def test_carried_region_does_not_take_an_estimate_from_the_samples_of_another_topic(cooperative):
+    """The firms of topic 0 never tried `middle`. Without them, the nearest region is another topic with samples."""
+    cooperative.quality[0] = [0.5, 0.2, 0.3]
+    cooperative.quality[1:, 1] += 0.5
+    summaries = cooperative.create_summaries(37, topics=range(1, 12))
+    summaries += [cooperative.create_summary(index, [100, 0, 100], topics=[0]) for index in range(37, 40)]
+    first = build_table(summaries, MODELS)
+    second = build_table(summaries[:37], MODELS, first)
+    old, new = (table.estimate_models(cooperative.centers[0])["middle"] for table in (first, second))
+    assert get_age(second, cooperative.centers[0]) == 1
+    assert second.data.arrays.sample_counts[second.route(cooperative.centers[0]).region].tolist() == [300, 0, 300]
+    assert (new.quality, new.margin) == pytest.approx((old.quality, old.margin), abs=0.002)
