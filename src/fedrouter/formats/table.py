@@ -2,6 +2,7 @@
 
 Format version 3 adds to the JSON header of a version 1 or 2 container, and earlier releases ignore unknown header
 fields. Nodes of every release therefore verify and route from the same bytes. See journal/table-format.md.
+Version 4 has the layout of version 3, and applies `min_quality` to each estimate less its error.
 """
 
 from collections.abc import Mapping
@@ -19,7 +20,9 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, N
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
+# The first version with the optional arrays, and with exploration bonuses in logits.
+EXTENDED_FORMAT_VERSION = 3
 MAX_TABLE_SIZE = 256 << 20
 MAX_REGION_COUNT = 16384
 MAX_CURVATURE_COUNT = 4
@@ -107,7 +110,7 @@ class TableArrays:
     curvature_directions: NDArray[np.float32] = _define_array(np.float32, "G F R")
     quality_curvatures: NDArray[np.float32] = _define_array(np.float32, "G R M")
     quality_scores: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # Quality before the link function.
-    quality_margins: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # Quality minus its lower bound.
+    quality_margins: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # A decision subtracts it.
     costs: NDArray[np.float32] = _define_array(np.float32, "K+1 M")  # Per query, without `input_token_costs`.
     sample_counts: NDArray[np.uint32] = _define_array(np.uint32, "K+1 M")
     firm_counts: NDArray[np.uint16] = _define_array(np.uint16, "K+1 M")
@@ -153,7 +156,9 @@ ARRAY_SPECS: dict[str, ArraySpec] = {entry.name: entry.metadata["spec"] for entr
 _FORMAT = ContainerFormat[Any]("table", b"FRTABLE\0", 2, _StoredHeader, InvalidTableError)
 # This container lacks the curvature arrays. A table with R = 0 is always encoded in it.
 _LINEAR_FORMAT = replace(_FORMAT, format_version=1)
-_EXTENSION_FORMAT = ContainerFormat("table extension", b"FRTABLEX", FORMAT_VERSION, type(None), InvalidTableError)
+_EXTENSION_FORMAT = ContainerFormat(
+    "table extension", b"FRTABLEX", EXTENDED_FORMAT_VERSION, type(None), InvalidTableError
+)
 _CURVATURE_ARRAYS = ("curvature_directions", "quality_curvatures")
 _NON_NEGATIVE_ARRAYS = (
     "quality_margins", "costs", "region_weights", "input_token_costs", "typical_input_tokens", "quality_deviations",
@@ -177,7 +182,7 @@ class TableData:
         """Encode the table. Without `private_key`, the signature is all zeros."""
         container = _FORMAT if self.arrays.quality_curvatures.size else _LINEAR_FORMAT
         header, base_arrays = msgspec.structs.asdict(self.header), convert_to_version_2(self).arrays
-        if self.header.format_version < FORMAT_VERSION:
+        if self.header.format_version < EXTENDED_FORMAT_VERSION:
             header = _get_fields(self.header, _BaseHeader)
             header |= {"key_chain": self.header.key_chain} if self.header.key_chain else {}
         else:
@@ -197,7 +202,7 @@ class TableData:
 
 def convert_to_version_2(table: TableData) -> TableData:
     """Return the table as a release up to 0.2.1 reads it, which prices every query at the typical length."""
-    if table.header.format_version < FORMAT_VERSION:
+    if table.header.format_version < EXTENDED_FORMAT_VERSION:
         return table
     # Such a release multiplies the whole cost by `price_factor`.
     ratios = (_get_price_factors(table) / [model.price_factor for model in table.header.models]).astype(np.float32)
@@ -205,6 +210,12 @@ def convert_to_version_2(table: TableData) -> TableData:
     arrays = {name: getattr(table.arrays, name) for name in _get_array_names(_FORMAT)}
     arrays["costs"] = np.minimum(table.arrays.costs * ratios[0] + input_costs, np.float32(MAX_MAGNITUDE))
     return TableData(TableHeader(**_get_fields(table.header, _BaseHeader), format_version=2), TableArrays(**arrays))
+
+
+def convert_to_version_3(table: TableData) -> TableData:
+    """Return the table as release 0.3.0 reads it, which applies `min_quality` to the estimate itself."""
+    format_version = min(table.header.format_version, EXTENDED_FORMAT_VERSION)
+    return TableData(msgspec.structs.replace(table.header, format_version=format_version), table.arrays)
 
 
 def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableData, TableProof]:
@@ -226,7 +237,7 @@ def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableDa
         arrays.update(zip(_CURVATURE_ARRAYS, (slopes[:, :, :0], slopes[:, :0]), strict=True))
     elif arrays["quality_curvatures"].size == 0:
         raise InvalidTableError("table has format_version=2 and curvature_count=0, expected format_version=1")
-    if header.format_version >= FORMAT_VERSION:
+    if header.format_version >= EXTENDED_FORMAT_VERSION:
         # Arrays that a later release has added are skipped.
         extension = _EXTENSION_FORMAT.decode(header.extension)[1]
         arrays.update({name: array for name, array in extension.items() if name in ARRAY_SPECS})
@@ -284,5 +295,7 @@ def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
             raise InvalidTableError(f"{name} has magnitude={np.abs(array).max():g}, expected <= {MAX_MAGNITUDE:g}")
         if name in _NON_NEGATIVE_ARRAYS and array.min() < 0:
             raise InvalidTableError(f"{name} contains a negative value")
-        if ARRAY_SPECS[name].is_optional and header.format_version < FORMAT_VERSION:
-            raise InvalidTableError(f"{name} needs format_version={FORMAT_VERSION}, got {header.format_version}")
+        if ARRAY_SPECS[name].is_optional and header.format_version < EXTENDED_FORMAT_VERSION:
+            raise InvalidTableError(
+                f"{name} needs format_version={EXTENDED_FORMAT_VERSION}, got {header.format_version}"
+            )

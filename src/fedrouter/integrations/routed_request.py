@@ -231,7 +231,7 @@ class RoutedRequest:
             name: estimate
             for name, estimate in self._table.estimate_models(self._embedding, input_tokens).items()
             if name in models
-            and estimate.quality >= (options.min_quality or 0)
+            and estimate.cautious_quality >= (options.min_quality or 0)
             and (options.max_cost is None or estimate.cost <= options.max_cost)
         }
         if turn.model not in estimates:

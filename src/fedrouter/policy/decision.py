@@ -49,11 +49,15 @@ class BatchDecision(msgspec.Struct, frozen=True):
 
 
 class ModelEstimate(msgspec.Struct, frozen=True, gc=False):
-    """One model's expected outcome of a request. A decision maximizes `quality - margin - cost_weight * cost`."""
+    """One model's expected outcome of a request. A decision maximizes `quality - margin - cost_weight * cost`.
+
+    The model is eligible for a `min_quality` of up to `cautious_quality`: its quality less the error, and at least 0.
+    """
 
     quality: float
     cost: float
     margin: float
+    cautious_quality: float = 0.0
 
 
 def parse_input_tokens(input_tokens: int | None) -> int:

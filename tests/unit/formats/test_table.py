@@ -96,3 +96,12 @@ def test_version_3_has_the_container_version_and_the_arrays_that_earlier_release
     )
     assert new_layout == old_layout
     assert decode_table(contents[0])[0].to_bytes()[:-SIGNATURE_SIZE] == contents[0][:-SIGNATURE_SIZE]
+
+
+@pytest.mark.parametrize(("name", "expected_models"), [("table-v3.table", ["b", "a", "c"]), ("table-v4.table", ["b"])])
+def test_only_version_4_applies_min_quality_to_the_estimate_less_its_error(name, expected_models):
+    """Models `a` and `c` have an expected quality of 0.56 and a standard deviation of over 0.08."""
+    table = load_table(FIXTURE_PATH.with_name(name))
+    assert table.data.to_bytes() == FIXTURE_PATH.with_name(name).read_bytes()
+    decision = table.route([1, -2, 3, 4, 0, 1, -1, 2], min_quality=0.5)
+    assert [decision.model, *decision.fallback_models] == expected_models

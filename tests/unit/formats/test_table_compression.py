@@ -15,7 +15,7 @@ from tests.support.samples import create_table_data
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
 
-@pytest.mark.parametrize("name", ["table-v1", "table-v2", "table-v3", "table-v3-rotated-key"])
+@pytest.mark.parametrize("name", ["table-v1", "table-v2", "table-v3", "table-v3-rotated-key", "table-v4"])
 def test_every_table_format_is_restored(name):
     content = (FIXTURE_DIRECTORY / f"{name}.table").read_bytes()
     assert decompress_table(compress_table(content)) == content

@@ -22,7 +22,7 @@ from fedrouter.router.options import DecisionReason, RouteOptions, annotate_opti
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
 from tests.support.routing import create_blend, create_embeddings, fail_writing
-from tests.support.samples import add_input_costs
+from tests.support.samples import add_input_costs, change_table, create_table_data
 
 RECORD_SIZE = get_record_dtype(256).itemsize
 
@@ -330,3 +330,15 @@ def test_log_is_bounded_and_keeps_the_tables_that_it_needs(publisher, open_route
     assert sum(path.stat().st_size for path in (directory / "audit").iterdir()) <= 1 << 20
     assert report.is_verified and (directory / "tables/5.table").exists()
     assert get_gaps(report) == [(0, 10000 - report.replayed_count, "rotated")]
+
+
+@pytest.mark.parametrize(("audit_format_version", "expected_count"), [(2, 3), (3, 1)])
+def test_replay_applies_min_quality_as_the_release_that_wrote_the_record(
+    publisher, open_router, directory, audit_format_version, expected_count
+):
+    """A node of release 0.3.0 writes audit format 2, and serves a table of format 4 by the rules of format 3."""
+    data = change_table(create_table_data(6), quality_scores=1, quality_deviations=[0.2, 0.01, 0.2])
+    publisher.publish_bytes(6, data.to_bytes(publisher.private_key))
+    open_router()
+    table = load_served_table(directory, publisher.credentials, 6, "", audit_format_version)
+    assert 1 + len(table.route_without_embedding(min_quality=0.6).fallback_models) == expected_count

@@ -8,7 +8,7 @@ from fedrouter.errors import InvalidTableError
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 
-FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v5.table"
+FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v6.table"
 
 
 def test_stored_file_routes_like_the_table_that_it_holds():
@@ -21,9 +21,10 @@ def test_stored_file_routes_like_the_table_that_it_holds():
             assert table.route(embedding) == source.route(embedding)
 
 
-def test_file_of_an_earlier_layout_is_refused_so_that_the_node_prepares_it_again():
+@pytest.mark.parametrize("name", ["prepared-v2.table", "prepared-v5.table"])
+def test_file_of_an_earlier_layout_is_refused_so_that_the_node_prepares_it_again(name):
     with pytest.raises(InvalidTableError, match="layout_version"):
-        RoutingTable.from_prepared(FIXTURE_PATH.with_name("prepared-v2.table").read_bytes())
+        RoutingTable.from_prepared(FIXTURE_PATH.with_name(name).read_bytes())
 
 
 def test_every_changed_byte_and_truncation_is_refused():

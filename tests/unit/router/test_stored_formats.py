@@ -1,4 +1,4 @@
-"""Stored data directories: `data` from the first release, and `data-v2` with audit format 2 and whole decision IDs."""
+"""Stored data directories: `data` from the first release, and `data-v2` and `data-v3` with later audit formats."""
 
 import functools
 import json
@@ -77,7 +77,7 @@ def test_block_list_stays_readable_for_processes_of_release_0_2(tmp_path):
     assert (block_list.get_models(), [file["format_version"] for file in read_files()]) == ({"c"}, [2, 2])
 
 
-@pytest.mark.parametrize("name", ["data", "data-v2"])
+@pytest.mark.parametrize("name", ["data", "data-v2", "data-v3"])
 def test_recorded_decisions_replay_bit_for_bit_and_are_explained(name):
     directory = FIXTURE_DIRECTORY / name
     load_table = functools.partial(load_served_table, DATA_DIRECTORY, CREDENTIALS)
@@ -85,7 +85,7 @@ def test_recorded_decisions_replay_bit_for_bit_and_are_explained(name):
     assert (report.is_verified, report.replayed_count, report.gaps) == (True, 3, [])
     record = find_record(directory, decision_id := f"{list_segments(directory)[0].stream_id}-0")
     explanation = explain_decision(decision_id, record, load_table(*record.header.get_table_key()))
-    assert (explanation.models[0].outcome, explanation.input_tokens) == ("chosen", 900 if name == "data-v2" else None)
+    assert (explanation.models[0].outcome, explanation.input_tokens) == ("chosen", None if name == "data" else 900)
 
 
 def test_feedback_of_both_versions_is_recognized_and_a_stored_key_decrypts_its_id(tmp_path):

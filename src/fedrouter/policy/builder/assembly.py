@@ -1,4 +1,4 @@
-"""From fitted regressions to the arrays of a table: quantization, confidence margins and evidence counts."""
+"""From fitted regressions to the arrays of a table: quantization, margins and evidence counts."""
 
 from collections.abc import Sequence
 from concurrent.futures import Executor

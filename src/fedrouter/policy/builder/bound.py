@@ -1,4 +1,4 @@
-"""The lower bound on quality that decisions use: few firms and few samples can raise an estimate only so far.
+"""The margin that decisions subtract from quality: few firms and few samples can raise an estimate only so far.
 
 The regression is solved again without the evidence that could be wrong, and the margin takes back what that evidence
 adds beyond a limit. See journal/leave-out-bound.md.
@@ -22,8 +22,11 @@ from fedrouter.policy.builder.settings import PolicySettings
 
 # Thin evidence is at most this share of all samples, because it is all that most regions of a small cooperative have.
 _MAX_THIN_SHARE = 0.08
-# Thin evidence is left out whole below this share of the threshold strength, and in part above it.
-_MIN_STRENGTH_SHARE = 0.6
+# Evidence is left out whole below the first multiple of the threshold strength, and in part up to the second. With a
+# narrow range, a few samples of a third firm would remove the whole margin of a lucky model.
+_PARTIAL_TRUST_RANGE = (0.8, 2.0)
+# Without evidence, the margin is at least one standard deviation. That minimum falls to 0 at this strength.
+_MIN_MARGIN_STRENGTH = 30
 # This share of the firms can raise a model by one logit above its prior. That limit grows with the share's square.
 _CREDIBLE_FIRM_SHARE = 0.16
 # Logits subtracted per unit of the variance that a model's level gains without its dominant sources.
@@ -71,7 +74,8 @@ def compute_bounds(
     # A source that screening has excluded as too favorable is one of the suspects.
     suspect_counts = SUSPECT_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
     is_dominant = _select_dominant_sources(quality, contributions, weights, suspect_counts)
-    trusted_shares, threshold = _compute_trusted_shares(design, quality.is_excluded)
+    strengths, threshold = _measure_evidence(design, quality.is_excluded)
+    trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
 
     def solve_scores(shares: ArrayLike) -> Floats:
         remaining, firms = Contributions(*(np.multiply(values, shares) for values in contributions)), quality.firms
@@ -86,15 +90,17 @@ def compute_bounds(
 
     # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
     levels, is_tried = quality.initial_scores + weights @ without_thin, design.sample_counts[:-1] > 0
-    deficits = np.clip(np.where(trusted_shares == 1, levels, -np.inf).max(axis=1, keepdims=True) - levels, 0, 1)
+    deficits = np.clip(np.where(strengths >= threshold, levels, -np.inf).max(axis=1, keepdims=True) - levels, 0, 1)
     thin_gains = np.maximum(full - without_thin, 0) * deficits * (is_tried & (trusted_shares < 1))
     # Where most evidence is thin, the thinnest is little worse than the rest.
     thin_gains *= (threshold / MIN_EVIDENCE_STRENGTH) ** 2
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
-    # Typical samples raise an estimate a little, which the fourth power ignores. A large rise is more than undone.
-    margins = source_margins + (thin_gains / (1 + feedback) / settings.thin_scale) ** 4
-    margins += (1 - feedback) * settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
+    # Typical samples raise an estimate a little, which the third power ignores. A large rise is more than undone.
+    margins = source_margins + (thin_gains / (1 + feedback) / settings.thin_scale) ** 3
+    variance_margins = settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
+    min_margins = np.sqrt(variances) * np.maximum(1 - strengths / _MIN_MARGIN_STRENGTH, 0) ** 2
+    margins += (1 - feedback) * np.maximum(variance_margins, min_margins)
 
     level_variances = 1 / (precisions.sum(axis=0) + 1 / ROOT_VARIANCE)
     deviations = np.sqrt(variances + level_variances + _compute_grader_variance(quality))
@@ -195,10 +201,9 @@ def _compute_routed_shares(design: Design) -> Floats:
     return np.asarray(np.maximum(by_model, by_region[:, None]))
 
 
-def _compute_trusted_shares(design: Design, is_excluded: NDArray[np.bool_]) -> tuple[Floats, float]:
-    """Return [K, M]: 0 for thin evidence and 1 for sufficient evidence. Also return the strength that suffices."""
+def _measure_evidence(design: Design, is_excluded: NDArray[np.bool_]) -> tuple[Floats, float]:
+    """Return the strengths [K, M] of the evidence, and the threshold below which it is thin."""
     counts, firm_counts = design.count_evidence(is_excluded)
     strengths = compute_evidence_strengths(counts, firm_counts)
     quantile = np.quantile(strengths, _MAX_THIN_SHARE, weights=counts, method="inverted_cdf")
-    threshold = min(float(quantile), MIN_EVIDENCE_STRENGTH)
-    return np.asarray(np.interp(strengths / threshold, (_MIN_STRENGTH_SHARE, 1), (0, 1))), threshold
+    return strengths, min(float(quantile), MIN_EVIDENCE_STRENGTH)

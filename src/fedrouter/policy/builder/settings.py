@@ -69,7 +69,7 @@ class PolicySettings:
     # Logits of margin per unit of posterior variance.
     variance_penalty: float = 1.0
     # In logits. If thin evidence raises an estimate by this much, its margin grows by 1.
-    thin_scale: float = 0.45
+    thin_scale: float = 0.38
 
     # Rounds for which a region may be carried over.
     max_region_age: int = 3

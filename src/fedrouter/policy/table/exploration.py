@@ -7,7 +7,7 @@ by `quality * (1 - quality)`, to which a grade's information is proportional. Se
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.table import FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
 from fedrouter.policy.table.reference import apply_quality_link
 
 # A model without evidence outranks all others.
@@ -28,7 +28,7 @@ _FOLLOW_UP_FIRM_FACTOR = 4
 def compute_bonuses(table: TableData) -> NDArray[np.float32]:
     """Return the bonuses [K + 1, M]. In format version 2 they are the margins, which a decision does not multiply."""
     arrays, margins = table.arrays, table.arrays.quality_margins
-    if table.header.format_version < FORMAT_VERSION:
+    if table.header.format_version < EXTENDED_FORMAT_VERSION:
         return margins
     errors = np.maximum(arrays.quality_deviations, np.minimum(margins, _MAX_MARGIN_DEVIATION))
     quality = apply_quality_link(arrays.quality_scores)

@@ -120,11 +120,11 @@ def _rank_models(
     bounds: Array,
 ) -> int:  # fmt: skip
     """Rank the eligible models with a margin below `max_margin` by `utility + margin_sign * margin`."""
-    cost_weight, min_quality, max_cost = entry.cost_weight, entry.min_quality, entry.max_cost
-    max_margin = NO_EVIDENCE_MARGIN if min_quality > 0 else max_margin
+    cost_weight, max_cost = entry.cost_weight, entry.max_cost
+    max_margin = NO_EVIDENCE_MARGIN if entry.min_quality > 0 else max_margin
     for model in range(len(bounds)):
         quality, cost, margin = outcomes[0, model], outcomes[1, model], np.float64(margins[model])
-        is_eligible = ((mask >> model) & 1 != 0) & (margin < max_margin) & (quality >= min_quality) & (cost <= max_cost)
+        is_eligible = ((mask >> model) & 1 != 0) & (margin < max_margin) & (cost <= max_cost)
         bounds[model] = quality - cost_weight * cost + margin_sign * margin if is_eligible else -np.inf
     # An insertion into the four highest bounds, with no branch to mispredict. A shift of 32 changes nothing.
     first = second = third = fourth = -np.inf
@@ -156,6 +156,9 @@ def _choose_model(
     decision: Any,
 ) -> None:  # fmt: skip
     margins, max_margin = values[1], NO_EVIDENCE_MARGIN
+    if entry.min_quality > 0:
+        for model in range(model_count):
+            mask &= ~(np.int64(outcomes[0, model] - values[3, model] < entry.min_quality) << model)
     ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
     if ranking == _EMPTY_RANKING:
         # Models without evidence are candidates only if no other is eligible.

@@ -6,11 +6,11 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from fedrouter.formats.table import FORMAT_VERSION, MAX_CURVATURE_COUNT, TableData
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MAX_CURVATURE_COUNT, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, round_up
 from fedrouter.policy.table.exploration import compute_bonuses
-from fedrouter.policy.table.reference import get_context_sizes
+from fedrouter.policy.table.reference import compute_min_quality_margins, get_context_sizes
 
 # The fixed-point value of a coordinate of 1. It leaves room for rounding in int16.
 COORDINATE_SCALE = 32000
@@ -40,7 +40,8 @@ class PackedTable(NamedTuple):
     # The S columns are M negated quality scores, M cost scores, and the positions along the curvature directions.
     scores: NDArray[np.float32]  # [K + 1, S]
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
-    costs_and_margins: NDArray[np.float32]  # [K + 1, 3, M']: costs at current prices, margins and bonuses.
+    # Costs at current prices, margins, bonuses, and the margins for `min_quality`.
+    costs_and_margins: NDArray[np.float32]  # [K + 1, 4, M']
     typical_input_tokens: NDArray[np.float32]  # [K + 1]
     # The current cost per input token, the context size, whether the bonus is in logits, and `has_assumed_split`.
     model_values: NDArray[np.float32]  # [4, M']
@@ -91,14 +92,15 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     slopes = [_pad_axis(values, SLOPES_PER_PASS, axis=1) for values in (linear_slopes, -arrays.quality_curvatures)]
     padded_slopes = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1)
     costs, token_costs = table.compute_current_costs()
-    is_in_logits = np.full(model_count, header.format_version >= FORMAT_VERSION)
+    is_in_logits = np.full(model_count, header.format_version >= EXTENDED_FORMAT_VERSION)
     model_values = token_costs, get_context_sizes(table), is_in_logits, arrays.has_assumed_split
+    region_values = costs, arrays.quality_margins, compute_bonuses(table), compute_min_quality_margins(table)
     return (
         _pad_axis(arrays.feature_means, SLOPES_PER_PASS),
         arrays.slope_groups,
         _pad_axis(-arrays.quality_scores, width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
-        _pad_axis(np.stack([costs, arrays.quality_margins, compute_bonuses(table)], axis=1), padded_model_count),
+        _pad_axis(np.stack(region_values, axis=1), padded_model_count),
         arrays.typical_input_tokens,
         _pad_axis(np.stack(model_values), padded_model_count),
     )

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import get_exact_product_dtype
 
 # Larger scores are clipped, which keeps both link functions finite.
@@ -122,13 +122,23 @@ def get_context_sizes(table: TableData) -> NDArray[np.float32]:
     return np.array([model.context_tokens or np.inf for model in table.header.models], np.float32)
 
 
+def compute_min_quality_margins(table: TableData) -> NDArray[np.float32]:
+    """Return [K + 1, M]: by how much an expected quality must exceed a positive `min_quality`."""
+    if table.header.format_version <= EXTENDED_FORMAT_VERSION:
+        return np.zeros_like(table.arrays.quality_margins)
+    return np.maximum(table.arrays.quality_margins, 2 * table.arrays.quality_deviations)
+
+
 def find_candidates(
     table: TableData, estimates: Estimates, is_allowed: NDArray[np.bool_], min_quality: Any, max_cost: Any,
     input_tokens: ArrayLike,
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:  # fmt: skip
     """Return whether each model is eligible [n, M], and whether it also has evidence, unless no eligible model has."""
     has_evidence = estimates.margins < NO_EVIDENCE_MARGIN
-    meets_quality = (estimates.quality.astype(np.float64) >= min_quality) & (has_evidence | (min_quality <= 0))
+    margins = compute_min_quality_margins(table)[np.where(estimates.is_unfamiliar, -1, estimates.regions)]
+    meets_quality = (((estimates.quality - margins).astype(np.float64) >= min_quality) & has_evidence) | (
+        min_quality <= 0
+    )
     fits_context = np.asarray(input_tokens, np.float32).reshape(-1, 1) <= get_context_sizes(table)
     is_eligible = is_allowed & meets_quality & (estimates.cost.astype(np.float64) <= max_cost) & fits_context
     is_candidate = is_eligible & has_evidence
@@ -144,7 +154,7 @@ def choose_models(
     max_cost: float = np.inf,
     input_tokens: ArrayLike = 0,
 ) -> NDArray[np.int64]:
-    """Return the index of the eligible model with the highest lower bound on utility, or -1 if there is none.
+    """Return the index of the eligible model with the highest utility less margin, or -1 if there is none.
 
     `cost_weight` is a number or one number per query. Ties go to the lowest index.
     """

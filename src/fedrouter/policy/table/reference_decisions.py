@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedrouter.formats.table import FORMAT_VERSION, TableData
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table import exploration, kernels, reference
 
@@ -26,7 +26,7 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     best_models, rows = bounds.argmax(axis=1), np.arange(row_count)
     bonuses = exploration.compute_bonuses(table)[np.where(estimates.is_unfamiliar, -1, estimates.regions)]
     quality = estimates.quality.astype(np.float64)
-    factors = quality * (1 - quality) if table.header.format_version >= FORMAT_VERSION else 1
+    factors = quality * (1 - quality) if table.header.format_version >= EXTENDED_FORMAT_VERSION else 1
     models = np.where(is_eligible, utility + bonuses * factors, -np.inf).argmax(axis=1)
     is_explored = (parameters["explore"] != 0) & (models != best_models)
     bounds[rows[is_explored], models[is_explored]] = np.inf

@@ -165,7 +165,7 @@ class RoutingTable:
         explore: bool = False,
         input_tokens: int | None = None,
     ) -> Decision:
-        """Choose the model with the highest lower bound on `quality - cost_weight * cost`.
+        """Choose the eligible model with the highest `quality - margin - cost_weight * cost`.
 
         `input_tokens` is the length of the prompt; without it, a typical length applies. With `explore`, choose an
         eligible model to learn about instead.
@@ -218,8 +218,9 @@ class RoutingTable:
         status, flags, region, *_ = buffers.decisions.item(0)
         if status != kernels.STATUS_NO_ELIGIBLE_MODEL:
             raise create_status_error(status)
-        margins = packed.costs_and_margins[-1 if flags else region, 1].tolist()
-        return dict(zip(self.models, map(ModelEstimate, *outcomes[:2].tolist(), margins), strict=False))
+        _, margins, _, min_quality_margins = packed.costs_and_margins[-1 if flags else region]
+        columns = *outcomes[:2], margins, np.maximum(outcomes[0] - min_quality_margins, 0)
+        return dict(zip(self.models, map(ModelEstimate, *np.array(columns).tolist()), strict=False))
 
     def apply_blend(self, blend: Blend) -> "RoutingTable":
         """Return this table corrected by a firm's own evaluations, from `create_blend`. The version stays the same."""

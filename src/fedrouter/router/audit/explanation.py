@@ -22,7 +22,7 @@ Outcome = Literal[
 class ModelExplanation(msgspec.Struct, frozen=True):
     """`lower_bound` is `expected_quality - quality_margin - cost_weight * expected_cost`; the highest wins.
 
-    `quality_error` is half the width of the 95% interval around `expected_quality`, if the table states it.
+    `quality_error` is two standard deviations of `expected_quality`, if the table states them.
     """
 
     model: str
@@ -71,14 +71,14 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
     cost_weight, arrays = float(parameters["cost_weight"]), table.data.arrays
     models = []
     for index, name in enumerate(table.models):
-        quality, cost, margin = msgspec.structs.astuple(estimates[name])
+        quality, cost, margin, cautious_quality = msgspec.structs.astuple(estimates[name])
         has_evidence = margin < NO_EVIDENCE_MARGIN
         quality_error = 2 * float(arrays.quality_deviations[row, index]) if has_evidence else None
         if name in ranked_models:
             outcome: Outcome = "chosen" if name == ranked_models[0] else "fallback"
         else:
             context_tokens = table.header.models[index].context_tokens or math.inf
-            outcome = _find_exclusion(parameters, index, quality, cost, has_evidence, context_tokens)
+            outcome = _find_exclusion(parameters, index, cautious_quality, cost, has_evidence, context_tokens)
         models.append(
             ModelExplanation(
                 name, outcome, quality, quality_error or None,

@@ -20,7 +20,8 @@ from fedrouter.formats.federation import MAX_DIMENSION
 from fedrouter.router.state.locks import try_lock_file
 
 # Version 2 adds each request's context to its record.
-AUDIT_FORMAT_VERSION = 2
+# Version 3 has the layout of version 2. Its decisions follow the rules of table format version 4.
+AUDIT_FORMAT_VERSION = 3
 _MAGIC = b"FRAUDIT\0"
 _HEADER = struct.Struct("<8sHHIQQQ64s24x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")

@@ -14,7 +14,7 @@ import numpy as np
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
-from fedrouter.formats.table import TableData, convert_to_version_2, decode_table
+from fedrouter.formats.table import TableData, convert_to_version_2, convert_to_version_3, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
 from fedrouter.policy.table.blend import Blend, load_blend
@@ -208,9 +208,11 @@ def _list_audited_tables(data_directory: Path) -> set[tuple[int, str, int]]:
 
 
 def _restore_table(data_directory: Path, data: TableData, blend_digest: str, audit_format_version: int) -> RoutingTable:
+    # The releases that wrote these formats ignore the later parts of a table.
     if audit_format_version == 1:
-        # The release that wrote this format ignores the later parts of a table.
         data = convert_to_version_2(data)
+    elif audit_format_version == 2:
+        data = convert_to_version_3(data)
     if not blend_digest:
         return RoutingTable(data)
     if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:

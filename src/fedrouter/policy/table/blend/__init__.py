@@ -13,7 +13,7 @@ import xxhash
 from threadpoolctl import threadpool_limits
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.table import FORMAT_VERSION, TableData
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.blend.quality import correct_quality
@@ -38,7 +38,7 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     # A minimum over the rows seldom changes, so the firm monitors the same models for several rounds.
     seed = xxhash.xxh32_intdigest(min(map(bytes, blend.queries), default=b""))
     bonuses = select_firm_bonuses(table.arrays.monitoring_bonuses, _count_period_rows(blend.details), seed)
-    header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
+    header = msgspec.structs.replace(header, format_version=max(header.format_version, EXTENDED_FORMAT_VERSION))
     table = TableData(header, replace(table.arrays, monitoring_bonuses=bonuses))
     details = blend.details.select_rows(predictions.blend_rows)
     table, errors = correct_quality(table, predictions, details)

@@ -1,0 +1,57 @@
+"""Missing or thin evidence widens the margin, and `min_quality` allows for an estimate's error."""
+
+import numpy as np
+import pytest
+from scipy.special import expit, logit
+
+from fedrouter import build_table
+from fedrouter.errors import NoEligibleModelError
+from tests.support.cooperative import MODELS, create_cooperative
+
+
+def create_varied_cooperative(topic_count=60, seed=0):
+    """Each model's quality varies by 0.4 logits between topics, and `cheap` is the weakest."""
+    cooperative = create_cooperative(topic_count, dimension=max(topic_count, 64), seed=seed)
+    cooperative.quality[:] = expit(logit([0.45, 0.55, 0.72]) + cooperative.rng.normal(0, 0.4, (topic_count, 3)))
+    return cooperative
+
+
+@pytest.fixture(scope="module")
+def untried_topics():
+    """Return the cooperative and a table for which no firm has tried `dear` on topics 0 to 19."""
+    cooperative, counts = create_varied_cooperative(), np.full((60, 3), 100)
+    counts[:20, 2] = 0
+    return cooperative, build_table(cooperative.create_summaries(8, counts=counts), MODELS)
+
+
+def test_margin_without_samples_is_about_one_standard_deviation(untried_topics):
+    cooperative, table = untried_topics
+    arrays, regions = table.data.arrays, [table.route(center).region for center in cooperative.centers]
+    assert (arrays.quality_margins[regions[:20], 2] > 0.9 * arrays.quality_deviations[regions[:20], 2]).all()
+    assert (arrays.quality_margins[regions[20:], 2] < 0.005).all()
+
+
+def test_min_quality_holds_in_topics_without_samples(untried_topics):
+    cooperative, table = untried_topics
+
+    def is_eligible(topic, min_quality):
+        try:
+            return bool(table.route(cooperative.centers[topic], allowed_models=["dear"], min_quality=min_quality))
+        except NoEligibleModelError:
+            return False
+
+    quality = cooperative.quality[:, 2]
+    assert sum(is_eligible(topic, quality[topic] + 0.01) for topic in range(20)) <= 1
+    assert all(is_eligible(topic, quality[topic] - 0.08) for topic in range(20, 60))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_few_samples_of_a_third_firm_do_not_confirm_a_lucky_model(seed):
+    cooperative, summaries = create_varied_cooperative(seed=seed), []
+    cooperative.quality[0] = [0.45, 0.5, 0.65]
+    for index, sample_count in enumerate([7, 8, 6, 0, 0, 0]):
+        counts = np.full((60, 3), 100)
+        counts[0, 0] = sample_count
+        summaries.append(cooperative.create_summary(index, counts))
+        summaries[-1].quality_sums[0, 0] = sample_count * (0.95 if index < 2 else 0.5)
+    assert build_table(summaries, MODELS).route(cooperative.centers[0]).model == "dear"
