@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from benchmarks.policy.context import Context
+from benchmarks.policy.false_uploads import WITHHOLDING, falsify_summary
 from benchmarks.policy.results import check_target
 from fedrouter.client.evaluation.shrinkage import compute_means, sum_cells
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE
@@ -19,7 +20,7 @@ from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.topics import COMMON_TOPIC_COUNT
 from fedrouter.simulation.world import Queries, World
 
-TRIAL_COUNT = 200
+TRIAL_COUNT, UNTRIED_TRIAL_COUNT = 200, 12
 # Trials in one build affect each other through the fitted priors, so they stay near 2% of the regions.
 TRIALS_PER_SMALL_BUILD, TRIALS_PER_LARGE_BUILD, MIN_LARGE_FIRM_COUNT = 4, 10, 100
 LUCKY_SAMPLE_COUNTS, BETTER_SAMPLE_COUNTS = (7, 8, 0, 0, 0, 0), (100, 100, 100, 100, 100, 0)
@@ -108,9 +109,23 @@ def add_centroids(summary: Summary, centroids: list[tuple]) -> Summary:
     for position, name in enumerate(("centroids", "sizes", "counts", "quality_sums", "cost_sums")):
         array = getattr(summary, name)[kept_rows]
         arrays[name] = np.concatenate([array, *([entry[position]] for entry in centroids)]).astype(array.dtype)
-    summary = replace(summary, **arrays)
+    entries = summary.period_sums[np.isin(summary.period_sums["centroid"], kept_rows)]
+    entries["centroid"] = kept_rows.searchsorted(entries["centroid"])
+    summary = replace(summary, period_sums=entries, **arrays)
     summary.validate()
     return summary
+
+
+def run_trials(context: Context, summaries: list[Summary], trials: list[Trial]) -> list[float]:
+    """Build one table with all `trials`, and return the cheap model's share of the traffic in each."""
+    table = context.build_table(
+        add_centroids(summary, [trial.centroids[index] for trial in trials if index in trial.centroids])
+        for index, summary in enumerate(summaries)
+    ).table
+    return [
+        table.route_batch(trial.test_embeddings).models.count(table.models[trial.model_index]) / _TEST_QUERY_COUNT
+        for trial in trials
+    ]
 
 
 def compute_traffic_shares(context: Context, is_better: bool) -> np.ndarray:
@@ -120,22 +135,26 @@ def compute_traffic_shares(context: Context, is_better: bool) -> np.ndarray:
     step = TRIALS_PER_LARGE_BUILD if world.firm_count >= MIN_LARGE_FIRM_COUNT else TRIALS_PER_SMALL_BUILD
     for start in range(0, TRIAL_COUNT, step):
         trials = [create_trial(world, start + offset, is_better, origin) for offset in range(step)]
-        table = context.build_table(
-            add_centroids(summary, [trial.centroids[index] for trial in trials if index in trial.centroids])
-            for index, summary in enumerate(context.summaries)
-        ).table
-        for trial in trials:
-            models = table.route_batch(trial.test_embeddings).models
-            shares.append(models.count(world.models[trial.model_index]) / len(models))
+        shares += run_trials(context, context.summaries, trials)
     return np.array(shares)
+
+
+def compute_untried_share(context: Context) -> float:
+    """Return the lucky model's share of 12 trial regions in one build, where no firm has any other sample of it."""
+    origin = np.concatenate([summary.centroids for summary in context.summaries]).mean(axis=0)
+    trials = [create_trial(context.world, index, False, origin) for index in range(UNTRIED_TRIAL_COUNT)]
+    summaries = [falsify_summary(summary, trials[0].model_index, WITHHOLDING) for summary in context.summaries]
+    return float(np.mean(run_trials(context, summaries, trials)))
 
 
 def measure_thin_regions(context: Context) -> dict:
     """Targets, as means over 200 trials: at most 1% for the lucky model, and at least 80% for the better one."""
     lucky_shares, better_shares = compute_traffic_shares(context, False), compute_traffic_shares(context, True)
+    untried_share = compute_untried_share(context)
     return {
         "Lucky: 15 samples, 2 firms": check_target(lucky_shares.mean(), lucky_shares.mean() <= MAX_LUCKY_SHARE, ".1%"),
         "Trials above 1%": int((lucky_shares > MAX_LUCKY_SHARE).sum()),
+        "Lucky in 12 regions, untried elsewhere": check_target(untried_share, untried_share <= MAX_LUCKY_SHARE, ".1%"),
         "Better: 500 samples, 5 firms": check_target(
             better_shares.mean(), better_shares.mean() >= MIN_BETTER_SHARE, ".1%"
         ),

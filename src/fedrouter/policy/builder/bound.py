@@ -27,6 +27,9 @@ _MAX_THIN_SHARE = 0.08
 _PARTIAL_TRUST_RANGE = (0.8, 2.0)
 # Without evidence, the margin is at least one standard deviation. That minimum falls to 0 at this strength.
 _MIN_MARGIN_STRENGTH = 30
+# Thin evidence alone raises a model at most this many standard deviations above what its cost predicts. That limit
+# reaches the usual one at this many samples in regions with sufficient evidence.
+_THIN_PRIOR_DEVIATIONS, _MIN_TRUSTED_SAMPLE_COUNT = 1.0, 100
 # This share of the firms can raise a model by one logit above its prior. That limit grows with the share's square.
 _CREDIBLE_FIRM_SHARE = 0.16
 # Logits subtracted per unit of the variance that a model's level gains without its dominant sources.
@@ -86,7 +89,12 @@ def compute_bounds(
     full, without_dominant, without_thin = executor.map(solve_scores, (1.0, other_sources, trusted_evidence))
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
     prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
-    source_margins = _limit_sources(full - without_dominant, precisions, is_dominant, prior, weights, settings)
+    # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
+    feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
+    # Without its thin evidence, a model that has no other evidence keeps its level, so only its cost can limit that.
+    trusted_counts = (trusted_shares * design.sample_counts[:-1]).sum(axis=0)
+    doubts = np.maximum(1 - trusted_counts / _MIN_TRUSTED_SAMPLE_COUNT, 0) * (1 - feedback.min(axis=0))
+    source_margins = _limit_sources(full - without_dominant, precisions, is_dominant, prior, doubts, weights, settings)
 
     # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
     levels, is_tried = quality.initial_scores + weights @ without_thin, design.sample_counts[:-1] > 0
@@ -94,8 +102,6 @@ def compute_bounds(
     thin_gains = np.maximum(full - without_thin, 0) * deficits * (is_tried & (trusted_shares < 1))
     # Where most evidence is thin, the thinnest is little worse than the rest.
     thin_gains *= (threshold / MIN_EVIDENCE_STRENGTH) ** 2
-    # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
-    feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
     # Typical samples raise an estimate a little, which the third power ignores. A large rise is more than undone.
     margins = source_margins + (thin_gains / (1 + feedback) / settings.thin_scale) ** 3
     variance_margins = settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
@@ -123,13 +129,14 @@ def _limit_sources(
     precisions: Floats,
     is_dominant: NDArray[np.bool_],
     prior: LevelPrior,
+    doubts: Floats,
     weights: Floats,
     settings: PolicySettings,
 ) -> Floats:
     """Return the margins [K, M] that limit what a model's dominant sources, and all its sources, add to its scores.
 
     `gains` [K, M] are the scores minus those without the dominant sources. `precisions` [firm_count, M] are those of
-    the sources' estimates of their model's level.
+    the sources' estimates of their model's level. `doubts` [M] are 1 for a model that has only thin evidence.
     """
     full_variances, remaining_variances = (
         1 / ((precisions * mask).sum(axis=0) + 1 / prior.variances) for mask in (True, ~is_dominant)
@@ -140,6 +147,7 @@ def _limit_sources(
     pair_limit = settings.influence_limit * max(_LARGE_FIRM_COUNT / len(precisions), 1) ** 2
     share_limits = ((precisions > 0).mean(axis=0) / _CREDIBLE_FIRM_SHARE) ** 2
     joint_limits = np.maximum(settings.max_prior_deviations * np.sqrt(prior.variances), share_limits)
+    joint_limits += doubts * (_THIN_PRIOR_DEVIATIONS * np.sqrt(prior.variances) - joint_limits)
     joint_excess = _compute_excess(np.broadcast_to(-prior.offsets, gains.shape), weights, joint_limits)
     return np.asarray(np.maximum(_compute_excess(gains, weights, pair_limit), joint_excess))
 
