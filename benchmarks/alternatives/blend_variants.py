@@ -26,7 +26,6 @@ from fedrouter.simulation.world import create_world
 from fedrouter.simulation.year import create_year
 
 compute_prior_covariance = quality._compute_prior_covariance
-solve_margins = risk._solve_margins
 
 
 def compute_untried_margins(table, firm_blend, errors: risk.PreferenceErrors, risk_aversion: float) -> np.ndarray:
@@ -44,9 +43,9 @@ VARIANTS = {
     "no correlations": (
         quality,
         "_compute_prior_covariance",
-        lambda t: np.diag(compute_prior_covariance(t).diagonal()),
+        lambda *arguments: np.diag(compute_prior_covariance(*arguments).diagonal()),
     ),
-    "fixed prior": (quality, "_compute_prior_covariance", lambda table: 0.01 * np.eye(len(table.header.models))),
+    "fixed prior": (quality, "_compute_prior_covariance", lambda table, _: 0.01 * np.eye(len(table.header.models))),
     "normal prior": (regression, "_DEGREES_OF_FREEDOM", 1e9),
     "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
     "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
@@ -54,13 +53,8 @@ VARIANTS = {
     "outliers count in full": (quality, "_EXCESS_SHARE", 1),
     "no risk margins": (risk, "_MAX_DEVIATIONS", 1e-9),
     "equal margins if untried": (risk, "_solve_margins", compute_untried_margins),
-    "risk aversion with feedback": (
-        risk,
-        "_solve_margins",
-        lambda *values: solve_margins(*values[:3], max(values[3], 6)),
-    ),
-    "more risk aversion": (risk, "_MAX_RISK_AVERSION", 200.0),
-    "less risk aversion": (risk, "_MAX_RISK_AVERSION", 10.0),
+    "more risk aversion": (risk, "RISK_SETTINGS", {3: risk.RiskSettings(200.0, 40.0, 0.4)}),
+    "less risk aversion": (risk, "RISK_SETTINGS", {3: risk.RiskSettings(10.0, 2.0, 0.4)}),
 }
 
 
@@ -68,6 +62,7 @@ def score_variants(run: loop.Run, period: int, names: list[str], firm_index: int
     table = loop.load_table(run.get_table_path(period))
     firm_blend = fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table)
     tables = {"shared": table, "version 1": table.apply_blend(replace(firm_blend, details=None))}
+    tables["version 2"] = table.apply_blend(replace(firm_blend, format_version=2))
     tables["blend"] = table.apply_blend(firm_blend)
     for name in names:
         with mock.patch.object(*VARIANTS[name]):

@@ -90,7 +90,8 @@ def test_grader_and_noise_cause_no_preference(blend_table, rows):
 def test_untried_model_follows_the_model_that_similar_firms_rate_alike(blend_table):
     pattern = np.array([1, -1, -1, 1])
     data = change_table(TABLE, firm_covariance=0.25 * np.outer(pattern, pattern) + 0.003 * np.eye(4))
-    assert_allclose(get_shifts(blend_table(create_rows([0.5, -0.5, -0.5]), data)), 0.5 * pattern, atol=0.12)
+    rows = create_rows([0.5, -0.5, -0.5], row_count=30_000)
+    assert_allclose(get_shifts(blend_table(rows, data)), 0.5 * pattern, atol=0.12)
 
 
 def test_rows_from_before_a_model_changed_do_not_undo_the_change(blend_table):
@@ -151,16 +152,28 @@ def test_rows_are_erased_by_label_and_an_empty_blend_changes_no_estimate(tmp_pat
         table.apply_blend(blend)
 
 
-def test_uncertain_model_gets_a_limited_share_until_there_is_feedback(blend_table):
+def test_uncertain_model_gets_a_limited_share_until_the_firm_has_graded_it(blend_table):
     scores, rows = TABLE.arrays.quality_scores.copy(), create_rows(row_count=3000)
     scores[:, 3] += 1.5
     data = change_table(TABLE, quality_scores=scores, firm_covariance=np.eye(4), quality_margins=0)
-    tables = RoutingTable(data), blend_table(rows, data), blend_table(rows.assign(table_version=1), data)
-    shared_share, first_share, feedback_share = (
-        table.route_batch(np.stack(rows.embedding)).models.count("untried") / len(rows) for table in tables
+    grades = create_rows(row_count=1000, seed=1).assign(model="untried")
+    estimates = compute_estimates(data, np.stack(grades.embedding), grades.input_tokens.to_numpy())
+    grades["quality"] = (np.random.default_rng(2).random(len(grades)) < estimates.quality[:, 3]).astype(float)
+    grades["cost"] = estimates.cost[:, 3].astype(float)
+    logs = rows, rows.assign(table_version=1), pd.concat([rows, grades]).assign(table_version=1)
+    shared_share, first_share, feedback_share, graded_share = (
+        table.route_batch(np.stack(rows.embedding)).models.count("untried") / len(rows)
+        for table in (RoutingTable(data), *(blend_table(log, data) for log in logs))
     )
-    assert 0.03 < first_share < 0.5 * shared_share
-    assert feedback_share == pytest.approx(shared_share, abs=0.03)
+    assert 0.03 < first_share < feedback_share < 0.5 * shared_share
+    assert graded_share == pytest.approx(shared_share, abs=0.03)
+
+
+def test_own_rows_count_in_a_direction_in_which_the_other_firms_do_not_differ(blend_table):
+    pattern = np.array([1, -1, -1, 1])
+    data = change_table(TABLE, firm_covariance=0.25 * np.outer(pattern, pattern), firm_counts=100)
+    shifts = get_shifts(blend_table(create_rows([0, 0.5, -0.5], row_count=240), data))
+    assert shifts[1] - shifts[2] > 0.4
 
 
 def test_uncertain_model_without_traffic_gets_no_margin(blend_table):
@@ -191,13 +204,14 @@ def test_preference_in_some_topics_stays_in_those_topics(blend_table):
     assert abs(advantages[~is_preferred].mean()) < 0.15
 
 
-def test_format_version_2_gives_the_recorded_table():
+@pytest.mark.parametrize(("name", "digest"), [("blend-v2.blend", "47a3adff14824de4"), ("blend-v3.blend", "bf6bffec2d98be4b")])
+def test_stored_blend_gives_the_recorded_table(name, digest):
     """Audit replay depends on these exact bits, on every CPU and in every later release."""
-    blend = load_blend(FIXTURE_DIRECTORY / "blend-v2.blend")
-    assert blend.to_bytes() == (FIXTURE_DIRECTORY / "blend-v2.blend").read_bytes()
+    blend = load_blend(FIXTURE_DIRECTORY / name)
+    assert blend.select_rows(slice(None)).to_bytes() == (FIXTURE_DIRECTORY / name).read_bytes()
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
-    assert compute_digest(np.array(values).tobytes())[:16] == "47a3adff14824de4"
+    assert compute_digest(np.array(values).tobytes())[:16] == digest
 
 
 @pytest.mark.parametrize("row_count", [60, 3000])

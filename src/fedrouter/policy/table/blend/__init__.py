@@ -17,7 +17,7 @@ from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.blend.quality import correct_quality
-from fedrouter.policy.table.blend.risk import add_preference_errors
+from fedrouter.policy.table.blend.risk import RISK_SETTINGS, add_preference_errors
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.version_1 import correct_arrays
 from fedrouter.policy.table.exploration import select_firm_bonuses
@@ -41,7 +41,7 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     header = msgspec.structs.replace(header, format_version=max(header.format_version, EXTENDED_FORMAT_VERSION))
     table = TableData(header, replace(table.arrays, monitoring_bonuses=bonuses))
     details = blend.details.select_rows(predictions.blend_rows)
-    table, errors = correct_quality(table, predictions, details)
+    table, errors = correct_quality(table, predictions, details, RISK_SETTINGS[blend.format_version])
     table = apply_prices(correct_costs(table, predictions, details, blend.header.prices), blend.header.prices)
     return add_preference_errors(table, blend, errors, _count_period_rows(blend.details))
 

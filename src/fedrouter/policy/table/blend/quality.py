@@ -10,7 +10,7 @@ from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import sum_in_order
 from fedrouter.policy.table.blend.predictions import Predictions, estimate_topic_effects, find_current_rows
 from fedrouter.policy.table.blend.regression import Posterior, center_covariance, fit_effects
-from fedrouter.policy.table.blend.risk import PreferenceErrors
+from fedrouter.policy.table.blend.risk import PreferenceErrors, RiskSettings
 from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
@@ -36,14 +36,15 @@ _INVERSION_Z_SCORE = 3
 
 
 def correct_quality(
-    table: TableData, predictions: Predictions, details: RowDetails
+    table: TableData, predictions: Predictions, details: RowDetails, settings: RiskSettings
 ) -> tuple[TableData, PreferenceErrors]:
     arrays, is_current = table.arrays, find_current_rows(table, "quality", predictions, details)
     # Scores that are all equal, such as a placeholder, say nothing about the models.
     is_current &= len(np.unique(predictions.observed_quality)) > 1
     rows = _reverse_inverted_scores(predictions.select_rows(is_current))
-    posterior, residuals, slopes = _fit_preferences(table, rows, details.table_versions[is_current] > 0)
-    effects = _discount_outliers(table, posterior.effects) + _fit_topic_effects(arrays, rows, residuals, slopes)
+    prior = _compute_prior_covariance(table, settings.independent_variance_share)
+    posterior, residuals, slopes = _fit_preferences(prior, rows, details.table_versions[is_current] > 0)
+    effects = _discount_outliers(prior, posterior.effects) + _fit_topic_effects(arrays, rows, residuals, slopes)
     scores = (arrays.quality_scores + effects).astype(np.float32)
 
     arrays = replace(arrays, quality_scores=scores, quality_margins=_reduce_margins(arrays, rows).astype(np.float32))
@@ -51,8 +52,8 @@ def correct_quality(
     return TableData(table.header, arrays), PreferenceErrors(posterior.covariance, row_counts)
 
 
-def _discount_outliers(table: TableData, preferences: Floats) -> Floats:
-    limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(_compute_prior_covariance(table).diagonal())
+def _discount_outliers(prior_covariance: Floats, preferences: Floats) -> Floats:
+    limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(prior_covariance.diagonal())
     return np.asarray(preferences - (1 - _EXCESS_SHARE) * np.maximum(preferences - limits, 0))
 
 
@@ -88,11 +89,10 @@ def _reduce_margins(arrays: TableArrays, rows: Predictions) -> Floats:
 
 
 def _fit_preferences(
-    table: TableData, rows: Predictions, is_routed: NDArray[np.bool_]
+    prior_covariance: Floats, rows: Predictions, is_routed: NDArray[np.bool_]
 ) -> tuple[Posterior, Floats, Floats]:
     """Fit a logistic regression by iteratively reweighted least squares. Also return the rows' residuals and slopes."""
-    prior_covariance, model_count = _compute_prior_covariance(table), len(table.header.models)
-    posterior = Posterior(np.zeros(model_count), np.zeros(len(_GRADER_VARIANCES)), prior_covariance)
+    posterior = Posterior(np.zeros(len(prior_covariance)), np.zeros(len(_GRADER_VARIANCES)), prior_covariance)
     for step in range(_NEWTON_STEP_COUNT + 1):
         leniency, routed_offset, offset, factor = posterior.coefficients
         shifts = np.clip(posterior.effects[rows.models] + leniency + routed_offset * is_routed, -_MAX_STEP, _MAX_STEP)
@@ -113,7 +113,7 @@ def _estimate_dispersion(residuals: Floats, slopes: Floats) -> float:
     return float((sum_in_order(residuals * residuals) + 1) / (sum_in_order(slopes) + 1))
 
 
-def _compute_prior_covariance(table: TableData) -> Floats:
+def _compute_prior_covariance(table: TableData, independent_variance_share: float) -> Floats:
     """Return the covariance [M, M] of a firm's preferences. It carries a result over to models that were not tried."""
     arrays, model_count = table.arrays, len(table.header.models)
     if not arrays.firm_covariance.any():
@@ -121,7 +121,8 @@ def _compute_prior_covariance(table: TableData) -> Floats:
     covariance = center_covariance(arrays.firm_covariance.astype(np.float64), np.full(model_count, 1 / model_count))
     # The table's level for a model is itself a mean over the firms that tried it.
     table_variances = covariance.diagonal() / np.maximum(arrays.firm_counts[-1], 1)
-    return np.asarray(covariance + np.diag(table_variances + _MIN_PREFERENCE_VARIANCE))
+    independent_variance = independent_variance_share * sum_in_order(covariance.diagonal()) / model_count
+    return np.asarray(covariance + np.diag(table_variances + max(_MIN_PREFERENCE_VARIANCE, independent_variance)))
 
 
 def _reverse_inverted_scores(rows: Predictions) -> Predictions:

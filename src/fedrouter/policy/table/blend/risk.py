@@ -18,9 +18,8 @@ from fedrouter.policy.table.blend.regression import center_covariance
 from fedrouter.policy.table.blend.rows import Blend
 from fedrouter.policy.table.reference import apply_quality_link, compute_estimates
 
-# Log-odds of margin per unit of the derivative, without feedback. `_FEEDBACK_ROW_COUNT` graded rows per period halve
-# it, and more remove it: feedback ends a poor choice after one round, whereas a margin delays finding a good one.
-_MAX_RISK_AVERSION, _FEEDBACK_ROW_COUNT = 40.0, 5.0
+# With this many graded rows per period, the risk aversion is halfway between its limits.
+_FEEDBACK_ROW_COUNT = 5.0
 # With this many graded rows per period, exploration aims at half of a preference's error. With far fewer, it would
 # take the same share of the traffic for hardly any grade.
 _EXPLORATION_ROW_COUNT = 100
@@ -31,6 +30,20 @@ _TRIED_ROW_COUNT = 10
 # Each request has its own cost weight, so the traffic shares are means over these.
 _COST_WEIGHTS = np.array([3.0, 10.0, 30.0])
 _QUERY_COUNT, _STEP_COUNT = 512, 20
+
+
+class RiskSettings(NamedTuple):
+    # Log-odds of margin per unit of the derivative: without feedback, and with much. Feedback ends a poor choice after
+    # one round, but without a margin the firm is behind its own router in that round.
+    max_risk_aversion: float
+    min_risk_aversion: float
+    # Each preference has this share of the mean variance as a further term that no other model predicts. A covariance
+    # that is fitted to few firms has directions with almost no variance, in which a firm's own rows would not count.
+    independent_variance_share: float
+
+
+# By the format version of the blend.
+RISK_SETTINGS = {2: RiskSettings(40.0, 0.0, 0.0), 3: RiskSettings(29.0, 8.0, 0.4)}
 
 
 class PreferenceErrors(NamedTuple):
@@ -58,7 +71,8 @@ def add_preference_errors(table: TableData, blend: Blend, errors: PreferenceErro
         quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(explored_deviations)),
     )
     feedback = period_row_count / _FEEDBACK_ROW_COUNT
-    risk_aversion = _MAX_RISK_AVERSION / (1 + feedback * feedback)
+    maximum, minimum, _ = RISK_SETTINGS[blend.format_version]
+    risk_aversion = minimum + (maximum - minimum) / (1 + feedback * feedback)
     risks = _solve_margins(TableData(table.header, arrays), blend, errors, risk_aversion).astype(np.float32)
     losses = np.maximum(quality - apply_quality_link(arrays.quality_scores - risks), 0)
     return TableData(table.header, replace(arrays, quality_margins=arrays.quality_margins + losses))

@@ -37,8 +37,9 @@ class RowDetails(NamedTuple):
         return RowDetails(*(column[selection] for column in self))
 
 
-_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 2, BlendHeader, InvalidInputError)
-_VERSION_1_FORMAT = replace(_FORMAT, format_version=1)
+# Version 3 has the layout of version 2, and more cautious margins.
+_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 3, BlendHeader, InvalidInputError)
+_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2)}
 _COLUMN_DTYPES: dict[str, Any] = {
     "queries": np.int8,
     "model_indices": np.uint8,
@@ -57,6 +58,7 @@ class Blend:
     quality: NDArray[np.float32]  # [n]
     costs: NDArray[np.float32]  # [n]; USD as paid. In format version 1, at the price at registration.
     details: RowDetails | None = None  # None in format version 1.
+    format_version: int = _FORMAT.format_version  # Ignored without `details`.
 
     def __post_init__(self) -> None:
         arrays, shape = self._get_arrays(), (self.quality.size,)
@@ -73,27 +75,28 @@ class Blend:
 
     @classmethod
     def from_bytes(cls, content: bytes) -> "Blend":
-        container = _VERSION_1_FORMAT if content.startswith(_FORMAT.magic + b"\1\0") else _FORMAT
+        container = _EARLIER_FORMATS.get(bytes(content[len(_FORMAT.magic) :][:2]), _FORMAT)
         header, arrays = container.decode(content)
-        detail_names = RowDetails._fields if container is _FORMAT else ()
+        detail_names = RowDetails._fields if container.format_version > 1 else ()
         if arrays.keys() != {*_COLUMN_DTYPES, *detail_names}:
             raise InvalidInputError(f"blend has {len(arrays)} arrays, expected {[*_COLUMN_DTYPES, *detail_names]}")
         details = RowDetails(*map(arrays.pop, detail_names)) if detail_names else None
-        return cls(header, **arrays, details=details)
+        return cls(header, **arrays, details=details, format_version=container.format_version)
 
     @cached_property
     def digest(self) -> str:
         return compute_digest(self.to_bytes())
 
     def to_bytes(self) -> bytes:
-        return (_FORMAT if self.details else _VERSION_1_FORMAT).encode(self.header, self._get_arrays())
+        container = replace(_FORMAT, format_version=self.format_version if self.details else 1)
+        return container.encode(self.header, self._get_arrays())
 
     def save(self, path: PathLike) -> None:
         write_file_atomically(path, self.to_bytes())
 
     def select_rows(self, selection: NDArray[Any]) -> "Blend":
         columns = {name: getattr(self, name)[selection] for name in _COLUMN_DTYPES}
-        return Blend(self.header, **columns, details=self.details and self.details.select_rows(selection))
+        return replace(self, **columns, details=self.details and self.details.select_rows(selection))
 
     def find_rows(self, hashes: Collection[int]) -> NDArray[np.bool_]:
         """Return whether each row's query ID, client or matter is among the `hash_identifier` values `hashes`."""
