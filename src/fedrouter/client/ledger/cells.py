@@ -2,7 +2,7 @@
 
 Routed and unrouted evaluations never share a cell. Routed ones that cannot fill one in their cluster are pooled with
 those of the nearest clusters, so that a change shows in the next upload. So are a model's first unrouted ones, because
-no more may follow. Later unrouted ones wait until their cluster fills a cell.
+no more may follow. Later unrouted ones wait until their cluster fills a cell, unless the log drops its old rows.
 """
 
 from collections.abc import Sequence
@@ -23,6 +23,8 @@ OFFSET_STEP = 1 / 16
 # The limits of one member's offsets in quality and cost. Without them, a table with an extreme prediction for each of
 # many candidate queries would show which of them a cell holds.
 _MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
+# With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
+_MAX_ABSENT_SHARE = 0.1
 
 
 class CurrentValues(NamedTuple):
@@ -80,7 +82,9 @@ class CellCutter:
         self._min_size, self._min_time_ms = min_size, min_time_ms
         # By model. Version 1 of the summary format cannot hold pooled cells.
         self._is_unrouted_poolable = np.full(len(ledger.header.models), format_version > 1)
-        self._is_unrouted_poolable[ledger.cells.values["model"][~has_flag(ledger.cells.values, SumFlag.ROUTED)]] = False
+        if np.count_nonzero(values.row_counts == 0) <= _MAX_ABSENT_SHARE * len(values.row_counts):
+            cells = ledger.cells.values
+            self._is_unrouted_poolable[cells["model"][~has_flag(cells, SumFlag.ROUTED)]] = False
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
         self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
 
