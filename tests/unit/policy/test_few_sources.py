@@ -244,3 +244,12 @@ def test_deviation_includes_the_standard_error_of_the_mean_grader(cooperative):
     offsets = np.tile([-0.1, 0.1], 8)
     table, _ = build_with_flags([cooperative.create_summary(index, 5000, offset=offsets[index]) for index in range(16)])
     assert table.data.arrays.quality_deviations.mean() == pytest.approx(0.1 / np.sqrt(15), rel=0.15)
+
+
+@pytest.mark.parametrize("cost_factor", [100, 1000])
+def test_one_of_three_firms_that_logs_another_unit_is_flagged_and_sets_no_price(cooperative, cost_factor):
+    summaries = cooperative.create_summaries(3)
+    summaries[2] = replace(summaries[2], cost_sums=cost_factor * summaries[2].cost_sums)
+    table, flags = build_with_flags(summaries, LISTED_MODELS)
+    assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+    assert list(flags) == ["firm-02"]

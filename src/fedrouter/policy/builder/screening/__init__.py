@@ -130,7 +130,9 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
     """Alternate between the firms' factors and the models' prices. Return the last two fields of Screening."""
     sources, priors = cost.sources, [LevelPrior(-offsets, variances) for offsets, variances in priors]
     values = sources.mask_means()
-    prices = _select_ranked(values, sources.count_sources() // 4)
+    # One source does not set the first price against two, or its wrong unit would pass for their discounts.
+    counts = sources.count_sources()
+    prices = _select_ranked(values, np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT))
     for _ in range(2):
         deviations = values - prices
         # Discounts are likelier than surcharges, so a firm's factor is low only if all of its costs are.
