@@ -204,7 +204,9 @@ def test_preference_in_some_topics_stays_in_those_topics(blend_table):
     assert abs(advantages[~is_preferred].mean()) < 0.15
 
 
-@pytest.mark.parametrize(("name", "digest"), [("blend-v2.blend", "47a3adff14824de4"), ("blend-v3.blend", "bf6bffec2d98be4b")])
+@pytest.mark.parametrize(
+    ("name", "digest"), [("blend-v2.blend", "47a3adff14824de4"), ("blend-v3.blend", "bf6bffec2d98be4b")]
+)
 def test_stored_blend_gives_the_recorded_table(name, digest):
     """Audit replay depends on these exact bits, on every CPU and in every later release."""
     blend = load_blend(FIXTURE_DIRECTORY / name)
