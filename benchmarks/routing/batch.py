@@ -56,7 +56,7 @@ def time_kmeans(kmeans, batches, seconds):
 
 def time_steps(table, embeddings, settings, row_count=256):
     """Return the median nanoseconds per row of each step in process. The steps alternate, as they do in a node."""
-    packed, writer = pack_table(table.data), AuditWriter(settings)
+    packed, writer = pack_table(table.data), AuditWriter(settings, lambda digest: None)
     queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
     rows = np.empty((row_count, embeddings.shape[1]), np.float32)
     parameters = np.array([(10, 0, np.inf, ALL_MODELS_MASK, 0, 0, 0)], kernels.PARAMETER_DTYPE)

@@ -15,14 +15,13 @@ from tests.faults.history import (
     NodeErasure,
     NodeState,
 )
-from tests.faults.replay_checks import compare_decisions, split_by_node
+from tests.faults.replay_checks import FULL_DISK_KINDS, compare_decisions, split_by_node
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
 # A node flushes its audit log every second. This leaves room for a slow disk and a busy machine.
 _MAX_UNFLUSHED_SECONDS = 10
 # After a failed write, the audit writer drops records for a moment before it tries again.
 _RETRY_SECONDS = 1
-_FULL_DISK_KINDS = ("full_disk", "full_disk_kill", "full_disk_kill_child")
 
 
 def check_decision_ids_are_unique(history):
@@ -114,7 +113,7 @@ def _get_rotation_time(history, node_name):
 
 def _has_cause(history, node_name, decisions, cause):
     return (cause != "rotated") & (
-        overlaps_fault(history, node_name, decisions, _FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
+        overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
         | overlaps_fault(history, node_name, decisions, ("power_loss",), seconds_before=_MAX_UNFLUSHED_SECONDS)
     )
 

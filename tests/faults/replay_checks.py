@@ -24,8 +24,11 @@ from tests.faults.history import (
     get_blend_id,
     has_texts,
 )
-from tests.faults.timeline import group_by, split_streams
+from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
+FULL_DISK_KINDS = ("full_disk", "full_disk_kill", "full_disk_kill_child")
+# After its disk has space again, a node takes the latest table within this time.
+_SYNC_SECONDS = 10
 # The fields that a kind of reply does not state.
 _ABSENT_FIELDS_BY_REGION = {
     BATCH_REGION: ("region", "expected_quality", "expected_cost", "fallback_index"),
@@ -68,7 +71,8 @@ def check_decisions_replay(history):
     """Every decision equals that of the NumPy reference on the table version and the blend that it carries.
 
     A gateway omits the models that failed. A text excludes those whose context size in that table is too small. Every
-    node omits a blocked model, and may do so while the commands that block and unblock it run.
+    node omits a blocked model, and may do so while the commands that block and unblock it run. A node that cannot
+    store a later table, or fetch its embedder, may omit exactly the models that this table lacks.
     """
     tables, blocks_by_node = decode_tables(history), group_by(history.get_events(ModelBlock), "node_name")
     blends = {get_blend_id(event.digest): event.digest for event in history.get_events(BlendChange)}
@@ -107,8 +111,12 @@ def check_decisions_replay(history):
         required_masks, possible_masks = _get_blocked_masks(history, blocks_by_node.get(node_name, ()), decisions)
         is_different = ~replay_decisions(decisions, required_masks)
         different = decisions[is_different]
-        different = different[~replay_decisions(different, possible_masks[is_different])]
-        if len(different):
+        block_masks = required_masks[is_different], possible_masks[is_different]
+        is_explained = replay_decisions(different, block_masks[1])
+        for retired_masks in _list_retired_masks(history, tables, node_name, different):
+            for masks in block_masks:
+                is_explained |= replay_decisions(different, masks | retired_masks)
+        if len(different := different[~is_explained]):
             yield f"{name}: {len(different)} decisions differ from their replay: {different[0]}"
 
 
@@ -127,6 +135,22 @@ def _get_blocked_masks(history, blocks, decisions):
         required_masks[(start_times > block.start_time + margin) & (end_times < block.end_time - margin)] |= bit
         possible_masks[(end_times >= block.start_time) & (start_times <= block.end_time)] |= bit
     return required_masks, possible_masks
+
+
+def _list_retired_masks(history, tables, node_name, decisions):
+    """Yield, for each later table that the node may have failed to take, the bits of the models that it lacks."""
+    is_disk_full = overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_SYNC_SECONDS)
+    for version in set(decisions["table_version"].tolist()) & tables.keys():
+        header = tables[version][0].header
+        later_headers = [table.header for table, _ in tables.values() if table.header.version > version]
+        for names, is_new_embedder in {
+            (frozenset(model.name for model in later.models), later.embedder != header.embedder)
+            for later in later_headers
+        }:
+            if mask := sum(
+                1 << history.setup.models.index(model.name) for model in header.models if model.name not in names
+            ):
+                yield np.uint16(mask) * ((decisions["table_version"] == version) & (is_disk_full | is_new_embedder))
 
 
 def draw_explored_models(table, queries, options, input_tokens):

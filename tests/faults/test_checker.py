@@ -48,6 +48,15 @@ def refuse_after_new_table(history, *names):
     history.add_decision(FAILOVER_CLIENT_PREFIX, 20, 31, status=503)
 
 
+def omit_retired_model(history, fault_kind):
+    """Table 30 lacks the best model, and node-0 omits it from a decision of table 20 during a fault."""
+    history.add_table(
+        30, 25, parent_version=20, cause="retire", models=parse_model_pool([*history.get_ranking()[1:], "d"])
+    )
+    history.add_fault("node-0", fault_kind)
+    history.add_decision_without_best_model(31)
+
+
 OPEN_AND_EMPTY = {"state": "open", "manifest": (), "acknowledged_weight": 0, "table_version": None}
 VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "none": lambda h: None,
@@ -62,6 +71,7 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "failure during a fault": lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 31, status=503)),
     "gateway reply": lambda h: h.add_decision("node-0", 20, 50, region=GATEWAY_REGION, fallback_index=255),
     "refusal of an old version": lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX),
+    "retirement on a full disk": lambda h: omit_retired_model(h, "full_disk"),
     "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
     "record lost with the power": lambda h: h.lose_audit_record("power_loss", "crash", time=25),
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
@@ -253,6 +263,8 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: (h.block_best_model(), h.add_decision(FAILOVER_CLIENT_PREFIX, 20, 50)),
         lambda h: (h.block_best_model(), h.add_decision_without_best_model(61)),
         lambda h: h.add_decision_without_best_model(50),
+        lambda h: omit_retired_model(h, "partition"),
+        lambda h: (h.add_fault("node-0", "full_disk"), h.add_decision_without_best_model(31)),
         lambda h: (
             h.shrink_best_context(),
             h.add_decision("node-0", 30, 50, options={"input_tokens": None}, region=GATEWAY_REGION),

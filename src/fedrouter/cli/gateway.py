@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_result
+from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_result, print_start
 from fedrouter.cli.router import HostOption, PortOption, TlsCertificateOption, TlsKeyOption, TokenFileOption
 from fedrouter.errors import ConflictError
 from fedrouter.formats.files import write_file_atomically
@@ -48,7 +48,7 @@ def serve_gateway(
         host=host, port=port, worker_count=workers, token_path=token_file, tls_context=tls_context,
     )  # fmt: skip
     space = {} if server.embedder is None else {"embedding_space": server.embedder.embedding_space.name}
-    print_result({"url": server.url, "token_file": server.token_path, **space}, as_json)
+    print_start({"url": server.url, "token_file": server.token_path, **space}, as_json)
     server.run()
 
 

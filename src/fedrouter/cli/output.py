@@ -1,5 +1,6 @@
 """Output that all commands share."""
 
+import contextlib
 import sys
 from pathlib import Path
 from typing import Annotated, Any
@@ -23,6 +24,12 @@ def print_result(result: object, as_json: bool, text: str | None = None) -> None
     if as_json:
         text = msgspec.json.encode(value).decode()
     print(format_value(value) if text is None else text, flush=True)
+
+
+def print_start(result: object, as_json: bool) -> None:
+    """Print a server's address. The server must start even if its output goes to a full disk."""
+    with contextlib.suppress(OSError):
+        print_result(result, as_json)
 
 
 def print_progress(message: str) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
+from fedrouter.cli.output import CredentialsOption, JsonOption, print_result, print_start
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
@@ -95,7 +95,7 @@ def serve_router(
         on_audit_failure=on_audit_failure,
     )
     server = RouterServer(settings, host, port, workers, token_file, create_tls_context(host, tls_certificate, tls_key))
-    print_result({"url": server.url, "token_file": server.token_path}, as_json)
+    print_start({"url": server.url, "token_file": server.token_path}, as_json)
     gc.enable()
     server.run()
 

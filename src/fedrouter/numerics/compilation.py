@@ -15,6 +15,7 @@ import numba
 import numpy as np
 import xxhash
 from numba.core import event
+from numba.core.compiler_lock import global_compiler_lock
 from numba.extending import is_jitted, register_jitable
 from numpy.typing import DTypeLike
 
@@ -32,6 +33,7 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
 
 _compiler_thread: threading.Thread | None = None
 _compiler_lock = threading.Lock()
+_numba_lock: Any = global_compiler_lock
 _helper_ids: set[int] = set()
 
 
@@ -129,8 +131,13 @@ def wait_for_compilation() -> None:
         _compiler_thread.join()
 
 
-# A child would inherit the compiler's locks without its thread.
-os.register_at_fork(before=wait_for_compilation)
+def _prepare_fork() -> None:
+    """A child would inherit Numba's lock without the thread that holds it to compile a kernel or load a cached one."""
+    wait_for_compilation()
+    _numba_lock.acquire()
+
+
+os.register_at_fork(before=_prepare_fork, after_in_parent=_numba_lock.release, after_in_child=_numba_lock.release)
 
 
 def is_compiling() -> bool:

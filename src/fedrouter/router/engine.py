@@ -31,7 +31,8 @@ from fedrouter.router.options import RouteOptions, SharedOptions
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, assign_model_counters, load_decision_counting
-from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
+from fedrouter.router.state.identity import load_identity
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, RETIRED_MASK, RETIREMENT_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
 
 _LOAD_RETRY_SECONDS = 0.25
@@ -60,7 +61,7 @@ class DecisionEngine:
         self._state = state
         self._loader = loader
         self._counters = counters
-        self.audit_writer = AuditWriter(settings)
+        self.audit_writer = AuditWriter(settings, loader.store_blend_copy)
         self.embedder: Embedder | None = None
         self.table_event = threading.Event()  # Set once a table is loaded.
         self._key = choose_key(settings)
@@ -70,7 +71,8 @@ class DecisionEngine:
         self._load_retry_time = self._file_check_time = 0.0
         self._block_list = BlockList(settings)
         self._blocked_models: frozenset[str] | None = None
-        self._node_mask = 0
+        self._node_mask = self._retired_mask = 0
+        self._is_space_ambiguous = False
         self._parameters_by_key: dict[Any, bytes] = {}
         self._query_parameters = np.zeros(1, PARAMETER_DTYPE)
         self._query_parameter_bytes = self._query_parameters.view(np.uint8).data
@@ -114,6 +116,14 @@ class DecisionEngine:
             table.version, table.embedding_space, table.header.models, allowed_models, table.region_count,
             table.blend_digest,
         )  # fmt: skip
+
+    def check_vector_options(self, options: SharedOptions) -> None:
+        """Call this for a request with vectors that the caller has computed."""
+        if self._is_space_ambiguous and options.embedding_space is None:
+            raise EmbeddingSpaceError(
+                "the federation has changed to another embedding space of the same dimension, so a request with "
+                "vectors must state their embedding_space"
+            )
 
     def pack_options(self, table: RoutingTable, options: SharedOptions) -> tuple[bytes, bytes]:
         """Check `options` against `table`. Return a PARAMETER_DTYPE record without `input_tokens`, and the context."""
@@ -190,8 +200,13 @@ class DecisionEngine:
         rate = self._settings.exploration_rate
         needs_feedback = isinstance(rate, RateWithFeedback)
         self._is_exploring = rate > 0 and (not needs_feedback or has_recent_feedback(self._settings.data_directory))
-        if self._table is not None and self._loader.has_new_blend(self._table.version):
+        if (table := self._table) is not None and (
+            self._loader.has_new_blend(table.version) or self._get_retired_mask(table) != self._retired_mask
+        ):
             self._table = None
+
+    def _get_retired_mask(self, table: RoutingTable) -> int:
+        return self._state.get_word(RETIRED_MASK) if self._state.get_word(RETIREMENT_VERSION) == table.version else 0
 
     def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
         options.check_version(table.version)
@@ -208,7 +223,10 @@ class DecisionEngine:
         self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
         self._parameters_by_key = {}
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
-        self._node_mask &= ~table.get_allowed_mask(blocked_models)
+        self._retired_mask = self._get_retired_mask(table)
+        self._node_mask &= ~(table.get_allowed_mask(blocked_models) | self._retired_mask)
+        identity = load_identity(self._settings.data_directory)
+        self._is_space_ambiguous = identity is not None and identity.is_space_ambiguous(table.embedding_space)
         self._blocked_models = blocked_models
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)

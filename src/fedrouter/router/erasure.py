@@ -31,6 +31,7 @@ from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segmen
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.files import hash_row_identifiers, list_feedback_files
+from fedrouter.router.state.locks import hold_lock
 from fedrouter.router.state.table_loader import save_blended_tables
 
 # Embeddings [n, dimension] -> whether each is an erased query.
@@ -221,9 +222,8 @@ def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, in
     def erase_record(index: int) -> None:
         _, offset, size = entries[index]
         # The retention counts from the modification time, and the lock keeps a new row from changing that meanwhile.
-        fcntl.flock(file, fcntl.LOCK_EX)
-        _overwrite_bytes(file, b" " * (size - 1), offset)
-        fcntl.flock(file, fcntl.LOCK_UN)
+        with hold_lock(file):
+            _overwrite_bytes(file, b" " * (size - 1), offset)
 
     rows = [row for row, _, _ in entries]
     hashes = np.array([hash_row_identifiers(row.query_id, row.client, row.matter) for row in rows], np.uint64)

@@ -182,7 +182,11 @@ class Router:
         options = create_options(cost_weight, keywords)
         if embedding is None:
             raise InvalidInputError("embedding is None, expected an array of numbers", "invalid_embedding")
-        return self.route_with_table_options(embedding, lambda table: options)
+        with self._mutex:
+            engine = self._get_engine()
+            table = engine.get_table()
+            engine.check_vector_options(options)
+            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
 
     def route_with_table_options(
         self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions]
@@ -219,6 +223,7 @@ class Router:
         with self._mutex:
             engine = self._get_engine()
             table = engine.get_table()
+            engine.check_vector_options(options)
             return _route_rows(options, input_tokens, engine, table, table.convert_embeddings(embeddings, axis_count=2))
 
     def route_text_batch(

@@ -10,6 +10,7 @@ import socket
 import subprocess
 import threading
 
+import httpx
 import psutil
 import pytest
 import trustme
@@ -129,8 +130,25 @@ def test_blocked_model_is_avoided_at_once_and_after_a_restart_without_the_coordi
     assert not is_model_offered()
     run_command("router", "unblock", model, option)
     assert is_model_offered()
-    (node.data_directory / "blocked-models.json").write_text("{")
-    wait_until(lambda: node.route(EMBEDDINGS[0]).status_code == 503)
+    node.kill()
+    for path in (node.data_directory / "blocked-models.json", *node.floor_directory.glob("*.blocked")):
+        path.write_text("{")
+    assert node.start().route(EMBEDDINGS[0]).json()["error"]["code"] == "invalid_block_list"
+
+
+def test_node_starts_although_its_output_goes_to_a_full_disk(publisher, start_node):
+    publisher.publish_table(5)
+    (node := start_node().wait_for_version(5)).kill()
+    with open("/dev/full", "wb") as output:
+        command = [*node.command, f"--port={node.port}"]
+        node.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+
+    def is_settled():
+        with contextlib.suppress(httpx.TransportError):
+            return node.process.poll() is not None or node.get_version() == 5
+
+    wait_until(is_settled)
+    assert node.process.poll() is None
 
 
 def test_second_node_on_the_same_directory_or_port_and_plain_http_off_loopback_are_refused(start_node, tmp_path):

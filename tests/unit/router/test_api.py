@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedrouter.embedders import estimate_token_count
+from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.serving import batches
@@ -169,3 +170,38 @@ def test_input_tokens_of_zero_count_alike_in_single_requests_and_batches(router)
 
     records = [find_record(router.data_directory, decision_id) for decision_id in asyncio.run(send_requests())]
     assert [record.parameters["input_tokens"] for record in records] == [1, 1]
+
+
+def test_vectors_must_state_their_space_after_a_change_to_one_of_the_same_dimension(publisher, router, open_router):
+    embedding = [1.0] * router.table.embedding_space.dimension
+    router.route(embedding)
+    name = publisher.publish_table(6, embedder=get_test_spec(seed=1)).embedding_space.name
+    wait_until(lambda: router.table.version == 6)
+    router.close()
+    router = open_router()
+
+    async def get_statuses(**fields):
+        send_request = create_sender(router)
+        clients = [
+            send_request(b"/v1/route", embedding=embedding, **fields),
+            send_request(b"/v1/route/batch", embeddings=[embedding], **fields),
+            send_request(b"/v1/route", query="a", **fields),
+            send_request(b"/v1/route/batch", queries=["a"], **fields),
+        ]
+        await asyncio.gather(*map(read_reply, clients))
+        return [status for client in clients for status in client.get_statuses()]
+
+    assert asyncio.run(get_statuses()) == [400, 400, 200, 200]
+    assert asyncio.run(get_statuses(embedding_space=name)) == [200] * 4
+    for method, argument in ((router.route, embedding), (router.route_batch, [embedding])):
+        with pytest.raises(EmbeddingSpaceError, match="must state"):
+            method(argument)
+        assert method(argument, embedding_space=name).table_version == 6
+
+
+@pytest.mark.xfail(strict=True, reason="A node learns of an earlier embedding space only by serving it.")
+def test_new_node_refuses_unnamed_vectors_after_a_change_of_space(publisher, open_router):
+    publisher.publish_table(5, embedder=get_test_spec())
+    table = publisher.publish_table(6, embedder=get_test_spec(seed=1))
+    with pytest.raises(EmbeddingSpaceError):
+        open_router().route([1.0] * table.embedding_space.dimension)

@@ -1,3 +1,4 @@
+import contextlib
 import dataclasses
 import os
 import shutil
@@ -10,7 +11,7 @@ from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table import kernels, reference
-from fedrouter.policy.table.blend import apply_blend
+from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit import durability, writer
 from fedrouter.router.audit.explanation import explain_decision
@@ -342,3 +343,27 @@ def test_replay_applies_min_quality_as_the_release_that_wrote_the_record(
     open_router()
     table = load_served_table(directory, publisher.credentials, 6, "", audit_format_version)
     assert 1 + len(table.route_without_embedding(min_quality=0.6).fallback_models) == expected_count
+
+
+def test_stream_that_is_rotated_out_whole_is_a_gap(publisher, open_router, replay, directory):
+    publisher.publish_table(5)
+    with open_router() as router:
+        stream_id = router.route(create_embeddings(1)[0]).decision_id.partition("-")[0]
+    delete_old_segments(directory, max_size=0)
+    assert [(gap.stream_id, gap.count, gap.cause) for gap in replay().gaps] == [(stream_id, None, "rotated")]
+
+
+def test_decision_is_not_recorded_without_the_copy_of_its_blend(publisher, open_router, replay, tmp_path, monkeypatch):
+    (tmp_path / "firm.blend").write_bytes(create_blend(publisher.publish_table(5)).to_bytes())
+    with monkeypatch.context() as patch:
+        patch.setattr(Blend, "save", fail_writing)
+        router = open_router(blend_path=tmp_path / "firm.blend", on_audit_failure="block")
+        with pytest.raises(RetryLaterError, match="audit log cannot be written"):
+            router.route(create_embeddings(1)[0])
+
+    def try_route():
+        with contextlib.suppress(RetryLaterError):
+            return router.route(create_embeddings(1)[0])
+
+    assert wait_until(try_route).blend_digest
+    assert (replay().is_verified, replay().replayed_count) == (True, 1)

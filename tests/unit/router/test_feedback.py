@@ -118,7 +118,7 @@ def test_id_of_release_0_3_0_is_accepted_with_the_token(publisher, open_router, 
 
 def test_key_that_a_full_disk_refused_is_stored_once_there_is_space(open_router, directory, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(keys, "write_file_atomically", fail_writing)
+        patch.setattr(keys, "save_changed_file", fail_writing)
         router = open_router()
         decision = router.route(EMBEDDINGS[0])
     wait_until(lambda: router.table and keys.load_keys(directory), timeout_seconds=20)

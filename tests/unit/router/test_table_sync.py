@@ -3,6 +3,7 @@
 import errno
 import multiprocessing
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -12,8 +13,9 @@ from fedrouter.formats import floors
 from fedrouter.formats.signatures import generate_private_key, generate_successor_key, get_key_chain
 from fedrouter.formats.table import TableData
 from fedrouter.router.state import table_store, table_sync
+from fedrouter.router.state.shared_state import ACTIVE_VERSION
 from tests.support.cluster import wait_until
-from tests.support.routing import create_embeddings
+from tests.support.routing import create_embeddings, fail_writing
 from tests.support.samples import create_table_data
 
 EMBEDDING = create_embeddings(1)[0]
@@ -35,6 +37,10 @@ def serve_version(publisher, open_router, version):
     publisher.publish_table(version)
     with open_router() as router:
         wait_until(lambda: get_version(router) == version)
+
+
+def damage_table_copy(tmp_path):
+    next(tmp_path.glob("floor/*.table")).write_bytes(b"damaged")
 
 
 def assert_version_stays(publisher, router, expected_version):
@@ -82,6 +88,8 @@ def test_restored_data_directory_never_serves_its_old_table(publisher, open_rout
     (tmp_path / "backup").rename(tmp_path / "data")
     if is_rebooted:
         shutil.rmtree(tmp_path / "floor")
+    else:
+        next(tmp_path.glob("floor/*.table")).write_bytes(publisher.tables[5].to_bytes())
     publisher.set_available(False)
     router = open_router(timeout_seconds=0)
     assert_version_stays(publisher, router, None)
@@ -95,6 +103,7 @@ def test_truncated_newest_table_never_falls_back(publisher, open_router, tmp_pat
     serve_version(publisher, open_router, 6)
     path = tmp_path / "data/tables/6.table"
     path.write_bytes(path.read_bytes()[:1000])
+    damage_table_copy(tmp_path)
     for name in damaged_floors:
         next((tmp_path / name).glob("floor*.json")).write_text("{")
     publisher.publish_bytes(5, publisher.tables[5].to_bytes())
@@ -107,6 +116,7 @@ def test_truncated_newest_table_never_falls_back(publisher, open_router, tmp_pat
 def test_node_with_an_empty_disk_shows_its_floor_to_a_restored_coordinator(publisher, open_router, tmp_path):
     serve_version(publisher, open_router, 6)
     shutil.rmtree(tmp_path / "data")
+    damage_table_copy(tmp_path)
     publisher.publish_table(5)
     router = open_router(timeout_seconds=0)
     publisher.wait_for_polls(3)
@@ -148,6 +158,79 @@ def test_full_disk_delays_a_table_but_never_lowers_the_version(publisher, open_r
         router = open_router()
         assert_version_stays(publisher, router, 5)
     wait_until(lambda: get_version(router) == 6)
+
+
+def test_full_disk_does_not_keep_a_retired_model_in_use(publisher, open_router, monkeypatch):
+    def get_models(router):
+        decision = router.route(EMBEDDING)
+        return decision.table_version, {decision.model, *decision.fallback_models}
+
+    publisher.publish_table(5, models=("a", "b", "c"))
+    with monkeypatch.context() as patch:
+        with open_router() as router:
+            assert get_models(router) == (5, {"a", "b", "c"})
+            patch.setattr(table_store, "write_file_atomically", fail_writing)
+            publisher.publish_table(6, models=("a", "c"))
+            wait_until(lambda: get_models(router) == (5, {"a", "c"}), timeout_seconds=20)
+        publisher.set_available(False)
+        router = open_router()
+        assert get_models(router) == (5, {"a", "c"})
+    publisher.publish_table(7, models=("c", "a", "b"))
+    publisher.set_available(True)
+    wait_until(lambda: get_models(router) == (7, {"a", "b", "c"}))
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_lost_table_is_replaced_by_its_copy_during_an_outage(publisher, open_router, tmp_path, is_emptied):
+    serve_version(publisher, open_router, 5)
+    serve_version(publisher, open_router, 6)
+    publisher.set_available(False)
+    shutil.rmtree(tmp_path / "data") if is_emptied else (tmp_path / "data/tables/6.table").write_bytes(b"damaged")
+    assert get_version(open_router(timeout_seconds=20)) == 6
+
+
+def restore_directories(tmp_path, is_in_place=False):
+    for name in ("data", "floor"):
+        if is_in_place:
+            with next((tmp_path / name).glob("*state")).open("r+b") as file:
+                file.write((tmp_path / f"{name}.backup" / Path(file.name).name).read_bytes())
+        else:
+            (tmp_path / name).rename(tmp_path / f"{name}.replaced")
+            (tmp_path / f"{name}.backup").rename(tmp_path / name)
+
+
+@pytest.fixture
+def backed_up_router(publisher, open_router, tmp_path):
+    """A node at version 6 without a coordinator. Both of its directories have a backup at version 5."""
+    serve_version(publisher, open_router, 5)
+    for name in ("data", "floor"):
+        shutil.copytree(tmp_path / name, tmp_path / f"{name}.backup")
+    publisher.publish_table(6)
+    router = open_router()
+    wait_until(lambda: get_version(router) == 6)
+    publisher.set_available(False)
+    return router
+
+
+def test_restored_floor_directory_confirms_nothing(publisher, open_router, backed_up_router, tmp_path):
+    backed_up_router.close()
+    restore_directories(tmp_path)
+    for _ in range(2):
+        with open_router(timeout_seconds=0) as router:
+            assert_version_stays(publisher, router, None)
+    publisher.set_available(True)
+    assert get_version(open_router()) == 6
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_node_stays_whole_when_both_directories_are_restored(open_router, backed_up_router, tmp_path, is_in_place):
+    with backed_up_router._member.follower._mutex:  # The node would create a directory that is missing for a moment.
+        restore_directories(tmp_path, is_in_place)
+    if is_in_place:
+        backed_up_router._member.state.repair_words()
+    assert get_version(second := open_router(timeout_seconds=20)) == 6
+    backed_up_router._member.state.set_word(ACTIVE_VERSION, 7)
+    assert second._member.state.get_word(ACTIVE_VERSION) == 7
 
 
 def test_deleted_files_are_repaired_under_a_running_node(publisher, open_router, tmp_path):

@@ -23,6 +23,7 @@ from fedrouter.router.audit.segments import (
     SegmentState,
     has_header,
     has_writer,
+    list_rotated_streams,
     list_segments,
     read_header,
 )
@@ -67,6 +68,10 @@ def replay_log(data_directory: Path, load_table: TableSource) -> ReplayReport:
     report = ReplayReport()
     for _, segments in itertools.groupby(list_segments(data_directory), lambda segment: segment.stream_id):
         _replay_stream(data_directory, segments, load_table, report)
+    kept_ids = {segment.stream_id for segment in list_segments(data_directory)}
+    report.gaps += [
+        Gap(stream_id, 0, None, "rotated") for stream_id in sorted(list_rotated_streams(data_directory) - kept_ids)
+    ]
     report.table_versions = sorted(set(report.table_versions))
     report.is_verified = not (report.mismatch_count or report.damaged_count or report.errors)
     return report

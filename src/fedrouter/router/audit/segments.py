@@ -17,7 +17,8 @@ from typing import NamedTuple
 
 from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.federation import MAX_DIMENSION
-from fedrouter.router.state.locks import try_lock_file
+from fedrouter.formats.files import sync_directory
+from fedrouter.router.state.locks import open_private_file, try_lock_file
 
 # Version 2 adds each request's context to its record.
 # Version 3 has the layout of version 2. Its decisions follow the rules of table format version 4.
@@ -25,6 +26,8 @@ AUDIT_FORMAT_VERSION = 3
 _MAGIC = b"FRAUDIT\0"
 _HEADER = struct.Struct("<8sHHIQQQ64s24x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
+# A stream ID on each line. The name ends with the format version.
+_ROTATED_STREAMS_FILE_NAME = "rotated-streams.1"
 
 HEADER_SIZE = _HEADER.size
 
@@ -90,7 +93,9 @@ def read_header(file: FileIO) -> SegmentHeader:
 
 
 def has_writer(file: FileIO) -> bool:
-    return not try_lock_file(file, fcntl.LOCK_SH)
+    is_locked = not try_lock_file(file, fcntl.LOCK_SH)
+    fcntl.flock(file, fcntl.LOCK_UN)  # A child that was forked meanwhile would keep the lock, and block the writer.
+    return is_locked
 
 
 def list_segments(data_directory: Path, stream_id: str = "") -> list[Segment]:
@@ -115,11 +120,34 @@ def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
     for segment, status in statuses.items():
         write_time = max(status.st_mtime_ns, latest_times.get(segment.stream_id, 0))
         write_times[segment] = latest_times[segment.stream_id] = write_time
+    last_segments = {segment.stream_id: segment for segment in statuses}
     for segment in sorted(statuses, key=write_times.__getitem__):
         if total_size <= max_size:
             break
         with FileIO(segment.get_path(data_directory)) as file:
-            if not has_writer(file):
+            is_last = last_segments[segment.stream_id] == segment
+            if not has_writer(file) and (not is_last or _record_rotated_stream(data_directory, segment)):
                 os.unlink(file.name)
                 total_size -= statuses.pop(segment).st_size
     return list(statuses)
+
+
+def list_rotated_streams(data_directory: Path) -> set[str]:
+    """Return the IDs of the streams whose last segment at the time was deleted."""
+    try:
+        content = (data_directory / "audit" / _ROTATED_STREAMS_FILE_NAME).read_bytes()
+    except FileNotFoundError:
+        return set()
+    return {stream_id.decode() for stream_id in re.findall(rb"[0-9a-f]{20}", content)}
+
+
+def _record_rotated_stream(data_directory: Path, segment: Segment) -> bool:
+    """Return whether the record is durable. Without it, a replay could not tell that the stream has existed."""
+    line = f"\n{segment.stream_id}".encode()  # The leading line feed ends any incomplete line.
+    with contextlib.suppress(OSError), open_private_file(data_directory / "audit" / _ROTATED_STREAMS_FILE_NAME) as file:
+        file.seek(0, os.SEEK_END)
+        if file.write(line) == len(line):
+            os.fsync(file.fileno())
+            sync_directory(data_directory / "audit")
+            return True
+    return False

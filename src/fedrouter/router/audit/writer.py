@@ -8,6 +8,7 @@ import logging
 import os
 import secrets
 import time
+from collections.abc import Callable
 from io import FileIO
 
 import numpy as np
@@ -32,7 +33,9 @@ _logger = logging.getLogger(__name__)
 class AuditWriter:
     """A record reaches the kernel before its reply is sent, so only a failure of the machine or disk loses one."""
 
-    def __init__(self, settings: NodeSettings) -> None:
+    def __init__(self, settings: NodeSettings, store_blend_copy: Callable[[str], None]) -> None:
+        """`store_blend_copy` takes a blend's digest, and raises OSError if a replay would lack that blend."""
+        self._store_blend_copy = store_blend_copy
         self.stream_id = f"{get_time_ms():012x}{secrets.token_hex(4)}"
         self.next_sequence = 0
         self._directory = os.fspath(settings.data_directory / "audit")
@@ -115,6 +118,8 @@ class AuditWriter:
         if self._header is None and sequence > 0:
             # An empty first segment tells a replay that the stream's start was dropped, not rotated out.
             self._create_file(0, table.version).close()
+        if table.blend_digest:
+            self._store_blend_copy(table.blend_digest)
         file = self._create_file(sequence, table.version)
         try:
             fcntl.flock(file, fcntl.LOCK_EX)

@@ -5,8 +5,8 @@ import hashlib
 import secrets
 from pathlib import Path
 
-from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.table_store import save_changed_file
 
 _KEY_SIZE = 32
 
@@ -40,9 +40,7 @@ def store_key(data_directory: Path, key: bytes) -> bool:
     """Keep `key`, so that its IDs stay valid after a restart or a new secret. Return False if the disk refuses it."""
     path = data_directory / "decision-keys" / f"{hashlib.sha256(key).hexdigest()[:16]}.key"
     try:
-        if not path.exists() or path.read_bytes() != key:
-            create_private_directory(path.parent)
-            write_file_atomically(path, key)
+        save_changed_file(path, key)
     except OSError:
         return False
     return True

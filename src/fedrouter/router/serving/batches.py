@@ -125,6 +125,8 @@ class BatchRouter:
                 embeddings, token_counts = yield from _embed_texts(embedder, rows, factor * _EMBEDDING_STEP_SIZE)
                 input_tokens = token_counts if input_tokens is None else input_tokens
                 continue
+            if not isinstance(rows, list):
+                engine.check_vector_options(options)
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
             for result in engine.route_batch(table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT):
                 yield None

@@ -17,7 +17,7 @@ from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT
 from fedrouter.router.serving.decision_encoding import DecisionEncoder
 from fedrouter.router.serving.load_shedding import LoadShedder
-from fedrouter.router.serving.request_decoding import QueryDecoder, decode_embedding, decode_route_request
+from fedrouter.router.serving.request_decoding import QueryDecoder, RouteRequest, decode_embedding, decode_route_request
 from fedrouter.router.state.counters import RequestCounters
 
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
@@ -130,7 +130,13 @@ class QueryQueue:
     def _switch_table(self) -> RoutingTable:
         engine = self._engine
         self._table = table = engine.get_table()
-        pack_options = functools.partial(engine.pack_options, table)
+
+        def pack_options(request: RouteRequest) -> tuple[bytes, bytes]:
+            packed_options = engine.pack_options(table, request)
+            if request.query is None:
+                engine.check_vector_options(request)
+            return packed_options
+
         self._decoder = QueryDecoder(
             table.embedding_space.dimension, _MAX_QUEUE_LENGTH, pack_options, engine.get_embedder
         )
@@ -156,6 +162,7 @@ class QueryQueue:
         embedder, request = None, decode_route_request(body)
         request.check_version(table.version)
         if request.query is None:
+            engine.check_vector_options(request)
             embeddings = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")[
                 None
             ]

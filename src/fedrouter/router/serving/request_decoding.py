@@ -88,7 +88,7 @@ class QueryDecoder:
     """
 
     def __init__(
-        self, dimension: int, max_row_count: int, pack_options: Callable[[RouteOptions], tuple[bytes, bytes]],
+        self, dimension: int, max_row_count: int, pack_options: Callable[[RouteRequest], tuple[bytes, bytes]],
         get_embedder: Callable[[], Embedder],
     ) -> None:  # fmt: skip
         self._pack_options, self._get_embedder = pack_options, get_embedder

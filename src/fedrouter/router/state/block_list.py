@@ -1,14 +1,16 @@
 """The models that the firm has blocked on one node, in a file that every process of the node watches.
 
 The follower keeps one copy beside the second floor and one at the coordinator. For each model, the latest change in any
-copy counts, so a restore lifts no block, and a change may start from an outdated copy.
+copy counts, so a restore lifts no block, and a change may start from an outdated copy. A change writes both files on
+the node, so either can replace a damaged other one.
 
 A process of release 0.2 may share the data directory, and refuses every request once a file has format version 2. So a
 file of version 1 is converted only by a change, and not while such a process is the follower.
 """
 
+import os
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from io import FileIO
 from pathlib import Path
 from typing import ClassVar
@@ -20,6 +22,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block, Blocks, merge_blocks
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.identity import load_identity
 from fedrouter.router.state.locks import try_lock_file
 from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
 from fedrouter.router.state.version_floor import open_floors
@@ -48,14 +51,16 @@ class _BlockFileVersion1(msgspec.Struct, frozen=True, forbid_unknown_fields=True
         return dict.fromkeys(self.models, Block(self.change_time_ms, is_blocked=True))
 
 
+_MISSING_FILE = _BlockFile({}, is_backed_up=True)
 _DECODER: msgspec.json.Decoder[_BlockFile | _BlockFileVersion1] = msgspec.json.Decoder(_BlockFile | _BlockFileVersion1)
 
 
 class BlockList:
-    """Its methods raise RetryLaterError while a file is unreadable."""
+    """Its methods raise RetryLaterError while one file is unreadable and the other is unreadable or missing."""
 
     def __init__(self, settings: NodeSettings) -> None:
         self._paths = settings.data_directory / _FILE_NAME, open_floors(settings)[1].path.with_suffix(".blocked")
+        self.copy_path = self._paths[1]
         self._models: frozenset[str] = frozenset()
         self._check_time = -_CHECK_INTERVAL_SECONDS
         self._backed_up_file: _BlockFile | _BlockFileVersion1 | None = None
@@ -69,18 +74,19 @@ class BlockList:
         return self._models
 
     def read_blocks(self) -> Blocks:
-        return merge_blocks(*(_read_file(path).blocks for path in self._paths))
+        return merge_blocks(*(file.blocks for file in _read_files(self._paths) if file))
 
     def update_copies(self, backed_up_blocks: Blocks | None = None) -> bool:
         """Merge both files and the coordinator's copy, `backed_up_blocks`. Return whether that copy is current."""
         self._paths[0].with_name(_VERSION_1_FOLLOWER_FILE_NAME).unlink(missing_ok=True)
-        if backed_up_blocks is None and (file := _read_file(self._paths[0])) == _read_file(self._paths[1]):
+        file, copy = _read_files(self._paths)
+        if backed_up_blocks is None and file and file == copy:
             return file.is_backed_up or file == self._backed_up_file
         with lock_directory(self._paths[0].parent):
-            files = list(map(_read_file, self._paths))
-            local_blocks = merge_blocks(*(file.blocks for file in files))
+            files = _read_files(self._paths)
+            local_blocks = merge_blocks(*(file.blocks for file in files if file))
             blocks = merge_blocks(local_blocks, backed_up_blocks or {})
-            new_file = files[0]
+            new_file = next(filter(None, files))
             if isinstance(new_file, _BlockFile) or new_file.blocks != blocks:
                 new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
             elif blocks == backed_up_blocks:
@@ -103,7 +109,8 @@ def change_blocked_models(
     """
     path = data_directory / _FILE_NAME
     with lock_directory(data_directory):
-        blocks = _read_file(path).blocks
+        paths = path, *_find_copy_paths(data_directory)
+        blocks = merge_blocks(*(file.blocks for file in _read_files(paths) if file))
         if unknown_models := sorted(set(removed_models) - (old_models := _get_blocked_models(blocks))):
             raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
         time_ms = max([get_time_ms(), *(block.change_time_ms + 1 for block in blocks.values())])
@@ -113,12 +120,22 @@ def change_blocked_models(
         has_follower = _has_follower(data_directory)
         needs_version_1 = has_follower and (data_directory / _VERSION_1_FOLLOWER_FILE_NAME).exists()
         models = _get_blocked_models(blocks)
-        _write_file(path, _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks))
+        for target_path in paths:
+            _write_file(target_path, _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks))
     deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if has_follower else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
     while time.monotonic() < deadline and not _read_file(path).is_backed_up:
         time.sleep(_CHECK_INTERVAL_SECONDS / 4)
     return sorted(models)
+
+
+def _find_copy_paths(data_directory: Path) -> list[Path]:
+    """Return the path of the copy beside the second floor, if the node has named it and its directory exists."""
+    if (identity := load_identity(data_directory)) is None:
+        return []
+    path = Path(os.fsdecode(identity.block_copy_path))
+    # Root may run the command, and must not write where the node's user could not.
+    return [path] if path.parent.is_dir() and path.parent.stat().st_uid == data_directory.stat().st_uid else []
 
 
 def _has_follower(data_directory: Path) -> bool:
@@ -138,11 +155,26 @@ def _write_file(path: Path, file: _BlockFile | _BlockFileVersion1) -> None:
     write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
 
 
+def _read_files(paths: Sequence[Path]) -> list[_BlockFile | _BlockFileVersion1 | None]:
+    """Return None for an unreadable file if another is intact. A missing file says nothing about the lost blocks."""
+    files: list[_BlockFile | _BlockFileVersion1 | None] = []
+    errors = []
+    for path in paths:
+        try:
+            files.append(_read_file(path))
+        except RetryLaterError as error:
+            files.append(None)
+            errors.append(error)
+    if errors and all(file is None or file is _MISSING_FILE for file in files):
+        raise errors[0]
+    return files
+
+
 def _read_file(path: Path) -> _BlockFile | _BlockFileVersion1:
     try:
         return _DECODER.decode(path.read_bytes())
     except FileNotFoundError:
-        return _BlockFile({}, is_backed_up=True)
+        return _MISSING_FILE
     except (OSError, ValueError) as error:
         # Ignoring the file would lift the block.
         raise RetryLaterError(f"{path} cannot be read; repair or delete it: {error}", "invalid_block_list") from error

@@ -1,22 +1,28 @@
 """The words and the follower lock that all processes of one node share.
 
 Each exists twice: in the data directory, and beside the second floor. A process that starts after one of the two
-directories was replaced or deleted still finds the running processes through the other.
+directories was replaced or deleted still finds the running processes through the other. If both were, the running
+processes attach to the new file beside the second floor.
 """
 
 import fcntl
 import mmap
+import os
 from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.locks import hold_lock, open_private_file, try_lock_file
 from fedrouter.router.state.version_floor import open_floors
 
-# Indices of the words. Only the holder of the follower lock writes them, and none of them ever falls.
+# Indices of the words. Only the holder of the follower lock changes them, and these four never fall.
 ACTIVE_VERSION = 0  # The version that every process must serve, or 0 while the node may not answer.
 LAST_CONTACT_MS = 1
 SYNC_FAILURE_COUNT = 2
 REFUSED_MS = 3  # When a coordinator last refused the token, or sent something that the node had to refuse.
+# While the node cannot store the latest table: a bit for each model of table RETIREMENT_VERSION that the latest lacks.
+# The mask can fall. Both words outlast a restart, which is safe because they apply to one table only.
+RETIREMENT_VERSION, RETIRED_MASK = 4, 5
+_INODE = 6  # Of the file itself, so that a copy of the file can be recognized.
 _SIZE = 64
 FOLLOWER_LOCK_NAME = "sync.lock"
 
@@ -25,16 +31,24 @@ class _WordFile:
     """Each process holds a shared lock on the file, so the first process of a node can tell that it is the first."""
 
     def __init__(self, path: Path) -> None:
-        self._file = open_private_file(path)
+        self.path, self._file = path, open_private_file(path)
+        self.status = os.fstat(self._file.fileno())
         # Converting a lock is not atomic, so a second lock serializes the processes that attach.
-        with open_private_file(path.with_name(f"{path.name}.lock")) as guard:
-            fcntl.flock(guard, fcntl.LOCK_EX)
+        with open_private_file(path.with_name(f"{path.name}.lock")) as guard, hold_lock(guard):
             if try_lock_file(self._file):
                 # The file may come from a backup. Overwriting it in place also works on a full disk.
-                self._file.write(bytes(_SIZE))
+                self._file.write(
+                    bytes(8 * RETIREMENT_VERSION if os.fstat(self._file.fileno()).st_size >= _SIZE else _SIZE)
+                )
             fcntl.flock(self._file, fcntl.LOCK_SH)
         self._mapping = mmap.mmap(self._file.fileno(), _SIZE)
         self.words = memoryview(self._mapping).cast("Q")
+
+    def is_replaced(self) -> bool:
+        try:
+            return not os.path.samestat(self.status, self.path.stat())
+        except FileNotFoundError:
+            return True
 
     def close(self) -> None:
         self.words.release()
@@ -45,7 +59,8 @@ class _WordFile:
 class SharedState:
     def __init__(self, settings: NodeSettings) -> None:
         floor_path = open_floors(settings)[1].path
-        self._files = _WordFile(settings.data_directory / "state"), _WordFile(floor_path.with_suffix(".state"))
+        self._files = [_WordFile(settings.data_directory / "state"), _WordFile(floor_path.with_suffix(".state"))]
+        self._highest_version = 0
         self._first_words, self._second_words = (file.words for file in self._files)
         self.follower_lock_paths = settings.data_directory / FOLLOWER_LOCK_NAME, floor_path.with_suffix(".sync.lock")
 
@@ -55,6 +70,23 @@ class SharedState:
 
     def set_word(self, index: int, value: int) -> None:
         self._second_words[index] = self._first_words[index] = value
+
+    def repair_words(self) -> None:
+        """Keep the version visible to processes that start after both files were replaced or overwritten."""
+        self._highest_version = max(self._highest_version, self.get_word(ACTIVE_VERSION))
+        # A missing directory may be about to be put back, so it is not created here.
+        if self._files[0].is_replaced() and (file := self._files[-1]).is_replaced() and file.path.parent.exists():
+            self._files.append(_WordFile(file.path))
+            self._second_words = self._files[-1].words
+        if self._second_words[ACTIVE_VERSION] < self._highest_version:
+            self._second_words[ACTIVE_VERSION] = self._highest_version
+
+    def is_floor_directory_copied(self) -> bool:
+        """Return whether the second floor has come from a backup, and so may be outdated."""
+        return self._second_words[_INODE] not in (0, self._files[-1].status.st_ino)
+
+    def confirm_floor_directory(self) -> None:
+        self._second_words[_INODE] = self._files[-1].status.st_ino
 
     def close(self) -> None:
         for file in self._files:

@@ -9,7 +9,7 @@ import httpx
 
 from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog, load_change_log
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
@@ -17,10 +17,17 @@ from fedrouter.http.poll_reply import decode_poll_reply
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
-from fedrouter.router.settings import NodeSettings
+from fedrouter.router.settings import NodeSettings, get_default_name
 from fedrouter.router.state.block_list import BlockList
-from fedrouter.router.state.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, SharedState
-from fedrouter.router.state.table_store import SignedTable, TableStore
+from fedrouter.router.state.identity import NodeIdentity, load_identity
+from fedrouter.router.state.shared_state import (
+    ACTIVE_VERSION,
+    LAST_CONTACT_MS,
+    RETIRED_MASK,
+    RETIREMENT_VERSION,
+    SharedState,
+)
+from fedrouter.router.state.table_store import SignedTable, TableStore, save_changed_file
 from fedrouter.router.state.version_floor import open_floors
 from fedrouter.router.state.version_rules import TrustedVersion, derive_trusted_version
 
@@ -51,8 +58,11 @@ class Synchronizer:
         self.block_list = BlockList(settings)
         self.connection = CoordinatorConnection(settings.credentials, retry_seconds=0)
         self._floors = open_floors(settings)
+        self._table_copy_path = self._floors[1].path.with_suffix(".table")
         # It depends on no file, so that it is the same on an old or an empty disk.
-        self._node_id = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))[:12]
+        self._derived_id = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))[:12]
+        self._node_id = self._derived_id
+        self._embedding_spaces: tuple[EmbeddingSpace, ...] = ()
         self._change_path = settings.data_directory / "changes.json"
         self._set_change_log(ChangeLog())
         self._trusted = TrustedVersion()
@@ -64,10 +74,18 @@ class Synchronizer:
         with self._lock_changes():
             self._set_change_log(load_change_log(self._change_path))
             (first, second), versions = (floor.read_proof() for floor in self._floors), self.store.list_versions()
-            self._trusted = derive_trusted_version(first, second, versions, self._state.get_word(ACTIVE_VERSION))
-            for version in [version for version in versions if version >= self._trusted.min_version]:
+            active_version, is_copied = self._state.get_word(ACTIVE_VERSION), self._state.is_floor_directory_copied()
+            self._trusted = derive_trusted_version(first, second, versions, active_version, is_copied)
+            if (identity := load_identity(self._settings.data_directory)) is not None:
+                self._embedding_spaces = identity.embedding_spaces
+                # A host name can change, and the coordinator has the blocks under the earlier ID.
+                self._node_id = identity.node_id if self._settings.name == get_default_name() else self._derived_id
+            for version in [*(version for version in versions if version >= self._trusted.min_version), None]:
                 try:
-                    table = self.store.load_table(version)
+                    if (
+                        table := self._load_table_copy() if version is None else self.store.load_table(version)
+                    ) is None:
+                        return
                     if self._trusted.is_confirmed:
                         self._activate_table(table)
                     self._table = table
@@ -96,9 +114,15 @@ class Synchronizer:
     def back_up_blocks(self) -> None:
         """Give the coordinator the node's blocks. Another thread may be inside `poll_coordinator`."""
         blocks = self.block_list.read_blocks()
-        self._send_poll(self._trusted.proof, blocks, 0.0)
+        for node_id in {self._node_id, self._derived_id}:
+            self._send_poll(self._trusted.proof, blocks, 0.0, node_id)
         with self._lock_changes():
             self.block_list.update_copies(blocks)
+
+    def _load_table_copy(self) -> SignedTable | None:
+        path = self._table_copy_path
+        table = self.store.verify_table(path.read_bytes()) if path.exists() else None
+        return table if table is not None and table.proof.version >= self._trusted.min_version else None
 
     def _read_blocks(self) -> Blocks:
         try:
@@ -106,9 +130,11 @@ class Synchronizer:
         except RetryLaterError:  # The node answers no request until the file is repaired, but its table stays current.
             return {}
 
-    def _send_poll(self, proof: TableProof | None, blocks: Blocks, wait_seconds: float) -> httpx.Response:
+    def _send_poll(
+        self, proof: TableProof | None, blocks: Blocks, wait_seconds: float, node_id: str = ""
+    ) -> httpx.Response:
         node = NodeState(
-            node_id=self._node_id,
+            node_id=node_id or self._node_id,
             change_digest=self._change_digest,
             blocks=blocks,
             is_starting=not self._trusted.is_confirmed,
@@ -147,8 +173,19 @@ class Synchronizer:
             raise
         if table is not None and (table is not self._table or not self._trusted.is_confirmed):
             with self._lock_changes():
-                self._activate_table(table)
+                try:
+                    self._activate_table(table)
+                except (FedRouterError, OSError):
+                    self._retire_models(table.table)
+                    raise
             self._table, self._has_delta_failed = table, False
+
+    def _retire_models(self, latest_table: RoutingTable) -> None:
+        """Keep the table in force from choosing a model that `latest_table` lacks. This needs no disk space."""
+        if self._table is not None:
+            table = self._table.table
+            self._state.set_word(RETIRED_MASK, table.get_allowed_mask(set(table.models) - set(latest_table.models)))
+            self._state.set_word(RETIREMENT_VERSION, table.version)
 
     def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version
@@ -156,12 +193,28 @@ class Synchronizer:
         self.store.save_table(version, table.table.to_bytes())
         if table is not self._table or not self._trusted.is_confirmed:
             self._prepare_table(table.table)
+        self._save_identity(table.table.embedding_space)
+        # It stands in for a lost or damaged table file during an outage, and is not needed otherwise.
+        with suppress(OSError):
+            save_changed_file(self._table_copy_path, table.table.to_bytes())
         for floor in self._floors:
             floor.raise_to(table.proof)
         self._trusted = TrustedVersion(version, table.proof, is_confirmed=True)
+        self._state.repair_words()
+        self._state.confirm_floor_directory()
         if version > self._state.get_word(ACTIVE_VERSION):
             self._state.set_word(ACTIVE_VERSION, version)
             _logger.info("table activated", extra={"table_version": version})
+
+    def _save_identity(self, space: EmbeddingSpace) -> None:
+        """Only a table that makes vectors ambiguous has to wait for disk space."""
+        directory, spaces = self._settings.data_directory, tuple(dict.fromkeys([*self._embedding_spaces, space]))
+        paths = os.fsencode(directory.resolve()), os.fsencode(self.block_list.copy_path)
+        if (identity := NodeIdentity(1, *paths, self._node_id, spaces)) != load_identity(directory):
+            is_required = spaces != self._embedding_spaces and identity.is_space_ambiguous(space)
+            with suppress(*([] if is_required else [OSError])):
+                identity.save(directory)
+        self._embedding_spaces = spaces
 
     def _save_change_log(self, log: ChangeLog) -> None:
         # A full disk must not keep a starting node from having its table confirmed.

@@ -80,6 +80,13 @@ class TableLoader:
             self._store_blend()  # Without the copy, the blend's decisions could never be replayed.
             self.prepare_table(self._store.load_table(version)[0])
 
+    def store_blend_copy(self, digest: str) -> None:
+        """Raise OSError if a blend is in force without the copy that a replay needs, and the disk is still full."""
+        if not _get_blend_path(self._settings.data_directory, digest).exists():
+            self._store_blend()
+            self._read_blend()
+            self._store_blend()
+
     def has_new_blend(self, version: int) -> bool:
         """Return whether the follower has prepared another file for `version` than `load_table` used last."""
         path = self._get_prepared_path(version)

@@ -22,6 +22,13 @@ def get_table_path(data_directory: Path, version: int) -> Path:
     return data_directory / "tables" / f"{version}.table"
 
 
+def save_changed_file(path: Path, content: bytes) -> None:
+    """Make `content` durable, unless the file already holds it."""
+    if not path.exists() or path.read_bytes() != content:
+        create_private_directory(path.parent)
+        write_file_atomically(path, content)
+
+
 class TableStore:
     """One file per version. Every read verifies the signature, because a disk can damage a file at any time."""
 
@@ -53,11 +60,7 @@ class TableStore:
         return SignedTable(RoutingTable(data, content), proof)
 
     def save_table(self, version: int, content: bytes) -> None:
-        """Make `content` durable, unless the file already holds it."""
-        path = self.get_path(version)
-        if not path.exists() or path.read_bytes() != content:
-            create_private_directory(self._directory)
-            write_file_atomically(path, content)
+        save_changed_file(self.get_path(version), content)
 
     def delete_old_tables(self, audited_versions: Container[int]) -> None:
         """Keep the newest tables and those that a replay of the audit log needs."""

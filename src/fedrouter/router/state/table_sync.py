@@ -69,6 +69,8 @@ class TableFollower:
         """Release the locks at once. A poll in progress ends in the background, and its reply is discarded."""
         with self._mutex:
             self._stop_event.set()
+            for file in self._lock_files:
+                fcntl.flock(file, fcntl.LOCK_UN)  # A child that was forked while the file was opened has a copy.
             self.close_lock_files()
 
     def close_lock_files(self) -> None:
@@ -94,6 +96,7 @@ class TableFollower:
 
     def _maintain_node(self) -> None:
         with self._lock_changes():
+            self._state.repair_words()
             if self._threads or self._try_locks():
                 self._ensure_thread(
                     "flush", lambda: SegmentFlusher(self._settings.data_directory).run(self._stop_event)

@@ -38,11 +38,16 @@ class TrustedVersion:
 
 
 def derive_trusted_version(
-    first_floor: TableProof | None, second_floor: TableProof | None, stored_versions: Sequence[int], active_version: int
+    first_floor: TableProof | None,
+    second_floor: TableProof | None,
+    stored_versions: Sequence[int],
+    active_version: int,
+    is_second_floor_copied: bool,
 ) -> TrustedVersion:
     """Combine what a starting follower finds. `active_version` is above 0 if another process of the node is serving."""
     proofs = [proof for proof in (first_floor, second_floor) if proof is not None]
     # Without the first floor, any stored table may have been served, even one that is now damaged.
     versions = [active_version, *(proof.version for proof in proofs), *(stored_versions if first_floor is None else ())]
     highest_proof = max(proofs, key=lambda proof: proof.version, default=None)
-    return TrustedVersion(max(versions), highest_proof, is_confirmed=second_floor is not None or active_version > 0)
+    is_confirmed = (second_floor is not None and not is_second_floor_copied) or active_version > 0
+    return TrustedVersion(max(versions), highest_proof, is_confirmed)

@@ -1,0 +1,39 @@
+"""What a data directory records about its node, for a later start and for commands that run beside the node."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.files import write_file_atomically
+
+_FILE_NAME = "identity.json"
+
+
+class NodeIdentity(msgspec.Struct, frozen=True):
+    """`node_id` is that of the node's first start. `embedding_spaces` are those of all tables that it has served."""
+
+    format_version: Literal[1]
+    data_directory: bytes
+    block_copy_path: bytes
+    node_id: str
+    embedding_spaces: tuple[EmbeddingSpace, ...]
+
+    def save(self, data_directory: Path) -> None:
+        write_file_atomically(data_directory / _FILE_NAME, msgspec.json.encode(self))
+
+    def is_space_ambiguous(self, space: EmbeddingSpace) -> bool:
+        """Return whether a caller may still send vectors of an earlier space that has the dimension of `space`."""
+        return any(other.dimension == space.dimension and other.name != space.name for other in self.embedding_spaces)
+
+
+def load_identity(data_directory: Path) -> NodeIdentity | None:
+    """Return None if the file is missing or damaged, or came with a copy of another directory."""
+    with suppress(OSError, ValueError):
+        identity = msgspec.json.decode((data_directory / _FILE_NAME).read_bytes(), type=NodeIdentity)
+        if identity.data_directory == os.fsencode(data_directory.resolve()):
+            return identity
+    return None

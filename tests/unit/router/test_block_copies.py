@@ -1,0 +1,90 @@
+"""A block outlasts the loss of either of its files on the node, and a change of the host name."""
+
+import base64
+import json
+import shutil
+import socket
+
+import pytest
+
+from fedrouter.errors import RetryLaterError
+from fedrouter.router.state.block_list import change_blocked_models
+from fedrouter.router.state.identity import load_identity
+from tests.support.cluster import wait_until
+from tests.support.routing import create_embeddings
+from tests.unit.router.test_stored_formats import FIXTURE_DIRECTORY
+
+
+@pytest.fixture
+def directory(publisher, open_router, tmp_path):
+    """The data directory of a stopped node. It has a backup without blocks."""
+    publisher.publish_table(5, models=("a", "b", "c"))
+    open_router().close()
+    shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    return tmp_path / "data"
+
+
+def restore_backup(directory):
+    shutil.rmtree(directory)
+    shutil.copytree(directory.with_name("backup"), directory)
+
+
+def get_models(router):
+    decision = router.route(create_embeddings(1)[0])
+    return {decision.model, *decision.fallback_models}
+
+
+def test_commands_on_a_stopped_node_read_and_write_the_second_copy(publisher, open_router, directory):
+    publisher.set_available(False)
+    change_blocked_models(directory, added_models=["a"])
+    restore_backup(directory)
+    assert change_blocked_models(directory, added_models=["b"]) == ["a", "b"]
+    restore_backup(directory)
+    assert change_blocked_models(directory, removed_models=["a"]) == ["b"]
+    assert get_models(open_router()) == {"a", "c"}
+
+
+def test_command_on_a_copy_of_the_directory_leaves_the_node_alone(open_router, directory):
+    change_blocked_models(directory.with_name("backup"), added_models=["a"])
+    assert get_models(open_router()) == {"a", "b", "c"}
+
+
+@pytest.mark.parametrize("pattern", ["data/blocked-models.json", "floor/*.blocked"])
+def test_damaged_block_list_is_replaced_by_the_intact_one(publisher, open_router, directory, pattern):
+    publisher.set_available(False)
+    change_blocked_models(directory, added_models=["a"])
+    (path := next(directory.parent.glob(pattern))).write_text("{")
+    assert get_models(open_router(timeout_seconds=20)) == {"b", "c"}
+    wait_until(lambda: path.read_text() != "{")
+
+
+@pytest.mark.parametrize("is_copy_missing", [False, True])
+def test_node_without_an_intact_block_list_answers_nothing(open_router, directory, is_copy_missing):
+    change_blocked_models(directory, added_models=["a"])
+    (directory / "blocked-models.json").write_text("{")
+    copy_path = next(directory.parent.glob("floor/*.blocked"))
+    copy_path.unlink() if is_copy_missing else copy_path.write_text("{")
+    with pytest.raises(RetryLaterError, match="repair or delete"):
+        open_router(timeout_seconds=0.5)
+
+
+def test_restored_node_with_another_host_name_asks_for_its_blocks(publisher, open_router, directory, monkeypatch):
+    first_id = publisher.polls[0].node.node_id
+    monkeypatch.setattr(socket, "gethostname", lambda: "second-container")
+    with open_router():
+        change_blocked_models(directory, added_models=["a"])
+        wait_until(lambda: json.loads((directory / "blocked-models.json").read_text())["is_backed_up"])
+    assert first_id in {poll.node.node_id for poll in publisher.polls if poll.node.blocks}
+    restore_backup(directory)
+    shutil.rmtree(directory.with_name("floor"))
+    monkeypatch.setattr(socket, "gethostname", lambda: "third-container")
+    open_router()
+    assert {poll.node.node_id for poll in publisher.polls if poll.node_name == "third-container"} == {first_id}
+
+
+def test_identity_of_format_version_1_opens(tmp_path):
+    fields = json.loads((FIXTURE_DIRECTORY / "identity-v1.json").read_text())
+    fields["data_directory"] = base64.b64encode(bytes(tmp_path.resolve())).decode()
+    (tmp_path / "identity.json").write_text(json.dumps(fields))
+    identity = load_identity(tmp_path)
+    assert (identity.block_copy_path, identity.embedding_spaces[0].dimension) == (b"/run/floor.blocked", 6)
