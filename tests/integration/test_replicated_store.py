@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import os
 import re
 import shutil
 import signal
 import ssl
+import subprocess
 from pathlib import Path
 
 import httpx
@@ -160,6 +162,21 @@ def test_all_machines_crash_and_the_primary_returns_on_old_disks(store):
     store.start_processes(f"postgres-{current}")
     assert store.find_lost_ids() == set()
     assert store.wait_until_healthy()[0] == current
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a file system")
+def test_all_machines_crash_and_one_has_no_space_for_etcd(store):
+    store.kill_processes(*ALL_NAMES)
+    data_path = store.get_data_path("etcd-0")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", data_path], check=True)
+    try:
+        store.start_processes(*ALL_NAMES)
+        store.write_records(5)
+        subprocess.run(["mount", "-o", "remount,size=1g", data_path], check=True)
+        assert store.find_lost_ids() == set()
+    finally:
+        store.kill_processes("etcd-0")
+        subprocess.run(["umount", "--lazy", data_path], check=True)
 
 
 def test_etcd_leader_returns_on_an_old_disk_while_a_follower_lags(store):

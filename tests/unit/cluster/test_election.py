@@ -150,6 +150,14 @@ def test_election_orders_by_timeline_then_lsn_then_role():
     assert select_most_advanced(disks | {"c": DiskState(WalPosition(3, 100), True)}) == "c"
 
 
+def test_full_disk_wins_an_election_only_with_more_wal():
+    disks = {"a": DiskState(WalPosition(2, 900), True, is_full=True), "b": DiskState(WalPosition(2, 900), False)}
+    assert select_most_advanced(disks) == "b"
+    assert select_most_advanced(disks | {"b": DiskState(WalPosition(2, 899), False)}) == "a"
+    # An election compares announcements as bytes, also with those of release 0.3.0.
+    assert msgspec.json.encode(disks["b"]) == b'{"position":[2,900],"was_primary":false}'
+
+
 def test_primary_with_a_full_disk_steps_down_only_if_a_failover_is_possible():
     voter = create_server(100)
     assert should_step_down(4096, [voter, voter])

@@ -17,7 +17,7 @@ from fedrouter.cluster.store.configuration import (
     NodeAddress,
     NodeConfiguration,
 )
-from fedrouter.cluster.store.election import NO_DATA, DiskState, WalPosition
+from fedrouter.cluster.store.election import MIN_FREE_BYTE_COUNT, NO_DATA, DiskState, WalPosition
 from fedrouter.cluster.store.programs import create_postgres_environment, find_postgres_directory, run_child
 from fedrouter.cluster.store.server_monitor import create_connection_string, get_segment_name, parse_lsn
 from fedrouter.errors import RetryLaterError
@@ -67,7 +67,8 @@ class DataDirectory:
                 starts += [WalPosition(timeline, parse_lsn(lsn)) for lsn in switch_lsns[-1:]]
         segment_size = int(control_data["Bytes per WAL segment"])
         position = max(checkpoint, *(self._find_last_record(start, segment_size) for start in starts))
-        return DiskState(position, was_primary=not self.is_standby())
+        is_full = shutil.disk_usage(self.path).free < MIN_FREE_BYTE_COUNT
+        return DiskState(position, was_primary=not self.is_standby(), is_full=is_full)
 
     def _find_last_record(self, start: WalPosition, segment_size: int) -> WalPosition:
         wal_directory = self.path / "pg_wal"

@@ -23,11 +23,12 @@ NO_DATA = WalPosition(0, 0)
 UNKNOWN_UPSTREAM = "unknown"
 
 
-class DiskState(msgspec.Struct, frozen=True):
+class DiskState(msgspec.Struct, frozen=True, omit_defaults=True):
     """The data directory of a stopped server. `position` is the start of its last WAL record."""
 
     position: WalPosition
     was_primary: bool
+    is_full: bool = False
 
 
 class ServerState(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,8 +69,11 @@ class Promotion(msgspec.Struct, frozen=True):
 
 
 def select_most_advanced(disks: Mapping[str, DiskState]) -> str:
-    """Return the name of the node to start first. A tie goes to a former primary, which otherwise needs a copy."""
-    return max(sorted(disks), key=lambda name: (disks[name].position, disks[name].was_primary))
+    """Return the name of the node to start first.
+
+    A tie goes to a node with free space, and then to a former primary, which otherwise needs a copy.
+    """
+    return max(sorted(disks), key=lambda name: (disks[name].position, not disks[name].is_full, disks[name].was_primary))
 
 
 def demote_rolled_back_disk(disk: DiskState) -> DiskState:

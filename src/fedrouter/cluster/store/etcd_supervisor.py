@@ -27,6 +27,10 @@ from fedrouter.cluster.store.programs import find_program, read_program_version,
 from fedrouter.errors import RetryLaterError
 
 _NONCE_PATH = "/fedrouter/nonce"
+# Announced in place of a nonce. A new cluster is unusable until all its members have started, so it omits such a node.
+_DISK_FULL_REPLY = "disk_full"
+# etcd allocates two files of its WAL at its start.
+_MIN_FREE_BYTE_COUNT = 128 * 2**20
 _POLL_INTERVAL_SECONDS = 0.25
 _HEALTH_INTERVAL_SECONDS = 1.0
 _MAX_FAILED_HEALTH_CHECKS = 6
@@ -59,6 +63,7 @@ class EtcdSupervisor:
         """Wait until this member can start, and run it for as long as it can be part of a quorum."""
         if (member_directory := self._data_directory / "member").exists():
             shutil.rmtree(member_directory)
+        self._wait_for_free_space()
         membership = self._wait_for_membership()
         logger.info("etcd_starting", extra={"is_new_cluster": membership.cluster_token is not None})
         with run_child(self._create_command(membership), stop_timeout_seconds=_STOP_TIMEOUT_SECONDS) as child:
@@ -66,6 +71,16 @@ class EtcdSupervisor:
         logger.warning("etcd_stopped", extra={"reason": reason})
         if reason == "exited":
             raise RetryLaterError(f"etcd exited with exit_status={child.returncode}")
+
+    def _is_disk_full(self) -> bool:
+        return shutil.disk_usage(self._data_directory).free < _MIN_FREE_BYTE_COUNT
+
+    def _wait_for_free_space(self) -> None:
+        if self._is_disk_full():
+            logger.warning("etcd_waiting_for_free_space", extra={"byte_count": _MIN_FREE_BYTE_COUNT})
+            with self._announce_nonce(_DISK_FULL_REPLY):
+                while self._is_disk_full():
+                    time.sleep(_POLL_INTERVAL_SECONDS)
 
     def _wait_for_membership(self) -> Membership:
         logger.info("etcd_waiting_for_quorum_or_all_nodes")
@@ -99,7 +114,10 @@ class EtcdSupervisor:
         return "exited"
 
     def _fetch_waiting_peers(self) -> dict[NodeAddress, str]:
-        """Return the peers' nonces if enough of them are waiting and none runs etcd, or else nothing."""
+        """Return the peers' nonces if enough of them are waiting and none runs etcd, or else nothing.
+
+        A peer with a full disk counts as waiting, and has no nonce.
+        """
         nonces = {}
         for peer in self._configuration.peers:
             with contextlib.suppress(httpx.HTTPError, ssl.SSLError):
@@ -107,7 +125,9 @@ class EtcdSupervisor:
                 if not response.is_success:
                     return {}
                 nonces[peer] = response.text
-        return nonces if len(nonces) >= self._required_peer_count else {}
+        if len(nonces) < self._required_peer_count:
+            return {}
+        return {peer: nonce for peer, nonce in nonces.items() if nonce != _DISK_FULL_REPLY}
 
     @contextlib.contextmanager
     def _announce_nonce(self, nonce: str) -> Iterator[None]:
