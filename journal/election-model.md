@@ -74,4 +74,5 @@ Patroni's settings, so the model shows that they are needed, and only the tests 
    model's `is_tolerable` now say "forgotten WAL". `SingleHolderModel` keeps the loss visible.
 
 Writing the model also made a second limit explicit: a standby that restarts before the resumed primary has stepped
-down is no evidence against it. `primary_snapshot` therefore allows no crash after the resume.
+down is no evidence against it. `primary_snapshot` therefore allows no crash after the resume. [A later review](bug-snapshot-beside-a-second-fault.md)
+found `is_tolerable` wider than the documented limit, and replaced it.

@@ -35,6 +35,7 @@ class Node(NamedTuple):
     is_authorized: bool = False
     needs_copy: bool = False
     is_rolled_back: bool = False
+    is_reachable: bool = False  # Every poll reaches it.
 
 
 class Budget(NamedTuple):

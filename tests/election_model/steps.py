@@ -31,7 +31,8 @@ _SNAPSHOT_AGE_SECONDS = 60.0
 
 def list_reachable_peers(state, name):
     peers = [(peer, state.get_node(peer)) for peer in NAMES if peer != name and state.get_node(peer).is_running]
-    return [subset for size in range(len(peers) + 1) for subset in itertools.combinations(peers, size)]
+    subsets = (subset for size in range(len(peers) + 1) for subset in itertools.combinations(peers, size))
+    return [subset for subset in subsets if all(peer in subset for peer in peers if peer[1].is_reachable)]
 
 
 class Model:
@@ -40,6 +41,11 @@ class Model:
     required_peer_count = 2
     is_permit_single_use = True
     has_permit_role = True
+    # The limit in docs/replication.md: a standby that alone holds forgotten WAL is unreachable.
+    is_sole_holder_reachable = True
+    # The known issues: a standby without that WAL keeps its connection, or another node restarts around the resume.
+    has_connected_laggard = False
+    has_restart_near_resume = False
 
     def __init__(self, storage_fault):
         self._generate_storage_faults = getattr(self, f"generate_{storage_fault}")
@@ -216,18 +222,26 @@ class Model:
 
     def generate_primary_snapshot(self, state, name, node):
         if node.is_running and node.is_primary:
+            standbys = {peer: state.get_node(peer) for peer in NAMES if peer != name}
+            is_steady = all(entry.has_vote and not entry.is_primary for entry in standbys.values())
             for length in range(1, len(node.wal)):
                 wal, lost_records = node.wal[:length], set(node.wal[length:])
-                if wal[-1].timeline == node.wal[-1].timeline and self.is_tolerable(state, name, lost_records):
-                    successor = state.update_node(name, wal=wal)._replace(budget=state.budget._replace(crashes=0))
-                    for peer, entry in zip(NAMES, state, strict=False):
-                        # The snapshot predates the connection that carried a lost record, and any later permit.
-                        if name in (entry.source, entry.upstream.name) and lost_records.intersection(entry.wal):
-                            may_connect = entry.may_connect and (entry.source == name or not self.has_permit_role)
-                            successor = successor.update_node(peer, source=None, may_connect=may_connect)
-                    yield "resumes from a snapshot", successor
-
-    def is_tolerable(self, state, name, lost_records):
-        """docs/replication.md: both standbys have a vote, and hold the same part of the forgotten WAL."""
-        first, second = (state.get_node(peer) for peer in NAMES if peer != name)
-        return first.has_vote and second.has_vote and lost_records.isdisjoint(set(first.wal) ^ set(second.wal))
+                if wal[-1].timeline != node.wal[-1].timeline:
+                    continue
+                crash_count = state.budget.crashes * self.has_restart_near_resume
+                successor = state.update_node(name, wal=wal)._replace(budget=state.budget._replace(crashes=crash_count))
+                holders = [peer for peer, entry in standbys.items() if lost_records.intersection(entry.wal)]
+                if holders and not (is_steady or self.has_restart_near_resume):
+                    continue
+                for peer, entry in standbys.items():
+                    if peer not in holders:
+                        if holders and not self.has_connected_laggard:
+                            successor = successor.update_node(peer, source=None, may_connect=False)
+                        continue
+                    if len(holders) == 1 and self.is_sole_holder_reachable:
+                        successor = successor.update_node(peer, is_reachable=True)
+                    # The snapshot predates the connection that carried a lost record, and any later permit.
+                    if name in (entry.source, entry.upstream.name):
+                        may_connect = entry.may_connect and (entry.source == name or not self.has_permit_role)
+                        successor = successor.update_node(peer, source=None, may_connect=may_connect)
+                yield "resumes from a snapshot", successor

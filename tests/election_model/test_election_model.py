@@ -102,10 +102,9 @@ class UnboundPermitModel(Model):
 
 
 class SingleHolderModel(Model):
-    """The documented limit: a primary forgets a commit that only one standby holds."""
+    """The documented limit: a primary forgets a commit that only one standby holds, and that one is unreachable."""
 
-    def is_tolerable(self, state, name, lost_records):
-        return True
+    is_sole_holder_reachable = False
 
 
 @pytest.mark.parametrize(
@@ -122,3 +121,11 @@ class SingleHolderModel(Model):
 )
 def test_breaking_an_assumption_loses_a_commit(model_class, storage_fault, budget):
     assert search_states(model_class(storage_fault), budget).loss_trace
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a primary resumes during a second fault")
+@pytest.mark.parametrize("second_fault", ["has_connected_laggard", "has_restart_near_resume"])
+def test_memory_snapshot_beside_a_lag_or_a_restart_loses_no_commit(second_fault):
+    model = Model("primary_snapshot")
+    setattr(model, second_fault, True)
+    assert search_states(model, Budget(2, 1, 0)).loss_trace == []

@@ -1,0 +1,30 @@
+# A primary's memory snapshot loses a commit beside a second fault (open)
+
+**Found by** a review of the docs and the tests (by a model). Reproduced in [the election's model](election-model.md), which runs the product's rules, and not
+on real servers.
+
+**How it showed.** The docs allowed a loss if forgotten WAL had reached one standby and that standby was unreachable. The model skipped every state in which
+the standbys held different parts of that WAL, reachable or not, and every restart after the resume.
+
+**The exemption now.** The model explores those states, with the sole holder reachable. With 2 writes and 2 lock acquisitions it visits 383,432 states, against
+293,882, and loses no commit. Three cases do lose one:
+
+| Case | Shortest history | State |
+|---|---|---|
+| The sole holder is unreachable | A and B commit x. A resumes. C connects, and A and C commit y | No fix exists |
+| The other standby is still connected | The same, without a new connection, and before any supervisor polls | Open |
+| A node restarts around the resume | B holds x and stops. A resumes. B starts on a copy of A | Open |
+
+In the first, A and C see exactly what they would see if B had died before x was written. There they must continue, so they continue here, and x and y conflict.
+
+**Attempts**, each as a change to the model:
+
+| Change | Result |
+|---|---|
+| A commit waits for every standby that is connected or has a permit | Inconclusive: the remaining losses use a connection that is younger than the snapshot, which a real resume would break, and the model has no ages. Every paused standby would also stop all commits until it is disconnected, against the promise that one standby's fault stops nothing |
+| A standby without a vote also counts as evidence against the primary | Still loses one, because a stopped node is copied without any comparison |
+| That, and no copy over WAL of the same timeline that the primary lacks | Still loses one: the holder is down while the other standby connects, which is the first case |
+
+None was built. The last narrows the third case, but a disk from an earlier installation would then depose a healthy primary, and could win the election.
+
+**Test.** `test_memory_snapshot_beside_a_lag_or_a_restart_loses_no_commit` in `tests/election_model/test_election_model.py`, a strict `xfail` for each open case.
