@@ -20,7 +20,7 @@ last row's score, so that test now uses independent scores and costs.
 **What no rule can fix.** If most scores and most costs change with the name, the log equals that of a firm that ran its test set on a
 new model and deleted the old results. Withholding both would deny every such firm its evidence on new models. They are released.
 
-**Cost.** A firm that renames and regrades in one round loses those cells. Version 3 takes 185 bytes per row in place of 163
-(500,000 rows, dimension 64).
+**Cost.** A firm that renames and regrades in one round loses those cells. Version 3 takes 30 more bytes per row than version 2,
+which took 163 (500,000 rows, dimension 64).
 
 **Test.** `tests/unit/client/test_renamed_models.py`.

@@ -29,6 +29,8 @@ Each row is a test in `tests/unit/client/test_reweighted_sums.py` that failed be
 | Five of six scores were inverted or moved to another scale. Only common ratios were checked. | Lines with an intercept are checked too. |
 | A factor covered 11 of a merged cell's 21 costs. That leaves one if 10 of them were ever sent as a sum of their own. | A rule must cover the whole cell. |
 
+[bug-price-change-retires-cells.md](bug-price-change-retires-cells.md) later replaced the rules on cells that span a price change.
+
 Cutting cells at every price change would be simpler, but strands up to 4 rows per cluster and model each time.
 Accepting only common factors would retire every regraded cell. Neither was built.
 

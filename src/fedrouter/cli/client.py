@@ -253,7 +253,13 @@ def erase_queries(
     as_json: JsonOption = False,
 ) -> None:
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
-    from fedrouter.cli.client_erasure import CopyReport, check_data_directories, erase_copies, list_blend_paths
+    from fedrouter.cli.client_erasure import (
+        CopyReport,
+        check_data_directories,
+        erase_copies,
+        find_erased_decisions,
+        list_blend_paths,
+    )
     from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows
 
     try:
@@ -270,7 +276,15 @@ def erase_queries(
         raise typer.BadParameter("give --state-directory, --data-directory or --blend")
     report, copies = ErasureReport(), None
     if state_directory:
-        report = erase_rows(state_directory, identifiers, member, dry_run=dry_run, cache_directory=cache_directory)
+        decision_hashes = find_erased_decisions(identifiers, data_directory or ())
+        report = erase_rows(
+            state_directory,
+            identifiers,
+            member,
+            dry_run=dry_run,
+            cache_directory=cache_directory,
+            decision_hashes=decision_hashes,
+        )
     blend = list_blend_paths(state_directory, blend or ())
     if data_directory or blend:
         copies, unmatched_count = erase_copies(

@@ -48,6 +48,16 @@ def check_data_directories(data_directories: Sequence[Path]) -> None:
             raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
 
 
+def find_erased_decisions(identifiers: Identifiers, data_directories: Sequence[Path]) -> set[int]:
+    """Return the hashes of the decision IDs that the nodes attribute to `identifiers`.
+
+    The ledger may have released such a decision before a grade labeled it, and the erasure deletes that grade.
+    """
+    hashes = hash_identifiers(identifiers)
+    hashes |= _find_label_lists(data_directories, hashes)
+    return {value for directory in data_directories for value in erasure.find_decision_hashes(directory, hashes)}
+
+
 def erase_copies(
     state_directory: Path | None,
     identifiers: Identifiers,

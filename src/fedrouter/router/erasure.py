@@ -107,6 +107,13 @@ def read_erased_embeddings(data_directory: Path, hashes: Collection[int]) -> Ite
             yield chunk.embeddings[is_selected]
 
 
+def find_decision_hashes(data_directory: Path, hashes: Collection[int]) -> Iterator[int]:
+    """Yield the hashes of the decision IDs of the records that name one of `hashes`."""
+    erased_hashes = np.array(list(hashes), np.uint64)
+    for chunk in itertools.chain(_read_feedback(data_directory, False), _read_audit_log(data_directory, False)):
+        yield from chunk.hashes[np.isin(chunk.hashes, erased_hashes).any(axis=1), _KINDS.index("query_id")].tolist()
+
+
 def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest, dry_run: bool) -> NodeErasureReport:
     """Blank the feedback rows, and remove the queries and labels from the audit records. Times and decisions stay.
 

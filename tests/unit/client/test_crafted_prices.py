@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedrouter import summarize_log
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.coordinator.prices import change_price
 from fedrouter.formats.admin_messages import NewPrice
 from fedrouter.formats.federation import ModelSpec
@@ -75,3 +76,24 @@ def test_retirements_under_small_price_changes_do_not_bisect_a_cost(release_cost
 
 def test_paid_rows_in_a_free_period_keep_their_cost(release_cost):
     assert release_cost(change_prices(MODEL, (0, 0.0, 0.0))) == pytest.approx(COSTS[:5].sum(), rel=1e-3)
+
+
+@pytest.mark.parametrize("first_row", [0, 2])
+def test_backdated_change_of_one_list_price_keeps_the_cell(release_cost, tmp_path, first_row):
+    """The rows' ratios differ with their token counts, and with first_row=2 the cell also spans the change."""
+    release_cost(MODEL)
+    model = change_prices(MODEL, (first_row, 0.5, 4.0))
+    factors = np.where(np.arange(20) >= first_row, TOKENS @ [0.5e-6, 4e-6] / COSTS, 1)
+    assert release_cost(model) == release_cost(model) == pytest.approx((COSTS / factors)[:5].sum(), rel=0.05)
+    assert release_cost(change_prices(model, (0, 1.0))) == pytest.approx(COSTS[:5].sum(), rel=0.01)
+
+
+def test_cell_that_an_earlier_release_froze_with_the_typical_factor_stays(release_cost, tmp_path):
+    """Release 0.2.1 ignored token counts, and no earlier ledger has the logged costs of its cells."""
+    model, store = change_prices(MODEL, (0, 0.1, 4.0)), LedgerStore(tmp_path / "state")
+    expected_sum = release_cost(model)
+    with store.update_ledger() as ledger:
+        ledger.evaluations.values["cost"][:5] = COSTS[:5] / model.price_factor
+        ledger.evaluations.values["frozen_logged_cost"] = np.nan
+    for _ in range(2):
+        assert release_cost(model) == pytest.approx(expected_sum, rel=0.1)

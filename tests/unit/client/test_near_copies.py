@@ -15,10 +15,10 @@ def create_anonymous_rows(row_count, shared_mean_norm, seed=0, **arguments):
     return rows.replace_columns(embedding=embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True), query_id="")
 
 
-def embed_again(rows, cosine):
+def embed_again(rows, cosine, seed=1):
     """Return a copy of each row at `cosine` to the original."""
     standard_deviation = np.sqrt((1 / cosine**2 - 1) / rows.embedding.shape[1])
-    noise = np.random.default_rng(1).normal(0, standard_deviation, rows.embedding.shape)
+    noise = np.random.default_rng(seed).normal(0, standard_deviation, rows.embedding.shape)
     return rows.replace_columns(embedding=rows.embedding + noise)
 
 
@@ -63,6 +63,13 @@ def test_rotated_log_is_not_taken_for_a_reembedded_one(shared_mean_norm):
     summarize_rows(create_anonymous_rows(1000, shared_mean_norm), ledger, max_centroid_count=1)
     rows = create_anonymous_rows(1500, shared_mean_norm, seed=1)
     assert summarize_rows(rows, ledger, max_centroid_count=1).sizes.tolist() == [1500]
+
+
+def test_many_copies_at_the_limit_of_the_signatures_fill_no_cell():
+    for seed in range(20):
+        rows = create_anonymous_rows(200, 0, seed, models=["small"])
+        copies = embed_again(rows[[0] * 200], 0.995, seed).replace_columns(model="large")
+        assert not summarize_rows(rows + copies).list_entries()["model"].any(), seed
 
 
 def test_distinct_queries_of_compact_topics_fill_cells():

@@ -9,6 +9,7 @@ import pytest
 
 from fedrouter import ModelSpec, summarize_log
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import create_summary
@@ -90,6 +91,22 @@ def test_offset_does_not_identify_the_member_with_an_extreme_prediction():
         (entry,) = summarize_rows(rows + candidates[index : index + 1], table=table).period_sums
         # log((4 + exp(1)) / 5) = 0.295, which rounds to 5 / 16.
         assert entry["cost_offset"] == 5 * 5 / 16
+
+
+def test_offset_of_a_pooled_cell_is_limited_for_a_member_that_is_alone_in_its_cluster():
+    ledger, rows = Ledger(), create_rows(20, topics=[0], models=["small"]) + create_routed_rows(5, topics=[0])
+    summarize_rows(rows[:24], ledger, table=create_table())
+    summarize_rows(rows, ledger, table=create_table(), min_cell_size=6)
+    ledger.queries.values["cluster"][24], ledger.evaluations.values["offsets"][20:] = ledger.cluster_indices.count, 0
+    ledger.cluster_indices.extend(1)[:] = 1
+    ledger.cluster_centers.extend(1)[:] = ledger.cluster_centers.values[0]
+    center_scores = np.zeros((2, len(MODELS), 2))
+    center_scores[1, :, 1] = 6
+    CellCutter(ledger, compute_current_values(ledger), 5, 0, center_scores, 2).freeze_cells(
+        np.array([True, False]), np.ones(25)
+    )
+    cell = ledger.cells.values[-1]
+    assert (cell["flags"], cell["offsets"][1]) == (SumFlag.ROUTED | SumFlag.POOLED, 5 * 5 / 16)
 
 
 def test_totals_are_the_same_with_and_without_a_table():

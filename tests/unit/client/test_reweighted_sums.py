@@ -54,3 +54,9 @@ def test_rescaling_part_of_a_merged_cell_is_not_released():
     extra_rows = create_rows(20, seed=1, topics=[0], models=["large"])
     summarize_rows(ROWS + extra_rows, ledger, min_cell_size=20)
     assert summarize_rows(rows + extra_rows, ledger).counts.sum(axis=0).tolist() == [0, 0, 20]
+
+
+def test_backdated_factor_that_makes_costs_invalid_does_not_fail_the_upload():
+    rows = ROWS.replace_columns(cost=0.05) + create_rows(20, seed=1, topics=[0], models=["large"])
+    summary = summarize_rows(rows, models=[*create_pool((0, 1e-6)), "large"])
+    assert summary.counts.sum(axis=0).tolist() == [0, 20]

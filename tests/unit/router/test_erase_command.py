@@ -56,6 +56,23 @@ def test_other_matters_with_the_same_query_stay(open_router, publisher, tmp_path
     assert [row["matter"][2] for row in read_feedback_rows(tmp_path / "data")] == list("012456789")
 
 
+def test_label_from_a_later_grade_reaches_the_uploaded_sums(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, state_directory = open_router(), tmp_path / "state"
+    decisions = [
+        router.route(vector, matter="M-1" if index else None) for index, vector in enumerate(create_rows(100).embedding)
+    ]
+    for decision in decisions:
+        router.record_feedback(decision.decision_id, 0.5, 0.01)
+    options = {"firm_id": "f", "models": {decision.model for decision in decisions}, "state_directory": state_directory}
+    fedrouter.summarize_log(tmp_path / "data/feedback", **options)
+    router.record_feedback(decisions[0].decision_id, 1, 0.01, grader="partner", matter="M-3")
+    for arguments in (["--dry-run"], []):
+        report = erase_matter(tmp_path / "data", "--state-directory", state_directory, *arguments)
+        assert (report["query_count"], len(report["uploads"])) == (1, 1)
+    assert fedrouter.summarize_log(tmp_path / "data/feedback", **options).sizes.sum() <= 80
+
+
 def test_unattributed_records_need_a_decision(open_router, publisher, tmp_path):
     publisher.publish_table(5)
     router, directory = open_router(), tmp_path / "data"

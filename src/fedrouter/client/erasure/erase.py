@@ -1,6 +1,6 @@
 """Erasure on request and the ledger reset. Both only ever remove evidence from later uploads."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -96,11 +96,13 @@ def erase_rows(
     *,
     dry_run: bool = False,
     cache_directory: Path | None = None,
+    decision_hashes: Collection[int] = (),
 ) -> ErasureReport:
     """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
 
     With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
     of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
+    `decision_hashes` are the query IDs of further rows that are known to have one of these identifiers.
     """
     hashes = hash_identifiers(identifiers)
     if not hashes:
@@ -115,7 +117,7 @@ def erase_rows(
         ledger = store.load_ledger()
         cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
         _tag_cached_queries(ledger, cache_directories, hashes)
-        report = _erase_identifiers(ledger, store, identifiers)
+        report = _erase_identifiers(ledger, store, identifiers, decision_hashes)
         if dry_run:
             return report
         ledger.header.append_release("erasure")
@@ -152,9 +154,11 @@ def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], hashe
             records["hash"], records["query"] = value, queries
 
 
-def _erase_identifiers(ledger: Ledger, store: LedgerStore, identifiers: Identifiers) -> ErasureReport:
+def _erase_identifiers(
+    ledger: Ledger, store: LedgerStore, identifiers: Identifiers, decision_hashes: Collection[int]
+) -> ErasureReport:
     hashes = sorted(hash_identifiers(identifiers))
-    header, query_indices = ledger.header, find_tagged_queries(ledger, hashes)
+    header, query_indices = ledger.header, find_tagged_queries(ledger, [*hashes, *decision_hashes])
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
     header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if any(map(str.strip, identifiers.get(kind, ())))}
     groups, cells = withhold_queries(ledger, query_indices)

@@ -19,6 +19,9 @@ _COPY_ANGLE = float(np.arccos(0.99))
 _STANDARD_DEVIATION_COUNT = 3
 # In a compact cluster, that margin would cover most pairs of distinct queries.
 _MAX_SHARE_OF_TYPICAL_DISTANCE = 0.7
+# A signature's noise puts some copies beyond the limit from one member, but seldom from all its other copies too.
+# A member with few copies may be in a compact topic, where that comparison would take the votes of distinct queries.
+_MIN_COMPARED_COPY_COUNT, _MAX_COMPARED_COPY_COUNT = 4, 32
 # The roles of an evaluation in its cell. Every other member is 0.
 CELL_START, CELL_COPY = 1, 2
 
@@ -70,10 +73,11 @@ def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_dista
     signatures decide alone.
     """
     roles = np.zeros(len(queries), np.uint8)
-    counted_queries = np.empty((len(max_distances), min_size), np.int32)
-    has_copy = np.zeros((len(max_distances), min_size), np.bool_)
-    counts, starts = np.zeros(len(max_distances), np.int64), np.zeros(len(max_distances), np.int64)
-    _mark_cell_roles(signatures, queries, buckets, max_distances, (roles, counted_queries, has_copy, counts, starts))
+    # Per bucket, the open cell's members as (query, index of the distant member that it is or copies, is a copy).
+    members = np.empty((len(max_distances), min_size + _MAX_COMPARED_COPY_COUNT, 3), np.int32)
+    copy_counts = np.zeros((len(max_distances), min_size), np.int32)
+    counts = np.zeros((3, len(max_distances)), np.int64)
+    _mark_cell_roles(signatures, queries, buckets, max_distances, (roles, members, copy_counts, *counts))
     return roles
 
 
@@ -81,23 +85,30 @@ def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_dista
 def _mark_cell_roles(
     signatures: Array, queries: Array, buckets: Array, max_distances: Array, state: tuple[Array, ...]
 ) -> None:
-    roles, counted_queries, has_copy, counts, starts = state
-    min_size = counted_queries.shape[1]
+    roles, members, copy_counts, member_counts, distant_counts, starts = state
+    min_size = copy_counts.shape[1]
     for position in range(len(queries)):
         query, bucket = queries[position], buckets[position]
-        count, original = counts[bucket], NO_INDEX
-        for index in range(count):
-            distance = compute_distance(signatures, counted_queries[bucket, index], signatures, query)
-            if distance <= max_distances[bucket]:
-                original = index
+        member_count, distant_count, original = member_counts[bucket], distant_counts[bucket], NO_INDEX
+        for index in range(member_count):
+            member, distant_index, is_copy = members[bucket, index]
+            if is_copy and copy_counts[bucket, distant_index] < _MIN_COMPARED_COPY_COUNT:
+                continue
+            if compute_distance(signatures, member, signatures, query) <= max_distances[bucket]:
+                original = distant_index
                 break
+        if original == NO_INDEX or member_count - distant_count < _MAX_COMPARED_COPY_COUNT:
+            members[bucket, member_count, 0] = query
+            members[bucket, member_count, 1] = distant_count if original == NO_INDEX else original
+            members[bucket, member_count, 2] = original != NO_INDEX
+            member_counts[bucket] += 1
         if original != NO_INDEX:
-            roles[position] = CELL_COPY * has_copy[bucket, original]
-            has_copy[bucket, original] = True
+            roles[position] = CELL_COPY * (copy_counts[bucket, original] > 0)
+            copy_counts[bucket, original] += 1
         else:
-            has_copy[bucket, count] = False
-            if count == 0:
+            copy_counts[bucket, distant_count] = 0
+            if distant_count == 0:
                 starts[bucket] = position
-            counted_queries[bucket, count], counts[bucket] = query, count + 1
-            if count + 1 == min_size:
-                roles[starts[bucket]], counts[bucket] = CELL_START, 0
+            distant_counts[bucket] += 1
+            if distant_count + 1 == min_size:
+                roles[starts[bucket]], member_counts[bucket], distant_counts[bucket] = CELL_START, 0, 0

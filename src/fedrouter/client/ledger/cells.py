@@ -157,6 +157,7 @@ class CellCutter:
         evaluations["row_count"][indices] = np.minimum(self._values.row_counts[indices], np.iinfo(np.uint16).max)
         for name in VALUE_FIELDS:
             evaluations[name][indices] = getattr(self._values, name)[indices]
+        evaluations["frozen_logged_cost"][indices] = evaluations["logged_cost"][indices]
         medians, cells = evaluations[members[np.cumsum(sizes) - 1 - sizes // 2]], ledger.cells.extend(len(sizes))
         cells[:] = 0
         cells["size"], cells["model"], cells["period"] = sizes, medians["model"], medians["period"]
@@ -171,8 +172,12 @@ class CellCutter:
             cells["flags"][is_pooled] |= SumFlag.POOLED.value
         if self._center_scores is None:
             return
-        member_offsets = np.clip(evaluations["offsets"][members], -_MAX_MEMBER_OFFSETS, _MAX_MEMBER_OFFSETS)
-        scores = self._center_scores[clusters, evaluations["model"][members]] + member_offsets
+        # The center of a cluster without a centroid can be a single query, so the limits are relative to its proxy.
+        own_scores, proxy_scores = (
+            self._center_scores[indices, evaluations["model"][members]] for indices in (clusters, proxies[clusters])
+        )
+        member_offsets = evaluations["offsets"][members] + (own_scores - proxy_scores)
+        scores = proxy_scores + np.clip(member_offsets, -_MAX_MEMBER_OFFSETS, _MAX_MEMBER_OFFSETS)
         offsets = _average_scores(scores, member_cells) - self._center_scores[cell_clusters, cells["model"]]
         cells["offsets"] = np.rint(np.clip(offsets, -MAX_OFFSET, MAX_OFFSET) / OFFSET_STEP) * OFFSET_STEP
         cells["offsets"] *= sizes[:, None]

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import CurrentValues
-from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.ledger.state import Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE
 from fedrouter.numerics.arrays import Array
 
@@ -15,7 +15,9 @@ _QUALITY_TOLERANCE = 0.006
 _RELATIVE_COST_TOLERANCE = 0.02
 _ABSOLUTE_COST_TOLERANCE = 1e-6
 _RATIO_TOLERANCE = 1e-3
-_FLOAT32_TOLERANCE = 3e-7
+_FLOAT32_TOLERANCE = 5e-7
+# A cell is left out if its common ratio would misstate a member's cost by more than this factor.
+_MAX_FACTOR_ERROR = 1.5
 # The median of ratios that differ is rounded, because it is the ratio of one row.
 _RATIO_DIGIT_COUNT = 3
 _QUALITY_FIELD, _COST_FIELD = 1, 2
@@ -30,36 +32,42 @@ def compare_logged_values(evaluations: Array, others: Array) -> tuple[NDArray[np
     return has_same_score, np.abs(evaluations["logged_cost"] - costs) <= cost_tolerances
 
 
-def mark_reweighted_cells(ledger: Ledger, change_counts: Array) -> None:
-    """Allow only a common ratio, from now on, for the costs of each cell that spans a price change."""
-    if not change_counts.any():
-        return
-    member_cells, cells = ledger.evaluations.values["cell"], ledger.cells.values
-    # The spare last entry is for NO_INDEX.
-    cell_change_counts = np.zeros(len(cells) + 1, change_counts.dtype)
-    cell_change_counts[member_cells] = change_counts
-    is_different = (cell_change_counts[member_cells] != change_counts) & (member_cells != NO_INDEX)
-    cells["corrected_fields"][member_cells[is_different]] |= _COST_FIELD
+def apply_corrections(
+    ledger: Ledger, values: CurrentValues, has_price_change: Array, min_size: int
+) -> NDArray[np.bool_]:
+    """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log.
 
-
-def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Array, min_size: int) -> NDArray[np.bool_]:
-    """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log."""
+    `has_price_change` marks the evaluations whose time is after a change of their model's price.
+    """
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     # A mean over another number of rows is the effect of repeats or rotation, and is no edit.
     is_comparable = (evaluations["row_count"] > 0) & (evaluations["row_count"] == values.row_counts)
     # A token count is set once. Its cell has no net cost before every member has one.
     is_unset = is_comparable & np.isnan(evaluations["input_tokens"])
     evaluations["input_tokens"][is_unset] = values.input_tokens[is_unset]
-    is_different = np.zeros(len(evaluations), np.bool_)
-    # With a sum of the two, a price change would retire a cell exactly if its median cost exceeded a chosen value.
-    cost_tolerances = np.maximum(
-        _ABSOLUTE_COST_TOLERANCE / price_factors, _RELATIVE_COST_TOLERANCE * evaluations["cost"]
-    )
-    for field, name, tolerance in (
-        (_QUALITY_FIELD, "quality", _QUALITY_TOLERANCE),
-        (_COST_FIELD, "cost", cost_tolerances),
+    logged_costs, frozen_costs = evaluations["logged_cost"], evaluations["frozen_logged_cost"]
+    # Earlier releases computed other factors, so their differences after a price change are no edits.
+    is_unset = is_comparable & np.isnan(frozen_costs)
+    frozen_costs[is_unset] = np.where(has_price_change, logged_costs, evaluations["cost"])[is_unset]
+    is_different = _follow_price_factors(ledger, values, is_comparable)
+    cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, _RELATIVE_COST_TOLERANCE * frozen_costs)
+    # An edited cost keeps its price factor. The operator knows the factors, so new ones would give a new equation.
+    edited_costs = np.divide(
+        evaluations["cost"] * logged_costs.astype(np.float64),
+        frozen_costs,
+        values.cost.astype(np.float64),
+        where=frozen_costs > 0,
+    ).astype(np.float32)
+    for field, name, current_values, has_other_value in (
+        (
+            _QUALITY_FIELD,
+            "quality",
+            values.quality,
+            np.abs(values.quality - evaluations["quality"]) > _QUALITY_TOLERANCE,
+        ),
+        (_COST_FIELD, "cost", edited_costs, np.abs(logged_costs - frozen_costs) > cost_tolerances),
     ):
-        is_edited = is_comparable & (np.abs(getattr(values, name) - evaluations[name]) > tolerance)
+        is_edited = is_comparable & has_other_value
         if not is_edited.any():
             continue
         # The spare last entry is for NO_INDEX.
@@ -69,9 +77,8 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Arra
         candidates = np.flatnonzero(is_candidate)
         sizes = cells["size"][candidates]
         old_values = evaluations[name][members]
-        new_values = np.where(is_edited[members], getattr(values, name)[members], old_values)
-        ratios = _find_common_ratios(old_values, new_values, sizes)
-        is_proportional = ratios > 0
+        new_values = np.where(is_edited[members], current_values[members], old_values)
+        ratios, is_proportional = _find_median_ratios(old_values, new_values, sizes)
         # With the exact new values, new sum - ratio * old sum would hold only those that deviate from the ratio.
         is_scaled = is_proportional.repeat(sizes)
         new_values[is_scaled] = (old_values * ratios.repeat(sizes))[is_scaled]
@@ -83,13 +90,41 @@ def apply_corrections(ledger: Ledger, values: CurrentValues, price_factors: Arra
         cells["corrected_fields"][candidates[is_accepted & ~is_proportional]] |= field
         is_replaced = np.repeat(is_accepted, sizes)
         evaluations[name][members[is_replaced]] = new_values[is_replaced]
+        if field == _COST_FIELD:
+            corrected_members = members[is_replaced & is_edited[members]]
+            frozen_costs[corrected_members] = logged_costs[corrected_members]
         is_edited[members[is_replaced]] = False
         is_different |= is_edited
     return is_different
 
 
-def _find_common_ratios(old_values: Array, new_values: Array, sizes: Array) -> Array:
-    """Return, per cell, the median ratio if all values changed by about that ratio, or else 0."""
+def _follow_price_factors(ledger: Ledger, values: CurrentValues, is_comparable: Array) -> NDArray[np.bool_]:
+    """Scale each cell whose price factors have changed by one ratio. Return the members of those that no ratio fits."""
+    evaluations, cell_sizes = ledger.evaluations.values, ledger.cells.values["size"]
+    members = np.flatnonzero(is_comparable & (evaluations["cost"] > 0) & (evaluations["logged_cost"] > 0))
+    ratios = values.cost[members].astype(np.float64) * evaluations["frozen_logged_cost"][members]
+    ratios /= evaluations["cost"][members].astype(np.float64) * evaluations["logged_cost"][members]
+    member_cells = evaluations["cell"][members]
+    changed_counts = np.bincount(member_cells, np.abs(ratios - 1) > _RELATIVE_COST_TOLERANCE, len(cell_sizes))
+    # The spare last entries are for NO_INDEX.
+    is_changed, cell_ratios = np.append(2 * changed_counts > cell_sizes, False), np.ones(len(cell_sizes) + 1)
+    if not is_changed.any():
+        return np.zeros(len(evaluations), np.bool_)
+    order = np.flatnonzero(is_changed[member_cells])
+    order = order[np.argsort(member_cells[order], kind="stable")]
+    ratios, member_cells = ratios[order], member_cells[order]
+    sizes = np.unique(member_cells, return_counts=True)[1]
+    cell_ratios[is_changed] = _find_median_ratios(np.ones(len(ratios)), ratios, sizes)[0]
+    is_misfit = np.zeros_like(is_changed)
+    is_misfit[member_cells[np.abs(np.log(ratios / cell_ratios[member_cells])) > np.log(_MAX_FACTOR_ERROR)]] = True
+    # Scaling again by the remainder of the rounding would show further digits of the median ratio.
+    is_unscaled = is_misfit | (np.abs(cell_ratios - 1) <= _RELATIVE_COST_TOLERANCE)
+    evaluations["cost"] *= np.where(is_unscaled, 1, cell_ratios)[evaluations["cell"]]
+    return np.asarray(is_misfit[evaluations["cell"]])
+
+
+def _find_median_ratios(old_values: Array, new_values: Array, sizes: Array) -> tuple[Array, NDArray[np.bool_]]:
+    """Return, per cell, the median ratio, and whether all values changed by about that ratio."""
     starts, member_cells = np.cumsum(sizes) - sizes, np.repeat(np.arange(len(sizes)), sizes)
     ratios = new_values / np.where(old_values > 0, old_values.astype(np.float64), np.nan)
     middles = starts + np.bincount(member_cells[old_values > 0], minlength=len(sizes)) // 2
@@ -100,7 +135,7 @@ def _find_common_ratios(old_values: Array, new_values: Array, sizes: Array) -> A
         for tolerance in (_FLOAT32_TOLERANCE, _RATIO_TOLERANCE)
     )
     steps = 10.0 ** (np.floor(np.log10(np.where(medians > 0, medians, 1))) + 1 - _RATIO_DIGIT_COUNT)
-    return np.select([is_different, is_inexact], [0, np.rint(medians / steps) * steps], medians)
+    return np.where(is_inexact, np.rint(medians / steps) * steps, medians), ~is_different & (medians > 0)
 
 
 def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDArray[np.bool_]:

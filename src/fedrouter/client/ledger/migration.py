@@ -48,6 +48,7 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
     evaluations["logged_quality"], evaluations["logged_cost"] = evaluations["quality"], evaluations["cost"]
     ledger.rows.values["logged_cost"] = ledger.rows.values["cost"]
     record_logged_values(ledger)
+    evaluations["frozen_logged_cost"] = np.nan
     evaluations["oldest_time_seconds"] = np.minimum(evaluations["time_ms"] // 1000, 2**32 - 1)
     evaluations["label_kinds"][np.isin(evaluations["query"], ledger.clients_and_matters.values["query"])] = (
         UNKNOWN_LABEL_BIT

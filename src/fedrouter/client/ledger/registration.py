@@ -97,7 +97,9 @@ def _register_rows(
             evaluation.query, evaluation.model = query_indices[row], model_indices[row]
             evaluation.time_ms, evaluation.previous, evaluation.cell = time_ms, query.last_evaluation, NO_INDEX
             evaluation.quality = evaluation.cost = evaluation.row_count = 0
-            evaluation.logged_quality = evaluation.logged_cost = evaluation.label_kinds = 0
+            evaluation.logged_quality = evaluation.logged_cost = evaluation.frozen_logged_cost = (
+                evaluation.label_kinds
+            ) = 0
             evaluation.oldest_time_seconds = time_seconds
             query.last_evaluation = index
             evaluation_count += 1

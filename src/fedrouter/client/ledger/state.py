@@ -39,6 +39,7 @@ VALUE_FIELDS = ("quality", "cost", "input_tokens")
 # VALUE_FIELDS are the means of `row_count` rows when the cell was frozen or corrected. `offsets` is the predicted
 # score minus that at the cluster's center, or NaN; see `summarize.predictions`. `logged_quality` and `logged_cost` are
 # the means in the last pass that had a row, with no price factor. They identify rows and are never transmitted.
+# `frozen_logged_cost` is the logged cost from which `cost` was computed, or NaN if an earlier format lacked it.
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
 EVALUATION_DTYPE = np.dtype(
     [
@@ -46,7 +47,7 @@ EVALUATION_DTYPE = np.dtype(
         *[("quality", "<f4"), ("cost", "<f4"), ("row_count", "<u2"), ("model", "<u2")],
         *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
-        *[("oldest_time_seconds", "<u4"), ("label_kinds", "<u4")],
+        *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<i8")],
     ]
 )
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}

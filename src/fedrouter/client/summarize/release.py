@@ -41,6 +41,8 @@ def sum_live_evidence(
     entries["flags"][cell_liveness.is_expired] |= SumFlag.EXPIRED.value
     columns = np.array([models.index(name) if name in models else -1 for name in header.models])[entries["model"]]
     is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
+    # A price factor near 0 can put a cost beyond the format's limit.
+    is_sent &= entries["cost"] <= MAX_MEAN_COST * entries["count"]
     is_sent &= is_in_totals(entries) | (format_version > 1)
     _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
     _mark_released(ledger.cells.values, is_sent, header.sequence + 1)

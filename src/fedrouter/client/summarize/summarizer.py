@@ -12,7 +12,7 @@ import numpy as np
 from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
 from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
-from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
+from fedrouter.client.ledger.corrections import apply_corrections
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.price_factors import look_up_prices
@@ -278,8 +278,7 @@ def _freeze_evidence(
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
-    mark_reweighted_cells(ledger, prices.change_counts)
-    is_edited = apply_corrections(ledger, values, prices.factors, settings.min_cell_size)
+    is_edited = apply_corrections(ledger, values, prices.change_counts > 0, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
@@ -291,8 +290,6 @@ def _freeze_evidence(
     center_scores = predictor.compute_center_scores() if predictor else None
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores, format_version)
     cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
-    # The operator may withdraw a price change before the next pass.
-    mark_reweighted_cells(ledger, prices.change_counts)
     mark_shared_queries(ledger)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):

@@ -1,0 +1,26 @@
+# Noisy copies of one query filled a cell
+
+**Found by** a review of the journal (by a model).
+
+**Symptom.** Without `query_id`, 10 to 200 copies at cosine 0.995 to one query formed a cell of their own in 6 of 120 trials.
+
+**Cause.** A copy was compared only with the cell's distinct members, by signatures. Among 200 copies, the signatures' noise puts a few
+beyond the limit.
+
+**Fix.** Once a member has four copies, a new evaluation is compared with those too, up to 32 per cell.
+
+| Copies are compared from | Trials of 120 with a cell, at 0.995 | At 0.99 | Votes of 600 in compact topics, 3 seeds |
+|---|---|---|---|
+| Never (before) | 6 | 43 | 561, 585, 583 |
+| The first | 0 | 15 | 519, 538, 544 |
+| The second | 0 | 16 | 536, 546, 572 |
+| **The fourth** | 0 | 19 | 560, 585, 583 |
+
+**What no rule can fix.** Copies at cosine 0.99 to a query are at 0.98 to each other. Draw a compact topic's distinct queries from the same
+distribution, and the two logs are equal, but one must be withheld and the other released. A `query_id` separates them. The test is an
+expected failure in `tests/unit/client/test_known_leaks.py`.
+
+**Cost.** One firm of the anisotropic world has 0.1% fewer votes at 20,000 rows, and 0.4% fewer at 100,000. The default world has as many
+as before.
+
+**Test.** `test_many_copies_at_the_limit_of_the_signatures_fill_no_cell` in `tests/unit/client/test_near_copies.py`.

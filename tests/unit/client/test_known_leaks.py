@@ -1,0 +1,79 @@
+"""What sums still reveal about a single row. See journal/bug-what-sums-still-reveal.md."""
+
+import numpy as np
+import pytest
+
+from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.formats.federation import ModelSpec, PriceChange
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.client_logs import MODELS, create_rows, get_topic_centers, summarize_rows
+from tests.support.samples import change_table, create_table_data
+from tests.unit.client.test_near_copies import create_anonymous_rows, embed_again
+
+ROWS = create_rows(20, topics=[0], models=["small"]).replace_columns(timestamp=1000 * np.arange(1, 21))
+
+
+def mark_known_leak(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_known_leak("an offset must depend on the members' predictions, and no noise is added")
+def test_crafted_table_does_not_show_whether_a_known_query_is_in_a_sum():
+    routed_rows = create_rows(6, seed=1, topics=[0], models=["large"]).replace_columns(table_version=101)
+    vectors = np.rint(400 * np.vstack([routed_rows.embedding[:1], get_topic_centers(1)]))
+    arrays = {"min_region_scores": 0, "cost_slopes": 0, "costs": np.array([[1], [1e-4], [1e-4]])}
+    table = RoutingTable(change_table(create_table_data(101, MODELS, region_count=2), region_vectors=vectors, **arrays))
+    with_query, without_query = (
+        summarize_rows(ROWS + rows, table=table).period_sums["cost_offset"].sum()
+        for rows in (routed_rows[:5], routed_rows[1:])
+    )
+    assert with_query == without_query
+
+
+@mark_known_leak("a backdated price must rescale the sums of the rows after it")
+def test_backdated_prices_do_not_show_the_time_of_the_median_row_of_a_cell():
+    cost_sums = []
+    for time_ms in (3000, 3001):
+        summarize_rows(ROWS, ledger := Ledger(), ["small"])
+        pool = [ModelSpec("small", price_changes=(PriceChange(time_ms, 0.9),))]
+        cost_sums.append(summarize_rows(ROWS, ledger, pool).cost_sums.sum())
+    assert cost_sums[0] == cost_sums[1]
+
+
+@mark_known_leak("clipping or withholding an extreme cost would understate the model's mean cost")
+def test_extreme_cost_does_not_dominate_its_sum():
+    rows = ROWS.replace_columns(cost=np.append(100, ROWS.cost[1:]))
+    assert summarize_rows(rows).cost_sums.sum() != pytest.approx(100, rel=0.01)
+
+
+@mark_known_leak("with outputs of one length, a cost is a function of the prompt, which the models share")
+def test_costs_of_two_models_do_not_isolate_a_prompt_if_all_outputs_have_one_length():
+    rows = ROWS + ROWS[1:].replace_columns(model="large", cost=10 * ROWS.cost[1:], quality=0.5)
+    small_cost, _, large_cost = summarize_rows(rows).cost_sums.sum(axis=0)
+    assert small_cost - large_cost / 10 != pytest.approx(ROWS.cost[0], rel=0.01)
+
+
+@mark_known_leak("such copies are as far from each other as the distinct queries of a compact topic")
+def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries():
+    rows = create_anonymous_rows(200, 0, models=["small"])
+    copies = embed_again(rows[[0] * 200], 0.99).replace_columns(model="large", quality=1.0)
+    summary = summarize_rows(rows + copies + rows[1:9].replace_columns(model="large", quality=0), max_centroid_count=1)
+    assert summary.quality_sums[0, 2] <= summary.counts[0, 2] / 2
+
+
+@mark_known_leak("the log equals that of a test set which was run on a new model")
+def test_rows_that_change_their_model_score_and_cost_at_once_are_withheld():
+    other_rows, values = create_rows(100, seed=2, topics=[0], models=["medium"]), create_rows(20, seed=1)
+    summarize_rows(other_rows + ROWS, ledger := Ledger())
+    rows = ROWS.replace_columns(model="large", quality=values.quality, cost=values.cost)
+    assert not summarize_rows(other_rows + rows, ledger).counts[:, 2].any()
+
+
+@mark_known_leak("no pass has read the new label, so the log equals one that lost a row of the first client")
+def test_erasure_finds_a_row_that_was_relabeled_and_then_deleted(tmp_path):
+    rows, options = create_rows(400), {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
+    summarize_log(rows, **options)
+    erase_rows(tmp_path, {"client": ["new owner of the first row"]})
+    assert summarize_log(rows[1:], **options).sizes.sum() < 400
