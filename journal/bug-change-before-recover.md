@@ -11,6 +11,8 @@
 - The admin command returns its copy before each change. While the alarm is set, the coordinator also waits for the running nodes.
 - For copies that arrive later, a token keeps its earliest expiry, so a new grace period cannot undo a lost revocation. A member gets its latest token that is not revoked, with its latest weight.
 
-**Cost.** Two more requests for each admin command that changes something. A price that the operator sets while the only copy of a lost price is unreachable still replaces that model's price history.
+**Cost.** One more request for each admin command that changes something.
+
+**Still open.** A price that the operator sets while every copy of a lost price is unreachable replaces that model's price history. An entry does not say which part the operator meant to change, so it cannot be replayed on the lost one. The last test in `test_lost_history.py` shows it.
 
 **Tests.** `test_change_before_recover_builds_on_the_lost_changes` in `tests/unit/coordinator/test_admin_commands.py`; `test_new_weight_on_the_restored_store_keeps_a_lost_token` and the one after it in `tests/unit/coordinator/test_lost_history.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each command checked, wrote a file and then told the store, without a lock. The loser overwrote the winner's file, and the import deleted its files on the refusal.
 
-**Fix.** `rotate-key` and `rotate-admin` lock the coordinator's directory and read the key under that lock. The commands that issue credentials lock their output directory. The second import then finds and reuses the first one's files.
+**Fix.** `rotate-key` and `rotate-admin` lock the coordinator's directory and read the key under that lock. So does `backup`, which could otherwise pair the earlier key with the later store. The commands that issue credentials lock their output directory. The second import then finds and reuses the first one's files.
 
 **Cost.** A second command waits for the first.
 

@@ -66,16 +66,18 @@ class AdminClient:
 
     def _return_changes(self) -> None:
         """Let a restored store catch up, because a change of its outdated state would outrank the lost changes."""
-        self.get_status()  # Waits for a coordinator that is starting.
-        self._exchange_changes()
+        self._exchange_changes(is_required=True)
 
-    def _exchange_changes(self) -> None:
+    def _exchange_changes(self, is_required: bool = False) -> None:
         """Keep a copy of the change log for this user account, which proves a change even if no node was running."""
         directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "fedrouter")
         try:
             name = f"changes-{compute_digest(self.credentials.public_key.encode())[:32]}.json"
-            self._connection.update_change_file(create_private_directory(directory) / name)
+            path = create_private_directory(directory) / name
+            self._connection.update_change_file(path, self._retry_seconds if is_required else 0)
         except (FedRouterError, OSError) as error:
+            if is_required and isinstance(error, RetryLaterError | AuthenticationError):
+                raise
             logger.warning("the copy of the change log in %s was not exchanged: %s", directory, error)
 
     def get_status(self) -> api.FederationReport:

@@ -21,7 +21,7 @@ from fedrouter.coordinator.store import migrations, schema
 from fedrouter.coordinator.store.federation import open_federation
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Store, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError
-from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.files import lock_directory, write_file_atomically
 
 Rows = list[dict[str, Any]]
 
@@ -49,7 +49,10 @@ class _Catalog(msgspec.Struct, frozen=True):
 
 
 def back_up_coordinator(directory: Path, output_directory: Path) -> CopyReport:
-    return _copy_coordinator(directory, output_directory, None)
+    load_settings(directory)  # Names a missing directory before it is locked.
+    # A concurrent rotation would pair the earlier key or admin token with the later store.
+    with lock_directory(directory):
+        return _copy_coordinator(directory, output_directory, None)
 
 
 def restore_coordinator(backup_directory: Path, directory: Path, database_url: str | None = None) -> CopyReport:

@@ -213,6 +213,7 @@ class TableDistributor:
         log = self._store.run(recovery.read_admin_change_log)
         if unknown_changes := set(offered.changes).difference(log.changes):
             self._adopt_changes(unknown_changes, is_admin=True)
+            self._follower.extend_catch_up()
             return self._store.run(recovery.read_admin_change_log)
         return log
 

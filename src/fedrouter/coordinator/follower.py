@@ -98,6 +98,10 @@ class StoreFollower:
         await self.get_recent_snapshot()
         await asyncio.sleep(max(0.0, self._catch_up_time - time.monotonic()))
 
+    def extend_catch_up(self) -> None:
+        """Give the nodes whose tokens have just returned the time to report."""
+        self._catch_up_time = time.monotonic() + CATCH_UP_SECONDS
+
     async def confirm_caller(self, caller: Caller) -> Snapshot:
         """Return a new snapshot, unless another process has revoked the token since the one that authenticated it."""
         snapshot = await self.wait_for_read()

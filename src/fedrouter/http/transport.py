@@ -260,7 +260,12 @@ class CoordinatorConnection:
                 return RetryLaterError(f"{url}: {type(error).__name__}: {error}")
             except Exception as error:  # Raised again on the caller's thread.
                 return error
-            return response if response.is_success else decode_error_reply(response.status_code, response.content)
+            if response.is_success:
+                return response
+            refusal = decode_error_reply(response.status_code, response.content)
+            # Only a coordinator's refusal is final. A proxy without a backend may answer with any status but 413.
+            is_from_proxy = refusal.code == "http_error" and response.status_code != 413
+            return RetryLaterError(f"{url}: {refusal}") if is_from_proxy else refusal
 
         is_ready = self._record_silence if is_poll else self._is_ready
         attempts = _Attempts(send_attempt, is_ready if len(self._urls) > 1 else None)
@@ -315,17 +320,17 @@ class CoordinatorConnection:
         """Download a file of the federation's embedder. The caller verifies `digest`."""
         return self.send_request("GET", f"/v1/files/{digest}").content
 
-    def exchange_changes(self, log: ChangeLog) -> ChangeLog:
+    def exchange_changes(self, log: ChangeLog, retry_seconds: float = 0) -> ChangeLog:
         """Give the coordinator a copy of the change log, and return the current log."""
         try:
-            return decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=0), ChangeLog)
+            return decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=retry_seconds), ChangeLog)
         except NotFoundError:  # A coordinator of release 0.2.
             return log
 
-    def update_change_file(self, path: Path) -> None:
+    def update_change_file(self, path: Path, retry_seconds: float = 0) -> None:
         """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""
         old_log = load_change_log(path)
-        if (log := self.exchange_changes(old_log)) != old_log:
+        if (log := self.exchange_changes(old_log, retry_seconds)) != old_log:
             log.save(path)
 
     def close(self) -> None:

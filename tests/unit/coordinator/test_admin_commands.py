@@ -4,13 +4,19 @@ import contextlib
 import functools
 import json
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from unittest.mock import Mock
 
 import pytest
 
 from fedrouter.cli.main import main
-from fedrouter.coordinator import settings
+from fedrouter.coordinator import backup, settings
+from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS
 from fedrouter.coordinator.enrolment import enrol_members
+from fedrouter.coordinator.store.recovery import recover_store
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.admin_messages import Request
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
@@ -213,3 +219,38 @@ def test_concurrent_key_rotations_keep_the_active_key(coordinator, monkeypatch):
     rotate_key = functools.partial(settings.rotate_signing_key, coordinator.directory)
     run_twice_at_once(rotate_key, monkeypatch, settings, "generate_successor_key")
     assert coordinator.admin.get_status().key_rotation_count == 2
+
+
+def test_recover_keeps_the_alarm_if_the_admins_copy_did_not_arrive(run_admin, coordinator, tmp_path, monkeypatch):
+    run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
+    coordinator.process.kill()
+    with run_coordinator(tmp_path / "backup") as restored:
+        monkeypatch.setattr(CoordinatorConnection, "exchange_changes", Mock(side_effect=RetryLaterError("timeout")))
+        run_admin("recover", 75)
+        assert restored.admin.get_status().restore_alarm is not None
+
+
+def test_recover_waits_for_the_nodes_whose_tokens_it_returns(run_admin, coordinator, tmp_path):
+    run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
+    coordinator.admin.add_node("edge")
+    coordinator.process.kill()
+    with run_coordinator(tmp_path / "backup"):
+        time.sleep(CATCH_UP_SECONDS)
+        start_time = time.monotonic()
+        run_admin("recover")
+        assert time.monotonic() - start_time >= CATCH_UP_SECONDS
+
+
+def test_backup_during_a_key_rotation_holds_the_key_of_its_store(coordinator, tmp_path, monkeypatch, open_driver):
+    copy_store, rotations = backup._copy_store, []
+
+    def rotate_and_copy_store(*stores):
+        rotations.append(executor.submit(settings.rotate_signing_key, coordinator.directory))
+        wait(rotations, timeout=1)
+        return copy_store(*stores)
+
+    monkeypatch.setattr(backup, "_copy_store", rotate_and_copy_store)
+    with ThreadPoolExecutor(1) as executor:
+        backup.back_up_coordinator(coordinator.directory, tmp_path / "backup")
+    rotations[0].result()
+    assert open_driver(tmp_path / "backup").run(recover_store, Request()).cleared_alarm

@@ -206,3 +206,12 @@ def test_unlogged_retirement_from_a_pending_upgrade_is_logged_when_it_finishes(d
     restored = restore_store()
     return_copy(driver, restored, "node")
     assert [model.name for model in read_snapshot(restored).state.models] == ["a", "b", "c"]
+
+
+@pytest.mark.xfail(strict=True, reason="an entry of the change log holds a model's whole price history")
+def test_price_on_the_restored_store_keeps_a_lost_price_change_that_returns_later(driver, restore_store):
+    driver.run(tables.set_price, api.NewPrice("a", 2))
+    restored = restore_store()
+    restored.run(tables.set_price, api.NewPrice("a", 3))
+    return_copy(driver, restored, "node")
+    assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [2, 3]

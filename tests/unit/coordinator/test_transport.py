@@ -175,3 +175,11 @@ def test_silent_poll_moves_to_the_next_coordinator_without_a_probe(start_server)
         poll = TablePoll("node", wait_seconds=500, node=NodeState(node_id="1"))
         connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=500)
     assert (len(paused.paths), len(healthy.paths), paused.probe_count) == (1, 1, 0)
+
+
+@pytest.mark.parametrize("http_status", [302, 403, 404, 502])
+def test_reply_of_a_proxy_without_a_backend_is_an_outage(start_server, http_status):
+    proxy, healthy = start_server((http_status, b"<html>no backend</html>")), start_server(OK)
+    assert send_requests(proxy.url, healthy.url)[0].url.port == healthy.server_port
+    with pytest.raises(RetryLaterError, match=f"http_status={http_status}"):
+        send_requests(proxy.url)

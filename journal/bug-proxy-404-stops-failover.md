@@ -1,0 +1,13 @@
+# A proxy's 404 ended the failover between coordinators
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** One coordinator stood behind a proxy that answers 404 without a backend. When it stopped, `client run` exited 1, and a node stayed with that URL and kept choosing a model that the other coordinator had retired.
+
+**Cause.** Every 4xx was a final refusal, whoever had sent it.
+
+**Fix.** An error without the coordinator's JSON body counts as an outage of that URL, except 413, which no retry cures.
+
+**Cost.** A URL that names the wrong server is reported after the retry time, with status 75.
+
+**Test.** `test_reply_of_a_proxy_without_a_backend_is_an_outage`, in `tests/unit/coordinator/test_transport.py`.
