@@ -337,12 +337,11 @@ def test_coordinator_prints_its_url_as_json(tmp_path):
         assert process.stdout.read() == b""
 
 
-def test_unwritable_kernel_cache_is_a_clear_error(tmp_path, monkeypatch):
+def test_command_works_without_a_writable_kernel_cache(tmp_path, monkeypatch):
     (tmp_path / "file").touch()
     monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path / "file" / "cache"))
     monkeypatch.setenv("NUMBA_CACHE_LOCATOR_CLASSES", "UserProvidedCacheLocator")
-    reply = run_json_command("client", "history", "--state-directory", tmp_path, expected_status=1)
-    assert "NUMBA_CACHE_DIR" in reply["error"]["message"]
+    assert run_json_command("client", "history", "--state-directory", tmp_path) == []
 
 
 def test_history_of_a_missing_state_directory_is_an_error(tmp_path):

@@ -3,8 +3,6 @@
 import importlib
 import io
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Annotated
 
 import typer
@@ -55,23 +53,12 @@ def _run_command(arguments: list[str]) -> None:
     command(arguments, prog_name=program_name)
 
 
-@contextmanager
-def _convert_cache_error() -> Iterator[None]:
-    """Numba raises a plain RuntimeError on the import of a kernel if no cache directory is writable."""
-    try:
-        yield
-    except RuntimeError as error:
-        if "no locator available" in str(error):
-            raise FedRouterError("kernels cannot be cached; set NUMBA_CACHE_DIR to a writable directory") from error
-        raise
-
-
 def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")
     arguments = sys.argv[1:]
     try:
-        with convert_os_errors(), _convert_cache_error():
+        with convert_os_errors():
             _run_command(arguments)
     except SystemExit as exit_request:
         # Typer prints a usage error on standard error, and exits while it handles that exception.

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from fedrouter.embedders.base import Embedder, EmbedderError
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.formats.files import create_private_directory
+from fedrouter.formats.files import create_private_directory, inherit_owner
 
 FILE_NAME = "embeddings.sqlite3"
 FORMAT_VERSION = 1
@@ -103,6 +103,7 @@ class EmbeddingCache:
         self._embedder = embedder
         path = create_private_directory(directory or get_default_cache_directory()) / FILE_NAME
         path.touch(0o600)
+        inherit_owner(path)
         self._stack = ExitStack()
         self._connection = self._stack.enter_context(_open_database(path))
 

@@ -4,7 +4,7 @@ import fcntl
 import os
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedrouter.errors import InvalidInputError, check_type
@@ -44,12 +44,22 @@ def lock_directory(directory: PathLike) -> Iterator[None]:
         os.close(descriptor)
 
 
+def inherit_owner(path: PathLike) -> None:
+    """Give what root has just created in another user's private directory to that user, who could not read it."""
+    if os.geteuid() == 0:
+        status = Path(path).absolute().parent.stat()
+        if status.st_uid != 0 and not status.st_mode & 0o077:
+            with suppress(PermissionError):  # A container may withhold CAP_CHOWN.
+                os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
+
+
 def create_private_directory(directory: PathLike) -> Path:
     """Create `directory` and its parents durably. A new `directory` is accessible to its owner only."""
     path = Path(directory).absolute()
     missing_paths = [candidate for candidate in (path, *path.parents) if not candidate.exists()]
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for created_path in missing_paths:
+    for created_path in reversed(missing_paths):
+        inherit_owner(created_path)
         sync_directory(created_path.parent)
     return path
 
@@ -80,6 +90,7 @@ def write_file_atomically(
                 _copy_permissions(template, descriptor)
             else:
                 os.fchmod(descriptor, mode)
+                inherit_owner(temporary_path)
             os.fsync(descriptor)
         os.replace(temporary_path, target)
     except BaseException:

@@ -15,6 +15,7 @@ import numba
 import numpy as np
 import xxhash
 from numba.core import event
+from numba.core.caching import FunctionCache
 from numba.core.compiler_lock import global_compiler_lock
 from numba.extending import is_jitted, register_jitable
 from numpy.typing import DTypeLike
@@ -37,14 +38,30 @@ _numba_lock: Any = global_compiler_lock
 _helper_ids: set[int] = set()
 
 
-def njit(**options: Any) -> Callable[[FunctionT], FunctionT]:
+class _OptionalCache(FunctionCache):
+    """A kernel that cannot be read or written, as on a full disk, is compiled instead."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        with contextlib.suppress(OSError):
+            return cast(Any, super()).load_overload(sig, target_context)
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with contextlib.suppress(OSError):
+            cast(Any, super()).save_overload(sig, data)
+
+
+def njit(cache: bool = False, **options: Any) -> Callable[[FunctionT], FunctionT]:
     """Like `numba.njit`, whose cache watches only the function's own file, but also watch what that file imports."""
 
     def compile_lazily(function: FunctionT) -> FunctionT:
         # The qualified name is part of the cache file's name.
         imports = sorted(set(_describe_imports(function.__module__, {function.__module__})))
         function.__qualname__ += f"_{xxhash.xxh32_hexdigest(repr(imports).encode())}"
-        return cast(FunctionT, numba.njit(**options)(function))
+        dispatcher = numba.njit(**options)(function)
+        if cache:
+            with contextlib.suppress(RuntimeError):  # No cache directory is writable.
+                dispatcher._cache = cast(Any, _OptionalCache)(function)
+        return cast(FunctionT, dispatcher)
 
     return compile_lazily
 

@@ -9,6 +9,7 @@ killed run may have changed them. See journal/erasure-reach.md.
 
 import contextlib
 import fcntl
+import glob
 import itertools
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -23,6 +24,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.files import BLEND_FILE_NAME, sync_directory, write_file_atomically
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
+from fedrouter.formats.label_pairs import find_label_pairs
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.blend import load_blend
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
@@ -272,7 +274,7 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     """Write the blend again without the matching rows, or delete it if nothing remains. Return their count.
 
     A blend is only a sample of the log, so rows whose labels it lacks go by their embedding: those of format
-    version 1, and those with several clients or matters. The erasure of a label takes all of the latter, because
+    version 1, and those with over two clients or matters. The erasure of a label takes all of the latter, because
     neither the ledger nor a node need have read such a row.
     """
     # Replacing a symbolic link would leave the rows in its target.
@@ -282,6 +284,7 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     if blend.details is not None:
         columns = {"client": blend.details.client_hashes, "matter": blend.details.matter_hashes}
         is_uncertain |= ~request.find_other_labels(*columns.values()) & request.erase_unattributed
+        is_kept &= ~find_label_pairs(np.array(list(columns.values())), request.hashes).any(axis=0)
         for kind in request.kinds & columns.keys() if request.has_match else ():
             is_kept &= columns[kind] != MULTIPLE_LABELS_HASH
     if is_uncertain.any():
@@ -291,7 +294,7 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     elif not dry_run and not is_kept.all():
         write_file_atomically(path, blend.select_rows(is_kept).to_bytes(), template=path)
     if not dry_run:
-        sync_directory(path.parent)
+        _delete_partial_files(path.parent, path.name)
     return int(np.count_nonzero(~is_kept))
 
 
@@ -302,11 +305,20 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
     """
     if (data_directory / BLEND_FILE_NAME).exists():
         erase_blend_rows(data_directory / BLEND_FILE_NAME, request, dry_run)
+    elif not dry_run:
+        _delete_partial_files(data_directory, BLEND_FILE_NAME)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
     paths = [path for path in paths if erase_blend_rows(path, request, dry_run=True)]
     if not dry_run and (data_directory / "blends").is_dir():
         save_blended_tables(data_directory, {path.stem for path in paths})
         for path in paths:
             write_file_atomically(path, b"", template=path)
-        sync_directory(data_directory / "blends")
+        _delete_partial_files(data_directory / "blends", "")
     return len(paths)
+
+
+def _delete_partial_files(directory: Path, name: str) -> None:
+    """Delete what killed calls of `write_file_atomically` left of files whose name starts with `name`, and sync."""
+    for path in directory.glob(f".{glob.escape(name)}*.tmp"):
+        path.unlink(missing_ok=True)
+    sync_directory(directory)

@@ -117,11 +117,13 @@ class Router:
             credentials_path=None if isinstance(source, Credentials) else Path(source).absolute(),
             data_directory=data_directory,
             name=name or get_default_name(),
-            floor_directory=None if floor_directory is None else parse_path("floor_directory", floor_directory),
+            floor_directory=None
+            if floor_directory is None
+            else parse_path("floor_directory", floor_directory).absolute(),
             allowed_models=allowed_models,
             exploration_rate=exploration_rate,
             max_exploration_rate=max_exploration_rate,
-            blend_path=None if blend_path is None else parse_path("blend_path", blend_path),
+            blend_path=None if blend_path is None else parse_path("blend_path", blend_path).absolute(),
             audit_size_mib=audit_size_mib,
             on_audit_failure=on_audit_failure,
             feedback_retention_days=feedback_retention_days,

@@ -68,6 +68,6 @@ def create_feedback(
         fields = {"decision_id": decision_id, "quality": float(quality), "cost": float(cost), "model": model}
         values = {name: value.item() if isinstance(value, np.generic) else value for name, value in keywords.items()}
         return msgspec.convert(values | fields, Feedback)
-    except (TypeError, ValueError) as error:
+    except (TypeError, ValueError, OverflowError) as error:
         reason = error if isinstance(error, msgspec.ValidationError) else "quality and cost must be numbers"
         raise InvalidInputError(f"invalid feedback: {reason}") from None

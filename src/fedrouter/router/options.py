@@ -92,7 +92,7 @@ def create_options(cost_weight: float, keywords: Mapping[str, object]) -> RouteO
 def convert_options(fields: dict[str, Any]) -> RouteOptions:
     """Convert the values of `fields` in place, and check them."""
     for name, value in fields.items():
-        if isinstance(value, np.generic):
+        if isinstance(value, np.generic | np.ndarray) and value.ndim == 0:
             fields[name] = value = value.item()
         elif isinstance(value, Collection) and not isinstance(value, str):
             fields[name] = [str(entry) for entry in value]

@@ -68,6 +68,8 @@ class NodeSettings:
         if isinstance(self.allowed_models, str) or (self.allowed_models is not None and not self.allowed_models):
             raise InvalidInputError(f"allowed_models={self.allowed_models!r}, expected a non-empty list of names")
         check_type("feedback_secret", self.feedback_secret, bytes | None)
+        if self.feedback_secret and self.feedback_secret.isspace():
+            raise InvalidInputError("feedback_secret holds only whitespace")
         if isinstance(self.exploration_rate, RateWithFeedback) and self.exploration_rate > self.max_exploration_rate:
             object.__setattr__(self, "exploration_rate", RateWithFeedback(self.max_exploration_rate))
         if not 0 <= self.exploration_rate <= min(self.max_exploration_rate, 1):

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import signal
 import socket
 import threading
 import time
@@ -78,4 +80,11 @@ def test_stalled_lookup_blocks_neither_a_hedge_nor_the_timeout(lagging_node, mon
         assert (time.monotonic() - start_time < 20, len(lookup_hosts)) == (True, 2)
         resume_event.set()
         client.timeout_seconds = 60
+        assert client.get_table_info().table_version == 5
+
+
+def test_infinite_timeout_outlasts_a_pause(lagging_node):
+    lagging_node.send_signal(signal.SIGSTOP)
+    threading.Timer(0.5, lagging_node.send_signal, (signal.SIGCONT,)).start()
+    with fedrouter.RouterClient(lagging_node.url, TOKEN, timeout_seconds=math.inf) as client:
         assert client.get_table_info().table_version == 5

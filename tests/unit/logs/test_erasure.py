@@ -199,6 +199,15 @@ def test_text_labeled_after_its_release_is_erased_from_sums_and_cache(tmp_path, 
     assert erased_vector not in cache_path.read_bytes() and kept_vector in cache_path.read_bytes()
 
 
+@pytest.mark.parametrize("label", ["C-7", "Name 7"])
+def test_erasure_by_either_of_two_labels_takes_exactly_its_rows_from_a_blend(tmp_path, label):
+    frame, path, numbers = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet", np.arange(ROW_COUNT) // 10
+    frame.assign(client_id=[f"C-{n}" for n in numbers], client_name=[f"Name {n}" for n in numbers]).to_parquet(path)
+    fedrouter.create_blend(path, fedrouter.build_table([summarize_log(path)], MODELS)).save(tmp_path / "blend")
+    options = "--state-directory", tmp_path / "state", "--blend", tmp_path / "blend", "--client", label, "--json"
+    assert json.loads(run_command("client", "erase", *options).stdout)["blend_row_count"] == 10
+
+
 def test_new_blend_omits_erased_rows(tmp_path):
     frame, path = create_frame(ROW_COUNT, 64), tmp_path / "log.parquet"
     frame.assign(matter=np.arange(ROW_COUNT) // 10).to_parquet(path)

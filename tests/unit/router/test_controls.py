@@ -1,16 +1,19 @@
 import collections
 import concurrent.futures
+import os
 import shutil
 
 import numpy as np
 import pytest
 
+import fedrouter
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.state.block_list import change_blocked_models
+from tests.support import client_logs
 from tests.support.cluster import wait_until
-from tests.support.routing import create_embeddings
+from tests.support.routing import create_blend, create_embeddings
 
 MODELS = ("a", "b", "c", "d", "e")
 
@@ -145,3 +148,39 @@ def test_change_on_a_stopped_restored_node_keeps_later_blocks(table, open_router
     change_blocked_models(data_directory, added_models=["c"], removed_models=["b"])
     decision = open_router().route(create_embeddings(1)[0])
     assert {decision.model, *decision.fallback_models} == {"b", "d", "e"}
+
+
+def test_relative_paths_outlast_a_change_of_directory(publisher, open_router, tmp_path, monkeypatch):
+    create_blend(publisher.publish_table(5)).save(tmp_path / "own.blend")
+    monkeypatch.chdir(tmp_path)
+    router = open_router(blend_path="own.blend")
+    monkeypatch.chdir(tmp_path / "data")
+    publisher.publish_table(6)
+    wait_until(lambda: router.table.version == 6)
+    assert router.table.blend_digest
+
+
+def test_odd_values_raise_the_errors_of_the_package(publisher, open_router):
+    publisher.publish_table(5)
+    router, embedding = open_router(), create_embeddings(1)[0]
+    with pytest.raises(InvalidInputError):
+        router.route(embedding, allowed_models=np.array("a"))
+    with pytest.raises(InvalidInputError):
+        router.record_feedback(router.route(embedding).decision_id, 10**400, 0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Only root can give files to another user.")
+def test_files_that_root_creates_in_a_services_directory_belong_to_the_service(publisher, open_router, tmp_path):
+    for name, mode in (("data", 0o700), ("state", 0o700), ("shared", 0o755)):
+        (tmp_path / name).mkdir(mode)
+        os.chown(tmp_path / name, 12345, 23456)
+    publisher.publish_table(5)
+    with open_router() as router:
+        router.record_feedback(router.route(create_embeddings(1)[0], client="Acme; Beta").decision_id, 1, 0)
+    fedrouter.summarize_log(
+        client_logs.create_rows(200), firm_id="firm", models=client_logs.MODELS, state_directory=tmp_path / "state"
+    )
+    paths = [*(tmp_path / "data").rglob("*"), *(tmp_path / "state").rglob("*")]
+    assert len(paths) > 12 and [path for path in paths if path.stat().st_uid != 12345] == []
+    publisher.credentials.save(tmp_path / "shared/secret.json")
+    assert (tmp_path / "shared/secret.json").stat().st_uid == 0

@@ -205,3 +205,13 @@ def test_erasure_that_stops_at_any_record_can_be_completed(open_router, publishe
         for sequence in range(2):
             with pytest.raises(NotFoundError, match="was erased"):
                 find_record(directory, f"{list_segments(directory)[0].stream_id}-{sequence}")
+
+
+def test_erasure_deletes_the_blends_of_killed_writes(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    open_router().route(EMBEDDING, matter="M-3")
+    (tmp_path / "data/blends").mkdir()
+    for path in (paths := [tmp_path / "data/.firm.blend.a1.tmp", tmp_path / "data/blends/.ab.blend.a1.tmp"]):
+        path.write_bytes(b"rows")
+    erase_matter(tmp_path / "data")
+    assert not any(path.exists() for path in paths)

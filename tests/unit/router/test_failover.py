@@ -267,3 +267,9 @@ def test_feedback_is_unknown_only_if_every_node_says_so():
 def test_invalid_url_and_plain_http_off_loopback_are_refused(url):
     with pytest.raises(InvalidInputError, match="url="):
         NodePool([url], "token")
+
+
+def test_refusal_waits_for_a_node_that_another_call_has_suspended():
+    simulation = Simulation((422, "no_allowed_model"), 5)
+    simulation.pool.nodes[1].suspend(simulation.now)
+    assert simulation.get_versions(1) == {5}

@@ -282,3 +282,10 @@ def test_feedback_of_an_excluded_client_is_left_out_of_the_log(publisher, open_r
     (tmp_path / "log.toml").write_text('[exclude]\nclients = ["acme"]\n')
     log = open_log(directory / "feedback", tmp_path / "log.toml")
     assert [batch.quality.tolist() for batch in log.read_batches(table.models, table.embedding_space)] == [[0.5]]
+
+
+def test_bytes_of_the_token_file_give_the_servers_key(open_router, directory):
+    with open_router(feedback_secret=b"token\n") as router:
+        decision = router.route(EMBEDDINGS[0])
+    shutil.rmtree(directory)
+    assert open_router(feedback_secret=b"token").record_feedback(decision.decision_id, 1, 0).model == decision.model

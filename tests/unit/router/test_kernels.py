@@ -12,11 +12,12 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, convert_to_version_2
 from fedrouter.numerics import matrix_product
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT
+from fedrouter.numerics.compilation import njit
 from fedrouter.policy.table import kernels, packing, reference
 from fedrouter.policy.table import routing_table as table_module
 from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.routing import create_embeddings
+from tests.support.routing import create_embeddings, fail_writing
 from tests.support.samples import add_input_costs, create_table_data
 
 
@@ -215,3 +216,13 @@ def test_records_equal_the_reference_for_random_parameters(batch_path, model_cou
     expected_queries, expected_decisions, _ = decide_rows(data, embeddings, parameters)
     assert np.array_equal(queries, expected_queries)
     assert decisions.tobytes() == expected_decisions.tobytes()
+
+
+def test_kernel_is_compiled_although_its_cache_cannot_be_written(monkeypatch):
+    monkeypatch.setattr("numba.core.caching.IndexDataCacheFile.load", fail_writing)
+    monkeypatch.setattr("numba.core.caching.IndexDataCacheFile.save", fail_writing)
+
+    def add_one(value):
+        return value + 1
+
+    assert njit(cache=True)(add_one)(1) == 2

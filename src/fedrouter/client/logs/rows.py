@@ -26,6 +26,7 @@ from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
+from fedrouter.formats.label_pairs import pack_label_pairs
 
 EXCLUSION_PROBLEMS = (Problem.EXCLUDED, Problem.UNLABELED)
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
@@ -71,8 +72,11 @@ class ConvertedBatch:
     def mark_multiple_labels(self) -> None:
         """For a consumer that gets each row once. Its first label alone would hide a row from erasure by another."""
         for kind, labels in self.labels.items():
-            if len(extra_rows := labels.split_first(len(self.problems))[1].rows):
-                getattr(self.rows, f"{kind}_hashes")[extra_rows] = MULTIPLE_LABELS_HASH
+            extra_rows, extra_hashes = labels.split_first(len(self.problems))[1]
+            if len(extra_rows):
+                hashes, is_pair = getattr(self.rows, f"{kind}_hashes"), np.bincount(extra_rows)[extra_rows] == 1
+                pairs = pack_label_pairs(hashes[extra_rows], extra_hashes)
+                hashes[extra_rows] = np.where(is_pair, pairs, np.uint64(MULTIPLE_LABELS_HASH))
 
     def list_ledger_rows(self) -> Iterator[LogBatch]:
         """Yield the usable rows, and then a label copy of a row for each of its further labels.

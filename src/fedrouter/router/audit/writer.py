@@ -14,12 +14,13 @@ from io import FileIO
 import numpy as np
 
 from fedrouter.formats.federation import get_time_ms
-from fedrouter.formats.files import sync_directory
+from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME, format_label_list
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.locks import open_private_file
 
 _SEGMENTS_PER_LOG = 64
 _MAX_SEGMENT_SIZE = 256 << 20
@@ -41,6 +42,7 @@ class AuditWriter:
         self._directory = os.fspath(settings.data_directory / "audit")
         with contextlib.suppress(OSError):  # Unlike an empty file, a new directory needs free space.
             os.mkdir(self._directory, 0o700)
+            inherit_owner(self._directory)
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
@@ -103,6 +105,7 @@ class AuditWriter:
     def _write_label_lists(self) -> None:
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
         with FileIO(os.open(f"{self._directory}/{LABEL_LISTS_FILE_NAME}", flags, 0o600), "a") as file:
+            inherit_owner(f"{self._directory}/{LABEL_LISTS_FILE_NAME}")
             _write_content(file, bytes(self._pending_label_lists))
         self._pending_label_lists.clear()
 
@@ -143,12 +146,11 @@ class AuditWriter:
         return f"{self._directory}/{Segment(self.stream_id, sequence, table_version).get_name()}"
 
     def _create_file(self, sequence: int, table_version: int) -> FileIO:
-        arguments = self._get_path(sequence, table_version), os.O_WRONLY | os.O_CREAT, 0o600
         try:
-            return FileIO(os.open(*arguments), "w")
+            return open_private_file(self._get_path(sequence, table_version))
         except FileNotFoundError:
-            os.makedirs(self._directory, 0o700, exist_ok=True)
-            return FileIO(os.open(*arguments), "w")
+            create_private_directory(self._directory)
+            return open_private_file(self._get_path(sequence, table_version))
 
     def _update_header(self, state: SegmentState) -> None:
         """Overwrite the header in place, which needs no free space. If that fails, the segment reads as crashed."""

@@ -55,7 +55,7 @@ class Call(Generic[ReplyT]):
         self._first_node: Node | None = None
         self._is_postponed = False
         self._error: FedRouterError | None = None
-        self._refusal: FedRouterError | None = None  # The call's error, unless a healthy node answers soon.
+        self._refusal: FedRouterError | None = None  # The call's error, unless another node answers soon.
         self.reply: ReplyT | None = None
 
     def advance(self, now: float, preferred_node: Node | None = None) -> Node | None:
@@ -171,7 +171,6 @@ class Call(Generic[ReplyT]):
             return
         if error.code in _NODE_SPECIFIC_CODES:
             self._running_nodes.remove(node)
-            self._untried_nodes = [other for other in self._untried_nodes if other.probe_time <= now]
             self._deadline = min(self._deadline, now + _LATE_HEDGE_COUNT * self._hedge_seconds)
             self.wake_time, self._refusal = now, error
             return

@@ -15,6 +15,8 @@ from fedrouter.router.client.wire import Request
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_HEDGE_SECONDS = 0.02
+# Stands for any longer time, infinity included. `poll` takes at most 2**31 - 1 ms.
+_MAX_SECONDS = 2e6
 # A node that failed or lagged is tried last for as long as it has been failing, within these limits. Then one request
 # probes it. A long first suspension would move the load of every briefly stalled node to the others, and overload them.
 _MIN_SUSPENSION_SECONDS = 0.025
@@ -102,7 +104,7 @@ class NodePool:
             )
         self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
         self._sorted_nodes = sorted(self.nodes, key=lambda node: (node.host, node.port))
-        self.timeout_seconds, self.hedge_seconds = timeout_seconds, hedge_seconds
+        self.timeout_seconds, self.hedge_seconds = min(timeout_seconds, _MAX_SECONDS), min(hedge_seconds, _MAX_SECONDS)
         # No call returns a lower table version than this, the highest that a call has returned.
         self.highest_version = 0
         # Like `Node.mean_latency_ratio`, over all nodes.

@@ -32,7 +32,8 @@ def derive_stream_key(key: bytes, stream_id: str) -> bytes:
 def choose_key(settings: NodeSettings) -> bytes:
     """Return the key for new decision IDs. Without `feedback_secret`, only the node's data directory has that key."""
     if settings.feedback_secret:
-        return derive_key(settings.feedback_secret, settings.credentials.public_key)
+        # A server strips its token file, and so the file's bytes give the same key.
+        return derive_key(settings.feedback_secret.strip(), settings.credentials.public_key)
     return min(load_keys(settings.data_directory), default=secrets.token_bytes(_KEY_SIZE))
 
 

@@ -99,7 +99,8 @@ class FeedbackLog:
     def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
         if record := decrypt_token(self._keys, stream_id, sequence, token):
             return record
-        earlier_keys = [derive_key(self._secret)] if self._secret else []  # That of a node of release 0.3.0.
+        # The keys of release 0.3.0, whose servers stripped the secret and whose Routers did not.
+        earlier_keys = [derive_key(self._secret), derive_key(self._secret.strip())] if self._secret else []
         self._keys = list(dict.fromkeys(self._keys + earlier_keys + load_keys(self._data_directory)))
         return decrypt_token(self._keys, stream_id, sequence, token)
 

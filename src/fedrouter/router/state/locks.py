@@ -7,10 +7,17 @@ from contextlib import contextmanager
 from io import FileIO
 from pathlib import Path
 
+from fedrouter.formats.files import inherit_owner
+
 
 def open_private_file(path: Path | str) -> FileIO:
     """Open `path` for reading and writing without truncating it. A new file is accessible to its owner only."""
-    return FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
+    try:
+        return FileIO(path, "r+")
+    except FileNotFoundError:
+        file = FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
+    inherit_owner(path)
+    return file
 
 
 def try_lock_file(file: FileIO, operation: int = fcntl.LOCK_EX) -> bool:
