@@ -29,7 +29,8 @@ from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import FedRouterError, RetryLaterError
-from fedrouter.integrations.usage.store import UsageRecord, open_usage_store
+from fedrouter.integrations.usage.spool import UsageRecord
+from fedrouter.integrations.usage.store import open_usage_store
 from fedrouter.router.audit.reader import find_erased_records, read_records
 from fedrouter.router.audit.segments import list_segments, read_header
 from tests.faults import closed_loop_traffic as traffic

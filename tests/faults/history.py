@@ -22,7 +22,7 @@ from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.integrations.messages import DecisionReport
-from fedrouter.integrations.usage.store import UsageRecord
+from fedrouter.integrations.usage.spool import UsageRecord
 
 STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.

@@ -103,6 +103,12 @@ def run_gateway(directory, federation, config_text, *arguments, environment=None
 
 def clear_shared_memory(data_directory):
     """Close every circuit and forget every conversation, so that tests can share one gateway or Router."""
+    (data_directory / "conversations.v1").unlink(missing_ok=True)
+    clear_volatile_state(data_directory)
+
+
+def clear_volatile_state(data_directory):
+    """Clear what a reboot would take from the gateway or plug-in of `data_directory`."""
     for name in _SHARED_MAP_NAMES:
         with contextlib.suppress(FileNotFoundError), get_map_path(data_directory, name).open("r+b") as file:
             # Touching only the used pages keeps the file sparse.
@@ -124,10 +130,10 @@ def create_completion(gateway, content="Draft a lease", *, routing=None, **argum
     return gateway.client.chat.completions.create(extra_body={"fedrouter": routing}, **arguments)
 
 
-def create_model_list(models, base_url):
+def create_model_list(models, base_url, provider="openai"):
     """Return LiteLLM deployments: `models` in the group `auto`, and one other in the group `backup`."""
     return [
-        {"model_name": group, "litellm_params": {"model": f"openai/{model}", "api_base": base_url, "api_key": "key"}}
+        {"model_name": group, "litellm_params": {"model": f"{provider}/{model}", "api_base": base_url, "api_key": "k"}}
         for group, model in [*(("auto", model) for model in models), ("backup", "backup")]
     ]
 

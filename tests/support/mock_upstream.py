@@ -22,7 +22,7 @@ def encode_chunk(model, content=None, finish_reason=None, **fields):
 
 
 def reply_with_events(*steps):
-    """A step is bytes to send, a threading.Event to wait for, or "abort" to reset the connection."""
+    """A step is bytes to send, seconds or a threading.Event to wait for, or "abort" to reset the connection."""
 
     async def handle_request(request, fields):
         response = web.StreamResponse(headers={"content-type": "text/event-stream"})
@@ -30,6 +30,8 @@ def reply_with_events(*steps):
         for step in steps:
             if isinstance(step, bytes):
                 await response.write(step)
+            elif isinstance(step, float):
+                await asyncio.sleep(step)
             elif step == "abort":
                 request.transport.abort()
             else:
@@ -61,9 +63,9 @@ def repeat_filler(start, filler, interval_seconds=0.01):
     return handle_request
 
 
-def reply_with_json(document):
+def reply_with_json(document, status=200):
     async def handle_request(request, fields):
-        return web.json_response(document)
+        return web.json_response(document, status=status)
 
     return handle_request
 

@@ -2,7 +2,7 @@
 
 Three of LiteLLM's hooks run before each attempt. `run` marks the calls of the Routers that list the plug-in.
 `async_filter_deployments`, which sees the whole request, decides. `async_pre_call_deployment_hook` refuses a call
-that needed a decision and got none.
+that needed a decision and got none. `litellm_calls` observes what the hooks do not show.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import uuid
 import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
+from urllib.parse import parse_qs, urlsplit
 
 import litellm
 import msgspec
@@ -20,19 +21,21 @@ from litellm.integrations.custom_logger import CustomLogger
 from litellm.types.router import RoutingContext
 
 from fedrouter.embedders import Embedder
-from fedrouter.embedders.service import parse_retry_after
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError
-from fedrouter.integrations.messages import BudgetPolicy, DecisionReport, RoutingSettings
-from fedrouter.integrations.routed_request import Attempt, RoutedRequest
-from fedrouter.integrations.rules.answers import Answer
-from fedrouter.integrations.rules.apis import APIS, CHAT_API, RESPONSES_API
-from fedrouter.integrations.rules.capabilities import ModelSettings, is_refusal
+from fedrouter.integrations.litellm_attempt import PendingAttempt, read_response
+from fedrouter.integrations.litellm_calls import current_call, wrap_routers
+from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
+from fedrouter.integrations.routed_request import RoutedRequest
+from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
+from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.restrictions import (
     FIELD_NAME,
     has_options,
     has_restriction,
     narrow_models,
     read_options,
+    refuse_misplaced_parameters,
+    refuse_upstream_fallbacks,
     remove_options,
 )
 from fedrouter.integrations.text_router import TextRouter
@@ -44,19 +47,12 @@ from fedrouter.router.messages import FeedbackReceipt
 _METADATA_FIELDS = ("litellm_metadata", "metadata")
 _SIGNALS_KEY = "routing_plugin_signals"
 _CALL_KEY = "fedrouter_call"
-# LiteLLM retries this status, and starts no cooldown for it.
-_RETRIED_STATUS = 409
-# LiteLLM reports nothing about a cancelled call, so the oldest attempts are dropped above this count.
+# The log import reads labels from these headers. They restrict nothing.
+_LABEL_HEADERS = ("x-fedrouter-client", "x-fedrouter-matter")
+# The oldest attempts are dropped above this count, because nothing reports one that LiteLLM never sends.
 _MAX_PENDING_COUNT = 10_000
 # LiteLLM reports a stream's usage in the background, shortly after its last chunk.
 _USAGE_TIMEOUT_SECONDS = 5.0
-
-
-class _PendingAttempt(msgspec.Struct):
-    routing: RoutedRequest
-    attempt: Attempt
-    has_failed: bool = False
-    retried_refusal: tuple[Any, int] | None = None  # The exception, and its real status.
 
 
 class RoutingPlugin(CustomLogger):
@@ -77,7 +73,7 @@ class RoutingPlugin(CustomLogger):
         model_groups: Collection[str] = ("auto",),
         cost_weight: float = DEFAULT_COST_WEIGHT,
         monthly_budget: float | None = None,
-        when_budget_spent: BudgetPolicy = "cheapest",
+        when_budget_spent: BudgetPolicy = DEFAULT_BUDGET_POLICY,
         context_tokens: Mapping[str, int] | None = None,
         model_settings: Mapping[str, Mapping[str, object]] | None = None,
     ) -> None:
@@ -101,7 +97,11 @@ class RoutingPlugin(CustomLogger):
             raise InvalidInputError(f"invalid keyword: {error}") from None
         self._text_router = TextRouter(router, embedder, *settings)
         self._models, self._model_groups = dict(models), set(model_groups)
-        self._pending_attempts: dict[str, _PendingAttempt] = {}
+        self._pending_attempts: dict[str, PendingAttempt] = {}
+        self._models_without_stream_options = {
+            name for name, entry in settings[0].items() if "stream_options" in entry.unsupported
+        }
+        wrap_routers(RoutingPlugin)
         # LiteLLM registers only one of two callbacks whose public attributes are equal.
         self.plugin_id = uuid.uuid4().hex
         litellm.logging_callback_manager.add_litellm_callback(self)
@@ -109,7 +109,8 @@ class RoutingPlugin(CustomLogger):
     async def record_feedback(self, decision_id: str, quality: float) -> FeedbackReceipt:
         """Record a grade with the cost and the token counts of the answer."""
         deadline = time.monotonic() + _USAGE_TIMEOUT_SECONDS
-        while decision_id in self._pending_attempts and time.monotonic() < deadline:
+        pending = self._pending_attempts.get(decision_id)
+        while pending is not None and not pending.has_ended and time.monotonic() < deadline:
             await asyncio.sleep(0.01)
         return await self._text_router.record_feedback({"decision_id": decision_id, "quality": quality})
 
@@ -131,6 +132,8 @@ class RoutingPlugin(CustomLogger):
         previous: Any = context.signals.pop(FIELD_NAME, None)
         if previous is not None:
             call["previous_id"] = previous["decision_id"]
+            if (pending := self._pending_attempts.get(previous["decision_id"])) is not None:
+                pending.record_failure(None)  # A stream's failure may not have been logged yet.
         if has_all_models or metadata.get("model_group") in self._model_groups:
             call.update(plugin_id=self.plugin_id, is_routed=True)
         call.setdefault("plugin_id", self.plugin_id)
@@ -158,15 +161,16 @@ class RoutingPlugin(CustomLogger):
 
     async def async_pre_call_deployment_hook(self, kwargs: dict[str, Any], call_type: object) -> dict[str, Any] | None:
         """LiteLLM calls this for every asynchronous call of the process, right before it contacts the provider."""
+        with _convert_errors(model := str(kwargs.get("model"))):
+            _refuse_head_parameters(kwargs)
         call = _get_signals(kwargs).get(_CALL_KEY, {})
         if call.get("plugin_id", self.plugin_id) != self.plugin_id or not (
             call.get("is_routed") or has_options(kwargs)
         ):
             return None
-        model, pending = str(kwargs.get("model")), self._find_attempt(kwargs)
-        chosen_model = None if pending is None or pending.has_failed else self._models[pending.attempt.decision.model]
+        pending, changes = self._find_attempt(kwargs), {}
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.
-        if chosen_model is None or chosen_model.split("/")[-1] != model.split("/")[-1]:
+        if pending is None or pending.has_failed or not _is_same_model(pending.litellm_model, model):
             with _convert_errors(model):
                 is_node_restricted = call.get("is_routed") and self._text_router.node.allowed_models is not None
                 is_undecided = call.get("is_routed") and model in self._models.values()
@@ -174,12 +178,10 @@ class RoutingPlugin(CustomLogger):
                     raise NoEligibleModelError(
                         f"the table did not choose model={model}, so restrictions such as allowed_models cannot hold"
                     )
-        elif pending is not None and kwargs.get("stream") and (call_log := kwargs.get("litellm_logging_obj")):
-            # No hook reports a stream that its caller abandons, but LiteLLM then releases this object.
-            loop, decision_id = asyncio.get_running_loop(), pending.attempt.decision.decision_id
-            weakref.finalize(call_log, _schedule_call, loop, self._record_abandoned_stream, decision_id)
+        else:
+            changes = self._prepare_call(pending, kwargs)
         metadata_field = _get_metadata_field(kwargs)
-        return remove_options(kwargs) | ({metadata_field: kwargs[metadata_field]} if call else {})
+        return remove_options(kwargs) | changes | ({metadata_field: kwargs[metadata_field]} if call else {})
 
     async def async_post_call_success_deployment_hook(
         self, request_data: dict[str, Any], response: object, call_type: object
@@ -187,25 +189,18 @@ class RoutingPlugin(CustomLogger):
         self._record_answer(request_data, response)
 
     async def async_log_success_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
-        """Only this hook gets a stream's answer."""
+        """Only this hook gets the answer of a stream that the proxy has drained."""
         self._record_answer(kwargs.get("litellm_params") or {}, response_obj, bool(kwargs.get("cache_hit")))
 
     async def async_log_failure_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
         """LiteLLM awaits this before it decides on a retry, which it does by the attributes of the exception."""
-        pending, error = self._find_attempt(kwargs.get("litellm_params") or {}), kwargs.get("exception")
-        if pending is None or pending.has_failed:
+        if (pending := self._find_attempt(kwargs.get("litellm_params") or {})) is None:
             return
-        pending.has_failed, status = True, getattr(error, "status_code", None)
-        status = status if isinstance(status, int) else 502
-        retry_after = (getattr(error, "litellm_response_headers", None) or {}).get("retry-after", "")
-        pending.routing.record_failure(pending.attempt, status, parse_retry_after(retry_after))
-        if kwargs.get("stream") and kwargs.get("completion_start_time"):
-            answer = Answer(CHAT_API)
-            answer.output_tokens = getattr(kwargs.get("combined_usage_object"), "completion_tokens", None)
-            pending.routing.record_usage(pending.attempt, answer)
-        if is_refusal(status) and pending.routing.has_untried_model():
-            pending.retried_refusal = error, status
-            error.status_code, error.num_retries = _RETRIED_STATUS, len(self._models)
+        # A stream's failure is logged in the background, when the metadata may already name the next attempt.
+        model, failed_models = str(kwargs.get("model")), pending.attempt.decision.failed_models
+        is_earlier = any(_is_same_model(self._models[name], model) for name in failed_models)
+        if _is_same_model(pending.litellm_model, model) or not is_earlier:
+            pending.record_failure(kwargs.get("exception"), kwargs.get("combined_usage_object"))
 
     async def async_post_call_response_headers_hook(
         self,
@@ -223,56 +218,75 @@ class RoutingPlugin(CustomLogger):
     ) -> DecisionReport:
         """The restrictions are read again for each attempt, because a fallback can have other models and fields."""
         self._text_router.record_stalls()
+        router_call, previous = current_call.get(), self._pending_attempts.get(previous_id or "")
         api = CHAT_API if "messages" in fields else RESPONSES_API
-        options = narrow_models(read_options(fields), models)
-        routing = RoutedRequest(self._text_router, api, remove_options(fields), options)
-        if (previous := self._pending_attempts.pop(previous_id or "", None)) is not None:
+        if router_call is not None:
+            api, previous = router_call.api, router_call.attempts[-1] if router_call.attempts else None
+        _refuse_head_parameters(fields)
+        if has_restriction(options := read_options(fields)):
+            refuse_upstream_fallbacks({"models": fields.get("models"), **(fields.get("extra_body") or {})})
+        routing = RoutedRequest(self._text_router, api, remove_options(fields), narrow_models(options, models))
+        if previous is not None:
+            previous.record_failure(None)
             routing.continue_request(previous.routing)
         try:
             attempt = await routing.start_attempt(fields.get(api.messages_field))
         except NoEligibleModelError:
-            if previous is not None and previous.retried_refusal is not None:
-                error, status = previous.retried_refusal
-                error.status_code = status
+            if previous is not None and (error := previous.restore_status()) is not None:
                 raise error from None
             # Every eligible model has been tried, and LiteLLM has retries left for those that did not refuse.
             routing.refusals_by_model = dict(entry for entry in routing.refusals_by_model.items() if entry[1])
             attempt = await routing.start_attempt(fields.get(api.messages_field))
         routing.record_turn(attempt, [])
-        self._pending_attempts[attempt.decision.decision_id] = _PendingAttempt(routing, attempt)
+        pending = self._pending_attempts[attempt.decision.decision_id] = PendingAttempt(
+            self._text_router, api, routing, attempt, self._models[attempt.decision.model],
+            self._models_without_stream_options,
+        )  # fmt: skip
+        if router_call is not None:
+            router_call.attempts.append(pending)
+        if previous is not None:
+            self._release_attempt(previous.attempt.decision.decision_id)
         if len(self._pending_attempts) > _MAX_PENDING_COUNT:
-            self._discard_attempt(next(iter(self._pending_attempts.values())).attempt)
+            self._release_attempt(next(iter(self._pending_attempts)))
         return attempt.decision
 
-    def _find_attempt(self, fields: Mapping[str, Any]) -> _PendingAttempt | None:
+    def _prepare_call(self, pending: PendingAttempt, fields: Mapping[str, Any]) -> dict[str, object]:
+        """Return the fields to replace."""
+        changes: dict[str, object] = {}
+        if pending.is_sent:
+            return changes
+        pending.is_sent, call_log, decision = True, fields["litellm_logging_obj"], pending.attempt.decision
+        # Nothing reports a stream that its caller drops, but LiteLLM then releases this object.
+        loop = asyncio.get_running_loop()
+        weakref.finalize(call_log, _schedule_call, loop, self._release_attempt, decision.decision_id)
+        stream_options = fields.get("stream_options") or {}
+        # Only the wrapper of the Router's call can hide the extra chunk.
+        if fields.get("stream") and (router_call := current_call.get()) and not stream_options.get("include_usage"):
+            pending.hides_usage = (
+                router_call.api in (CHAT_API, COMPLETIONS_API)
+                and decision.model not in self._models_without_stream_options
+            )
+        if pending.hides_usage:
+            changes["stream_options"] = call_log.stream_options = {**stream_options, "include_usage": True}
+        if litellm.cache is not None:
+            # LiteLLM's cache key has the group, but not the deployment.
+            control, metadata = fields.get("cache") or {}, fields.get("metadata") or {}
+            namespace = control.get("namespace") or metadata.get("redis_namespace") or litellm.cache.namespace
+            changes["cache"] = {**control, "namespace": ":".join(filter(None, (namespace, decision.model)))}
+        return changes
+
+    def _find_attempt(self, fields: Mapping[str, Any]) -> PendingAttempt | None:
         return self._pending_attempts.get(_get_signals(fields).get(FIELD_NAME, {}).get("decision_id"))
 
-    def _discard_attempt(self, attempt: Attempt) -> None:
-        self._pending_attempts.pop(attempt.decision.decision_id, None)
-        self._text_router.stalls.discard_call(attempt.call)
+    def _release_attempt(self, decision_id: str) -> None:
+        if (pending := self._pending_attempts.pop(decision_id, None)) is not None:
+            pending.record_cancellation()
 
-    def _record_abandoned_stream(self, decision_id: str) -> None:
-        if (pending := self._pending_attempts.get(decision_id)) is not None and not pending.has_failed:
-            pending.routing.record_usage(pending.attempt, Answer(CHAT_API))
-            self._discard_attempt(pending.attempt)
-
-    def _record_answer(self, fields: Mapping[str, Any], response: Any, is_cached: bool = False) -> None:
-        if (pending := self._find_attempt(fields)) is None:
-            return
-        # Pydantic's warnings can quote the answer.
-        document = response.model_dump(warnings=False) if hasattr(response, "model_dump") else response
-        if (answer := next((answer for answer in map(Answer, APIS) if answer.read_reply(document)), None)) is None:
-            return
-        routing, attempt = pending.routing, pending.attempt
-        if not is_cached:
-            if answer.cost is None and attempt.decision.model not in self._text_router.usage.prices:
-                with contextlib.suppress(Exception):  # LiteLLM raises a plain Exception for a model without prices.
-                    answer.cost = litellm.completion_cost(response) or None
-            self._text_router.stalls.record_answer(attempt.call, time.monotonic())
-            routing.record_turn(attempt, answer.identifiers)
-            routing.record_usage(attempt, answer)
-            routing.record_success(attempt)
-        self._discard_attempt(attempt)
+    def _record_answer(self, fields: Mapping[str, Any], response: object, is_cached: bool = False) -> None:
+        if (pending := self._find_attempt(fields)) is not None and (answer := read_response(response)) is not None:
+            pending.is_cached |= is_cached
+            pending.record_answer(answer)
+            self._release_attempt(pending.attempt.decision.decision_id)
 
 
 def get_decision(metadata: Mapping[str, Any]) -> DecisionReport | None:
@@ -281,6 +295,19 @@ def get_decision(metadata: Mapping[str, Any]) -> DecisionReport | None:
         return msgspec.convert(metadata[_SIGNALS_KEY][FIELD_NAME], DecisionReport)
     except (KeyError, TypeError, msgspec.ValidationError):
         return None
+
+
+def _is_same_model(litellm_model: str, other_model: str) -> bool:
+    return litellm_model.split("/")[-1] == other_model.split("/")[-1]
+
+
+def _refuse_head_parameters(fields: Mapping[str, Any]) -> None:
+    """Refuse a routing parameter in the URL or the headers of the proxy's request, or in those for the provider."""
+    request = fields.get("proxy_server_request") or {}
+    names = [*parse_qs(urlsplit(request.get("url") or "").query, keep_blank_values=True)]
+    for headers in (request.get("headers"), fields.get("headers"), fields.get("extra_headers")):
+        names += [name for name in headers or () if str(name).lower() not in _LABEL_HEADERS]
+    refuse_misplaced_parameters(names)
 
 
 def _schedule_call(loop: asyncio.AbstractEventLoop, callback: Callable[[str], None], decision_id: str) -> None:

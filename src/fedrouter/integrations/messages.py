@@ -7,6 +7,8 @@ import msgspec
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, MAX_COST_WEIGHT
 
 BudgetPolicy = Literal["cheapest", "refuse"]
+DEFAULT_BUDGET_POLICY: BudgetPolicy = "refuse"
+DEFAULT_MAX_ATTEMPTS = 3
 
 
 class RoutingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -14,7 +16,7 @@ class RoutingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, k
 
     cost_weight: Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_WEIGHT)] = DEFAULT_COST_WEIGHT
     monthly_budget: Annotated[float, msgspec.Meta(gt=0, le=1e12)] | None = None
-    when_budget_spent: BudgetPolicy = "cheapest"
+    when_budget_spent: BudgetPolicy = DEFAULT_BUDGET_POLICY
 
 
 class DecisionReport(msgspec.Struct, frozen=True, gc=False):

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedrouter.embedders.length_errors import is_length_error
 from fedrouter.errors import (
     EmbeddingSpaceError,
     FedRouterError,
@@ -21,8 +22,10 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import Api
 from fedrouter.integrations.rules.capabilities import (
+    MISSING_ENDPOINT_STATUSES,
     ModelSettings,
     get_refusal_scope,
+    is_content_filter_error,
     is_refusal,
     select_capable_models,
 )
@@ -36,7 +39,7 @@ from fedrouter.integrations.rules.request_profile import compute_identifier_keys
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage
-from fedrouter.integrations.usage.store import UsageRecord
+from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.policy.decision import MAX_COST_WEIGHT, MAX_INPUT_TOKENS, Decision, check_parameters
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
@@ -52,11 +55,15 @@ class BudgetExhaustedError(FedRouterError):
 
 
 class Attempt(msgspec.Struct, frozen=True):
-    """One decision and the call that follows it. `probed_scopes` are those in which the model's circuit was open."""
+    """One decision and the call that follows it. `probed_scopes` are those in which the model's circuit was open.
+
+    `estimate` is recorded if the call may have been billed, but nothing is known of its answer.
+    """
 
     decision: DecisionReport
     call: PendingCall
     probed_scopes: list[Scope]
+    estimate: UsageRecord
 
 
 class RoutedRequest:
@@ -72,12 +79,15 @@ class RoutedRequest:
 
     def __init__(self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions) -> None:
         owner.usage.start_syncing()
-        self._owner, profile = owner, create_profile(api, fields)
+        self._owner, self._api, profile = owner, api, create_profile(api, fields)
         self._space: EmbeddingSpace | None = None
         self._embedding: NDArray[np.float32] | None = None
         # The model of each earlier attempt, and whether it refused the request.
         self.refusals_by_model: dict[str, bool] = {}
-        self._previous_turn = owner.conversations.find_previous_turn(profile.earlier_keys, time.monotonic())
+        # Whether the request has caused a refusal, and not a model's lack of a feature.
+        self._has_request_fault = False
+        self._missing_endpoint_count = 0
+        self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
         if self._previous_turn is not None and profile.has_stored_turns:
             profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
         elif self._previous_turn is not None and profile.has_stored_items:
@@ -93,11 +103,22 @@ class RoutedRequest:
         if (budget_weight := owner.usage.budget_cost_weight) > self._cost_weight:
             self._cost_weight, self._reasons = budget_weight, DecisionReason.BUDGET
         if budget_weight == MAX_COST_WEIGHT and owner.settings.when_budget_spent == "refuse":
-            raise BudgetExhaustedError(f"monthly_budget={owner.settings.monthly_budget} is spent")
+            raise self._create_budget_error()
 
     def continue_request(self, earlier: "RoutedRequest") -> None:
         """Take over the attempts of `earlier`, of which this request is a retry."""
         self.refusals_by_model, self._refusal_scope = earlier.refusals_by_model, earlier._refusal_scope
+        self._has_request_fault = earlier._has_request_fault
+        self._missing_endpoint_count = earlier._missing_endpoint_count
+
+    def count_attempts(self) -> int:
+        """Refusals count only once one has shown that the request is at fault, since another model may be capable."""
+        if self._has_request_fault:
+            return len(self.refusals_by_model) - self._missing_endpoint_count
+        return list(self.refusals_by_model.values()).count(False)
+
+    def get_capable_count(self) -> int:
+        return len(self._capable_models)
 
     def has_untried_model(self) -> bool:
         return any(name not in self.refusals_by_model for name in self._capable_models)
@@ -111,6 +132,9 @@ class RoutedRequest:
             if table.embedding_space != self._space:
                 embedder = owner.get_embedder(table)
                 self._embedding, self._space = await owner.embed_messages(embedder, messages), embedder.embedding_space
+            needs_admission = owner.settings.when_budget_spent == "refuse" and not self.refusals_by_model
+            if needs_admission and not await owner.usage.wait_for_budget():
+                raise self._create_budget_error()
             result = self._decide(now := time.monotonic())
         decision, preference = result
         model, reasons = decision.model, preference.reasons
@@ -124,20 +148,38 @@ class RoutedRequest:
             self._cost_weight, self.profile.input_tokens, self._embedding is not None,
         )  # fmt: skip
         self.refusals_by_model[model] = False
-        return Attempt(report, owner.stalls.start_call(model, "stream" in self.profile.features, now), probed_scopes)
+        estimate = self._create_record(report, Answer(self._api))
+        estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
+        owner.usage.start_call(estimate)
+        call = owner.stalls.start_call(model, "stream" in self.profile.features, now)
+        return Attempt(report, call, probed_scopes, estimate)
 
-    def record_failure(self, attempt: Attempt, status: int, retry_after_seconds: float = 0.0) -> None:
+    def end_attempt(self, attempt: Attempt, may_be_billed: bool) -> None:
+        """Each attempt needs either this or `record_usage`."""
         self._owner.stalls.discard_call(attempt.call)
-        if is_refusal(status):
-            self.refusals_by_model[attempt.decision.model] = True
-        else:
-            model = attempt.decision.model
-            self._owner.circuits.record_failure(PROVIDER_SCOPE, model, time.monotonic(), retry_after_seconds)
+        self._owner.usage.end_call(attempt.estimate.decision_id, may_be_billed)
+
+    def record_failure(
+        self, attempt: Attempt, status: int, retry_after_seconds: float = 0.0, body: bytes = b""
+    ) -> None:
+        self._owner.stalls.discard_call(attempt.call)
+        circuits, model, now = self._owner.circuits, attempt.decision.model, time.monotonic()
+        if not is_refusal(status):
+            circuits.record_failure(PROVIDER_SCOPE, model, now, retry_after_seconds)
+            return
+        self.refusals_by_model[model] = True
+        if status in MISSING_ENDPOINT_STATUSES:
+            self._missing_endpoint_count += 1
+        elif is_content_filter_error(body) or (
+            not is_length_error(status, body) and circuits.contradict_capability(self._refusal_scope, model, now)
+        ):
+            self._has_request_fault = True
 
     def record_success(self, attempt: Attempt) -> None:
         circuits, now = self._owner.circuits, time.monotonic()
         for scope in (PROVIDER_SCOPE, self._refusal_scope):
             circuits.record_success(scope, attempt.decision.model, now, scope in attempt.probed_scopes)
+        circuits.record_capability(self._refusal_scope, attempt.decision.model, now)
         # Only an answer shows that the request was valid, and that the refusals were the models' fault.
         for model, has_refused in self.refusals_by_model.items():
             if has_refused:
@@ -146,11 +188,22 @@ class RoutedRequest:
     def record_turn(self, attempt: Attempt, identifiers: list[object]) -> None:
         """Call this before the caller can act on the answer."""
         key, model = self.profile.key, attempt.decision.model
-        keys = {key, *compute_identifier_keys(identifiers, key), *compute_identifier_keys(identifiers)}
+        durable_keys = set(compute_identifier_keys(identifiers))
+        if self.profile.has_stored_turns and key in self.profile.earlier_keys:  # It is that of `conversation`.
+            durable_keys.add(key)
+        keys = {key, *compute_identifier_keys(identifiers, key), *durable_keys}
         self._owner.conversations.record_turn(keys, model, self.profile.input_tokens, time.monotonic())
+        self._owner.durable_conversations.record_turn(durable_keys, model, self.profile.input_tokens, time.time())
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        decision, client, matter = attempt.decision, self._options.client or "", self._options.matter or ""
+        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer))
+        return record
+
+    def _create_budget_error(self) -> BudgetExhaustedError:
+        return BudgetExhaustedError(f"monthly_budget={self._owner.settings.monthly_budget} is spent")
+
+    def _create_record(self, decision: DecisionReport, answer: Answer) -> UsageRecord:
+        client, matter = self._options.client or "", self._options.matter or ""
         prices = self._owner.usage.prices.get(decision.model)
         usage = compute_usage(answer, prices, decision.input_tokens, decision.expected_cost)
         record = UsageRecord(
@@ -159,7 +212,6 @@ class RoutedRequest:
         if self.profile.answer_count > 1:
             # Under another ID, feedback cannot take the cost of all answers for that of one.
             record = replace(record, decision_id=f"{record.decision_id}-all")
-        self._owner.usage.append_record(record)
         return record
 
     def _select_models(self, table: RoutingTable) -> None:

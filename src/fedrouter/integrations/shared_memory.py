@@ -1,27 +1,73 @@
-"""The memory in which all processes of one data directory share circuits and conversations."""
+"""The storage in which all processes of one data directory share circuits and conversations."""
 
+import contextlib
 import mmap
+import os
 import uuid
 from pathlib import Path
 
-from fedrouter.formats.files import create_volatile_directory, lock_directory, write_file_atomically
+from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap
 from fedrouter.router.state.locks import open_private_file
 
 _FORMAT_VERSION = 1
+_IDENTITY_FILE_NAME = "shared-memory-id"
 # A bucket has 4 entries. The files are sparse, and grow to 0.4 and 24 MiB.
 _BUCKET_COUNTS = {"circuits": 1 << 12, "conversations": 1 << 18}
 
 
 def get_map_path(data_directory: Path, name: str) -> Path:
     """The file outlasts a restart but not a reboot, so hashes of prompts reach no disk and no backup."""
-    identity_path = data_directory / "shared-memory-id"
+    identity_path = data_directory / _IDENTITY_FILE_NAME
     with lock_directory(data_directory):
         if not identity_path.exists():
             write_file_atomically(identity_path, uuid.uuid4().hex.encode())
-    return create_volatile_directory() / f"{identity_path.read_text()}.{name}-v{_FORMAT_VERSION}"
+    return _get_volatile_path(identity_path.read_text(), name)
+
+
+def find_volatile_path(data_directory: Path, name: str) -> Path | None:
+    """Return None if no gateway or plug-in has used `data_directory`."""
+    try:
+        return _get_volatile_path((data_directory / _IDENTITY_FILE_NAME).read_text(), name)
+    except OSError:
+        return None
+
+
+def _get_volatile_path(identity: str, name: str) -> Path:
+    return create_volatile_directory() / f"{identity}.{name}-v{_FORMAT_VERSION}"
 
 
 def open_shared_map(data_directory: Path, name: str) -> SharedMap:
     with open_private_file(get_map_path(data_directory, name)) as file:
         return SharedMap(mmap.mmap(file.fileno(), file.truncate(_BUCKET_COUNTS[name] * BUCKET_SIZE)))
+
+
+class FileBuffer:
+    """A sparse file in the data directory as the buffer of a SharedMap. With `mmap`, a full disk would raise SIGBUS."""
+
+    def __init__(self, data_directory: Path, name: str) -> None:
+        self._path, self._size = data_directory / f"{name}.v{_FORMAT_VERSION}", _BUCKET_COUNTS[name] * BUCKET_SIZE
+        self._is_dirty = self._is_linked = False
+
+    def __len__(self) -> int:
+        return self._size
+
+    def __getitem__(self, indices: slice) -> bytes:
+        size, content = indices.stop - indices.start, b""
+        with contextlib.suppress(OSError), self._path.open("rb", buffering=0) as file:
+            content = os.pread(file.fileno(), size, indices.start)
+        return content.ljust(size, b"\0")
+
+    def __setitem__(self, indices: slice, content: bytes) -> None:
+        with contextlib.suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+            os.pwrite(file.fileno(), content, indices.start)
+            self._is_dirty = True
+
+    def flush(self) -> None:
+        if self._is_dirty:
+            self._is_dirty = False
+            with contextlib.suppress(OSError), self._path.open("rb", buffering=0) as file:
+                os.fsync(file.fileno())
+                if not self._is_linked:
+                    sync_directory(self._path.parent)
+                    self._is_linked = True

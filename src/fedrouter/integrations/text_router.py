@@ -4,7 +4,7 @@ import asyncio
 import logging
 import threading
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -28,12 +28,16 @@ from fedrouter.integrations.rules.capabilities import (
 from fedrouter.integrations.rules.circuits import EMBEDDER_SCOPE, PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.rules.conversations import (
     Conversations,
+    PreviousTurn,
 )
+from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.integrations.rules.stalls import StallDetector
-from fedrouter.integrations.shared_memory import open_shared_map
+from fedrouter.integrations.shared_call import SharedCall
+from fedrouter.integrations.shared_memory import FileBuffer, open_shared_map
 from fedrouter.integrations.usage.costs import get_prices
 from fedrouter.integrations.usage.recorder import UsageRecorder
-from fedrouter.integrations.usage.store import UsageRecord, find_usage_record
+from fedrouter.integrations.usage.spool import UsageRecord
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
@@ -58,6 +62,10 @@ class TextRouter:
         self.node, self.settings, self._embedder, self._models = node, settings, embedder, models
         self.circuits = Circuits(open_shared_map(node.data_directory, "circuits"), (*models, _EMBEDDER_NAME))
         self.conversations = Conversations(open_shared_map(node.data_directory, "conversations"), models)
+        # This copy outlasts a reboot. It has the keys of providers' IDs, and none that depends on a prompt.
+        self._durable_buffer = FileBuffer(node.data_directory, "conversations")
+        self.durable_conversations = Conversations(SharedMap(self._durable_buffer), models)
+        self._flush_call = SharedCall(self._flush_files)
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
         self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
@@ -91,6 +99,23 @@ class TextRouter:
     def is_embedder_failing(self) -> bool:
         return bool(self.circuits.get_open_circuits(EMBEDDER_SCOPE))
 
+    def find_previous_turn(self, keys: Iterable[int]) -> PreviousTurn | None:
+        for key in keys:
+            if turn := (
+                self.conversations.find_turn(key, time.monotonic())
+                or self.durable_conversations.find_turn(key, time.time())
+            ):
+                return turn
+        return None
+
+    async def flush_records(self) -> None:
+        """Call this before an answer ends, so that its usage and its IDs survive a power loss."""
+        await self._flush_call.get_result()
+
+    def _flush_files(self) -> None:
+        self.usage.flush_records()
+        self._durable_buffer.flush()
+
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""
         now = time.monotonic()
@@ -114,7 +139,7 @@ class TextRouter:
 
     def _find_usage(self, feedback: Feedback) -> UsageRecord:
         record = find_usage_record(self.node.data_directory, get_short_decision_id(feedback.decision_id))
-        if record is None or feedback.model not in (None, record.model):
+        if record is None or record.model.endswith(OVERHEAD_SUFFIX) or feedback.model not in (None, record.model):
             raise NotFoundError("this data directory has no usage for that decision_id and model, so cost is needed")
         return record
 

@@ -10,7 +10,7 @@ import pytest
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.cluster import wait_until
-from tests.support.gateway import read_feedback_rows
+from tests.support.gateway import clear_volatile_state, read_feedback_rows
 from tests.support.mock_upstream import (
     create_chat_answer,
     create_messages_answer,
@@ -129,6 +129,15 @@ def test_item_reference_keeps_the_tool_exchange_on_its_model(upstream, services,
     for messages in ([QUESTION, reference, TOOL_TURNS["responses"][1]], [reference | {"id": "msg_1"}, QUESTION]):
         decision = fetch_decision("responses", is_stream, messages)
         assert (decision["model"], decision["reasons"]) == (services.models[1], ["held_for_tool_exchange"])
+
+
+@for_each_api
+@for_each_mode
+def test_tool_exchange_keeps_its_model_after_a_reboot(gateway, upstream, services, fetch_decision, api, is_stream):
+    upstream.handlers[services.models[1]] = reply_with_answer(CALL_ID)
+    fetch_decision(api, is_stream, allowed_models=services.models[1:2])
+    clear_volatile_state(gateway.data_directory)
+    assert fetch_decision(api, is_stream, [QUESTION, *TOOL_TURNS[api]])["model"] == services.models[1]
 
 
 def test_conversations_with_the_same_counter_as_tool_id_keep_their_models(upstream, services, fetch_decision):

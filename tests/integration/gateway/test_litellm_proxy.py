@@ -2,10 +2,13 @@
 
 import os
 
+import httpx
 import openai
 import pytest
 
 from fedrouter import Router
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.gateway import (
     clear_shared_memory,
     create_completion,
@@ -118,3 +121,38 @@ def test_stream_that_fails_before_its_first_chunk_names_the_model_that_answered(
     response = proxy.client.chat.completions.with_raw_response.create(model="auto", messages=MESSAGES, stream=True)
     assert list(response.parse())
     assert response.headers.get("x-fedrouter-model", "backup") == upstream.requested_models[-1] != services.models[0]
+
+
+@pytest.mark.parametrize("model", ["auto", "backup"])
+@pytest.mark.parametrize(
+    "head", [{"extra_headers": {"x-fedrouter-allowed-models": "a"}}, {"extra_query": {"allowed_models": "a"}}]
+)
+def test_restriction_in_a_header_or_the_url_is_refused(proxy, upstream, model, head):
+    with pytest.raises(openai.BadRequestError, match="belong in the object"):
+        proxy.client.chat.completions.create(model=model, messages=MESSAGES, **head)
+    with pytest.raises(openai.BadRequestError, match="belong in the object"):
+        proxy.client.responses.create(model=model, input=MARKER, **head)
+    assert upstream.requests == []
+    assert create_completion(proxy, extra_headers={"x-fedrouter-client": "Acme"}).choices
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("path", ["chat/completions", "responses", "messages"])
+def test_caller_never_gets_the_status_that_marks_a_retry(proxy, upstream, services, path, is_stream):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400))
+    body = {"model": "auto", "stream": is_stream, "fedrouter": {"allowed_models": services.models}}
+    body |= {"input": MARKER} if path == "responses" else {"messages": MESSAGES, "max_tokens": 10}
+    with pytest.raises(openai.BadRequestError):
+        proxy.client.post(f"/{path}", body=body | {"num_retries": 0}, cast_to=object)
+
+
+@pytest.mark.parametrize("path", ["chat/completions", "responses", "messages"])
+def test_stream_is_complete_and_recorded(proxy, upstream, services, path):
+    body = {"model": "auto", "stream": True}
+    body |= {"input": MARKER} if path == "responses" else {"messages": MESSAGES, "max_tokens": 10}
+    headers = {"authorization": f"Bearer {proxy.token}"}
+    reply = httpx.post(f"{proxy.url}/v1/{path}", json=body, headers=headers, timeout=60, trust_env=False)
+    assert "two" in reply.text and "prompt_tokens" not in reply.text
+    decision_id = get_short_decision_id(reply.headers["x-fedrouter-decision-id"])
+    record = find_usage_record(proxy.log_path.parent / "data", decision_id)
+    assert (record.model, record.input_tokens, record.output_tokens) == (services.models[0], 3, 2)

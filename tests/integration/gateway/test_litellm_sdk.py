@@ -1,14 +1,19 @@
 """The plug-in in LiteLLM's real Router."""
 
 import asyncio
+import contextlib
 import gc
 import json
 import os
 import threading
+import time
+from types import SimpleNamespace
 
+import httpx
 import pytest
 
 os.environ["LITELLM_LOCAL_MODEL_COST_MAP"] = "True"  # Otherwise the import downloads a price list.
+os.environ["LITELLM_LOCAL_ANTHROPIC_BETA_HEADERS"] = "True"
 
 import litellm
 
@@ -16,10 +21,20 @@ from fedrouter import Router
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.litellm_plugin import RoutingPlugin, get_decision
+from fedrouter.integrations.rules.stalls import INITIAL_STALL_SECONDS
 from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.gateway import clear_shared_memory, create_model_list, read_feedback_rows
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_error, reply_with_events
+from tests.support.mock_upstream import (
+    DONE_EVENT,
+    create_messages_answer,
+    create_responses_answer,
+    encode_chunk,
+    reply_with_answer,
+    reply_with_error,
+    reply_with_events,
+    reply_with_json,
+)
 
 MESSAGES = [{"role": "user", "content": "Draft a lease"}]
 pytestmark = pytest.mark.filterwarnings("ignore:.*ReadOnly.*:UserWarning")
@@ -48,10 +63,13 @@ def create_router(services, upstream, node, runner):
     embedder = create_embedder(EmbedderSettings(**services.embedder))
     models = {model: f"openai/{model}" for model in services.models}
 
-    def create_function(node=node, models=models, **settings):
+    def create_function(node=node, models=models, provider="openai", model_settings=None, **settings):
         context_tokens = {services.models[0]: 16_000}
-        plugin = RoutingPlugin(node, embedder, models, cost_weight=1e6, context_tokens=context_tokens)
-        model_list = create_model_list(services.models, upstream.url)
+        models = {name: model.replace("openai", provider) for name, model in models.items()}
+        keywords = {"cost_weight": 1e6, "context_tokens": context_tokens, "model_settings": model_settings}
+        plugin = RoutingPlugin(node, embedder, models, **keywords)
+        base_url = upstream.url.removesuffix("/v1" if provider == "anthropic" else "")
+        model_list = create_model_list(services.models, base_url, provider)
         return litellm.Router(model_list=model_list, plugins=[plugin], **{"num_retries": 2} | settings), plugin
 
     yield create_function
@@ -253,8 +271,13 @@ def test_request_that_every_eligible_model_refuses_keeps_its_status(create_calle
     assert caught.value.status_code == 400 and upstream.requested_models == models
 
 
-def test_retry_after_is_shared_by_all_routers_of_a_node(create_caller, upstream, services):
+def test_retry_after_is_shared_by_all_routers_of_a_node(create_caller, upstream, services, monkeypatch):
     upstream.handlers[services.models[0]] = reply_with_error(429, headers={"retry-after": "600"})
+    # The first probe must not become due on a slow machine.
+    now = time.monotonic()
+    monkeypatch.setattr(
+        "fedrouter.integrations.routed_request.time", SimpleNamespace(time=time.time, monotonic=lambda: now)
+    )
     for _ in range(2):
         create_caller(disable_cooldowns=True)()
     assert upstream.requested_models == [*services.models[:2], services.models[1]]
@@ -316,3 +339,188 @@ def test_unfinished_stream_has_an_estimated_usage(create_router, runner, upstrea
     decision_id = get_short_decision_id(get_decision(metadata).decision_id)
     record = runner.run(asyncio.wait_for(wait_for_usage(decision_id), 60))
     assert (record.model, record.client, record.is_estimate) == (model, "Acme", True) and record.cost > 0
+
+
+PRICES = {"input_price": 1e4, "output_price": 1e4}
+for_each_stream = pytest.mark.parametrize(
+    ("method", "provider"),
+    [("acompletion", "openai"), ("aresponses", "openai"), ("aanthropic_messages", "anthropic")],
+)
+
+
+def create_stream_start(method):
+    """Return the event that announces an answer, and events with 400 characters of content."""
+    if method == "acompletion":
+        return encode_chunk("mock", choices=[{"index": 0, "delta": {"role": "assistant"}}]), encode_chunk(
+            "mock", "x" * 400
+        )
+    events = (create_responses_answer if method == "aresponses" else create_messages_answer)("mock")[1]
+    return events[0], b"".join(events[1:4]).replace(b"one two", b"x" * 400)
+
+
+@pytest.fixture
+def send_call(runner, node):
+    """A function that makes a call and reads its stream. It returns the chunks, the decision and the usage record."""
+
+    async def send_and_read(router, method="acompletion", expected_error=(), **keywords):
+        metadata, chunks = {}, []
+        keywords["metadata" if method.endswith("completion") else "litellm_metadata"] = metadata
+        with pytest.raises(expected_error) if expected_error else contextlib.nullcontext():
+            reply = await getattr(router, method)(model="auto", **CALL_ARGUMENTS.get(method, {}) | keywords)
+            chunks = [chunk async for chunk in reply] if keywords.get("stream") else [reply]
+        decision = get_decision(metadata)
+        return chunks, decision, find_usage_record(node.data_directory, get_short_decision_id(decision.decision_id))
+
+    return lambda *arguments, **keywords: runner.run(send_and_read(*arguments, **keywords))
+
+
+@for_each_stream
+def test_stream_has_the_providers_usage_before_it_ends(create_router, send_call, upstream, services, method, provider):
+    router, _ = create_router(provider=provider, model_settings={services.models[0]: PRICES})
+    chunks, _, record = send_call(router, method, stream=True)
+    assert (record.input_tokens, record.cached_tokens, record.output_tokens, record.is_estimate) == (3, 1, 2, False)
+    if method == "acompletion":
+        assert json.loads(upstream.requests[0][1])["stream_options"] == {"include_usage": True}
+        assert not any(getattr(chunk, "usage", None) for chunk in chunks)
+
+
+def test_stream_without_the_providers_usage_is_an_estimate(create_router, send_call, upstream, services):
+    async def refuse_stream_options(request, fields):
+        handler = reply_with_events(encode_chunk("mock", "one", "stop"), DONE_EVENT)
+        error = {"message": "Unknown parameter: 'stream_options'", "type": "invalid_request_error"}
+        return await (reply_with_json({"error": error}, 400) if "stream_options" in fields else handler)(
+            request, fields
+        )
+
+    upstream.handlers[model := services.models[0]] = refuse_stream_options
+    router, _ = create_router(model_settings={model: PRICES}, num_retries=0)
+    assert [send_call(router, stream=True)[2].is_estimate for _ in range(2)] == [True, True]
+    assert upstream.requested_models == [model] * 3
+
+
+@for_each_stream
+def test_stream_that_breaks_before_content_falls_back(create_router, send_call, upstream, services, method, provider):
+    upstream.handlers[services.models[0]] = reply_with_events(create_stream_start(method)[0], 0.2, "abort")
+    chunks, decision, record = send_call(create_router(provider=provider)[0], method, stream=True)
+    assert upstream.requested_models == [*decision.failed_models, record.model] == list(services.models[:2])
+    assert "two" in str(chunks) and record.output_tokens == 2
+
+
+@for_each_stream
+def test_stream_that_breaks_after_content_is_recorded(
+    create_router, runner, node, upstream, services, method, provider
+):
+    async def read_stream():
+        keywords = {"metadata" if method == "acompletion" else "litellm_metadata": metadata}
+        stream = await getattr(router, method)(model="auto", stream=True, **CALL_ARGUMENTS[method], **keywords)
+        async for chunk in stream:
+            if "xxxx" in str(chunk):
+                abort_event.set()
+
+    router, abort_event, metadata = create_router(provider=provider)[0], threading.Event(), {}
+    upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start(method), abort_event, "abort")
+    with pytest.raises((httpx.ReadError, litellm.APIConnectionError)):
+        runner.run(asyncio.wait_for(read_stream(), 60))
+    record = find_usage_record(node.data_directory, get_short_decision_id(get_decision(metadata).decision_id))
+    assert (record.model, record.is_estimate, upstream.requested_models) == (services.models[0], True, [record.model])
+    assert record.output_tokens >= 25
+
+
+@for_each_stream
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_long_streams_and_cancelled_calls_are_no_failures(
+    create_router, runner, upstream, services, monkeypatch, method, provider, is_cancelled
+):
+    async def start_call():
+        call = getattr(router, method)(model="auto", stream=not is_cancelled, **CALL_ARGUMENTS[method])
+        if not is_cancelled:
+            await anext(stream := await call)
+            return stream
+        task, request_count = asyncio.create_task(call), len(upstream.requests)
+        while len(upstream.requests) == request_count:
+            await asyncio.sleep(0.01)
+        task.cancel()
+        await asyncio.wait([task])
+        return task  # Its exception keeps LiteLLM's objects alive.
+
+    router, _ = create_router(provider=provider)
+    events = () if is_cancelled else create_stream_start(method)
+    upstream.handlers[services.models[0]] = reply_with_events(*events, threading.Event())
+    calls = [runner.run(asyncio.wait_for(start_call(), 60)) for _ in range(3)]
+    upstream.reset()
+    clock = SimpleNamespace(time=time.time, monotonic=lambda: time.monotonic() + 10 * INITIAL_STALL_SECONDS)
+    monkeypatch.setattr("fedrouter.integrations.text_router.time", clock)
+    runner.run(getattr(router, method)(model="auto", **CALL_ARGUMENTS[method]))
+    assert upstream.requested_models == [services.models[0]]
+    for stream in () if is_cancelled else calls:
+        runner.run(stream.aclose())
+
+
+def test_text_completion_is_routed_by_its_prompt_and_recorded(create_router, send_call, upstream, services):
+    choice = {"index": 0, "text": "one two", "finish_reason": "stop"}
+    usage = {"prompt_tokens": 3, "completion_tokens": 2, "total_tokens": 5}
+    reply = {"id": "c", "object": "text_completion", "created": 1, "model": "mock", "choices": [choice], "usage": usage}
+    upstream.handlers = dict.fromkeys(services.models, reply_with_json(reply))
+    record = send_call(create_router()[0], "atext_completion", prompt="the " * 20_000)[2]
+    assert (record.model, record.output_tokens) == (services.models[1], 2)
+
+
+def test_unsupported_messages_api_excludes_a_model(create_router, send_call, services):
+    router, _ = create_router(model_settings={services.models[0]: {"unsupported": ["messages_api"]}})
+    models = [send_call(router, method)[1].model for method in ("acompletion", "aanthropic_messages")]
+    assert models == list(services.models[:2])
+
+
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+def test_cache_writes_are_priced_in_every_api(create_router, send_call, upstream, services, method):
+    events = [event.replace(b"cache_read", b"cache_creation") for event in create_messages_answer("mock")[1]]
+    upstream.handlers[services.models[0]] = reply_with_events(*events)
+    router, _ = create_router(provider="anthropic", model_settings={services.models[0]: PRICES})
+    assert send_call(router, method, stream=True)[2].cost == pytest.approx((2 + 1.25 + 2) / 100)
+
+
+def test_tool_loop_can_append_the_replys_message_object(create_router, send_call, upstream, services):
+    upstream.handlers[services.models[3]] = reply_with_answer("call_0123456789")
+    router, _ = create_router()
+    (reply,), _, _ = send_call(router, fedrouter={"allowed_models": services.models[3:]})
+    result = {"role": "tool", "tool_call_id": "call_0123456789", "content": "found"}
+    assert send_call(router, messages=[*MESSAGES, reply.choices[0].message, result])[1].model == services.models[3]
+
+
+@for_each_stream
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_cached_reply_comes_from_the_model_of_its_decision(
+    create_router, send_call, runner, upstream, services, monkeypatch, method, provider, is_stream
+):
+    monkeypatch.setattr(litellm, "cache", litellm.Cache())
+    router, records = create_router(provider=provider, cache_responses=True)[0], []
+    for model in (*services.models[:2], services.models[0]):
+        records.append(send_call(router, method, stream=is_stream, fedrouter={"allowed_models": [model]})[2])
+        runner.run(asyncio.wait_for(wait_for_cache_entries(len(upstream.requests)), 20))
+    assert upstream.requested_models == list(services.models[:2]) and records[2] is None
+
+
+async def wait_for_cache_entries(entry_count):
+    while len(litellm.cache.cache.cache_dict) < entry_count:
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize(
+    "keywords",
+    [
+        {"extra_headers": {"x-fedrouter-allowed-models": "model-05"}},
+        {"fedrouter": {"max_cost": 1}, "extra_body": {"models": ["other"]}},
+        {"metadata": {"routing": {"fedrouter": {"max_cost": 0}}}},
+    ],
+)
+def test_restriction_that_might_be_ignored_is_refused(create_router, runner, upstream, keywords):
+    with pytest.raises(litellm.BadRequestError):
+        runner.run(create_router()[0].acompletion(model="auto", messages=MESSAGES, **keywords))
+    assert upstream.requests == []
+
+
+def test_content_filter_ends_after_three_models_with_its_own_status(create_caller, upstream, services):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400, "content_filter"))
+    with pytest.raises(litellm.BadRequestError) as caught:
+        create_caller()()
+    assert caught.value.status_code == 400 and upstream.requested_models == list(services.models[:3])

@@ -1,14 +1,23 @@
 """The report and the budget of a running gateway."""
 
+import asyncio
 import json
 import re
+import sqlite3
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import openai
 import psutil
 import pytest
 
+from fedrouter.integrations.usage.budget import get_month
+from fedrouter.integrations.usage.report import create_report
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion
+from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_error, reply_with_events
 
 
 def test_report_and_budget_span_workers_and_restarts(start_gateway, upstream, services, tmp_path):
@@ -17,7 +26,7 @@ def test_report_and_budget_span_workers_and_restarts(start_gateway, upstream, se
         model: {"base_url": upstream.url, "input_price": 0, "output_price": 5000 * (index + 1)}
         for index, model in enumerate(services.models)
     }
-    settings = {"cost_weight": 0, "monthly_budget": 0.1}
+    settings = {"cost_weight": 0, "monthly_budget": 0.1, "when_budget_spent": "cheapest"}
     with start_gateway(upstreams, "--workers=2", **settings) as gateway:
         for model, client in zip(services.models[1:], ("Acme", "Acme", "Beta"), strict=True):
             create_completion(gateway, model=model, routing={"client": client})
@@ -38,8 +47,68 @@ def test_report_and_budget_span_workers_and_restarts(start_gateway, upstream, se
         assert (decision["model"], decision["reasons"]) == (services.models[0], ["budget"])
     upstream.reset()
     with (
-        start_gateway(upstreams, when_budget_spent="refuse", **settings) as gateway,
+        start_gateway(upstreams, cost_weight=0, monthly_budget=0.1) as gateway,
         pytest.raises(openai.APIStatusError, match="is spent") as caught,
     ):
         create_completion(gateway)
     assert caught.value.status_code == 402 and upstream.requests == []
+
+
+def list_model_rows(gateway):
+    rows = create_report(gateway.data_directory, get_month(time.time())).models
+    assert all(row.cost > 0 for row in rows)
+    return {row.model: (row.request_count, row.estimated_count) for row in rows}
+
+
+def test_calls_that_may_be_billed_are_recorded(start_gateway, upstream, services):
+    models = services.models
+    upstreams = {model: {"base_url": upstream.url, "input_price": 1, "output_price": 1} for model in models}
+    upstream.handlers = {models[0]: reply_with_error(503), models[1]: reply_with_events(b"{", "abort")}
+    upstream.handlers[models[3]] = reply_with_events(encode_chunk(models[3], "one"), threading.Event())
+    with start_gateway(upstreams) as gateway:
+        assert create_completion(gateway).model == models[2]
+        with create_completion(gateway, model=models[3], stream=True) as stream:
+            next(stream)
+            assert list_model_rows(gateway) == {models[1]: (0, 1), models[2]: (1, 0)}
+            psutil.Process(gateway.process.pid).children()[0].kill()
+            wait_until(lambda: list_model_rows(gateway) == {models[1]: (0, 1), models[2]: (1, 0), models[3]: (1, 1)})
+
+
+def test_next_request_is_refused_once_another_worker_has_spent_the_budget(start_gateway, upstream, services):
+    # Each answer costs 1 USD.
+    upstreams = {services.models[0]: {"base_url": upstream.url, "input_price": 0, "output_price": 5e5}}
+    body = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
+    with start_gateway(upstreams, "--workers=2", monthly_budget=4.5) as gateway:
+        replies = [
+            gateway.http.post("/v1/chat/completions", json=body, headers={"connection": "close"}) for _ in range(8)
+        ]
+    assert [reply.status_code for reply in replies] == [200] * 5 + [402] * 3
+
+
+def test_burst_waits_for_the_calls_that_spend_the_budget(start_gateway, upstream, services):
+    async def reply_slowly(request, fields):
+        await asyncio.sleep(0.3)
+        return await reply_with_answer()(request, fields)
+
+    # The prompt is estimated at 3 tokens, and the provider bills 3.
+    prices = {"input_price": 1e5, "cached_input_price": 1e5, "output_price": 0}
+    upstream.handlers[services.models[0]] = reply_slowly
+    body = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
+    with (
+        start_gateway({services.models[0]: {"base_url": upstream.url, **prices}}, monthly_budget=1) as gateway,
+        ThreadPoolExecutor(20) as executor,
+    ):
+        statuses = executor.map(lambda _: gateway.http.post("/v1/chat/completions", json=body).status_code, range(20))
+        assert sorted(statuses) == [200] * 4 + [402] * 16
+
+
+def test_feedback_with_a_cost_needs_no_usage_record(gateway, upstream):
+    feedback = {"decision_id": create_completion(gateway).fedrouter["decision_id"], "quality": 1}
+
+    def delete_usage():
+        with closing(sqlite3.connect(gateway.data_directory / "usage" / "usage.sqlite3", 60)) as connection, connection:
+            return not list(gateway.data_directory.glob("usage/*.spool")) and connection.execute("DELETE FROM requests")
+
+    wait_until(delete_usage)
+    assert "cost is needed" in gateway.http.post("/v1/feedback", json=feedback).text
+    assert gateway.http.post("/v1/feedback", json=feedback | {"cost": 0.01}).status_code == 200

@@ -2,12 +2,15 @@
 
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import psutil
 import pytest
 
+from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
+from fedrouter.integrations.shared_memory import open_shared_map
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import clear_shared_memory, create_completion
 from tests.support.mock_upstream import (
@@ -61,6 +64,25 @@ def test_invalid_request_teaches_nothing(gateway, upstream, services):
     assert create_completion(gateway).fedrouter["reasons"] == []
 
 
+def test_content_filter_counts_toward_max_attempts(gateway, upstream, services):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(400, "content_filter"))
+    with pytest.raises(openai.BadRequestError):
+        create_completion(gateway)
+    assert upstream.requested_models == list(services.models[:3])
+
+
+def test_malformed_request_of_a_known_kind_stops_at_max_attempts(gateway, upstream, services):
+    create_completion(gateway, temperature=1)
+    upstream.reset()
+    upstream.handlers = dict.fromkeys(services.models[:3], reply_with_error(400))
+    for _ in range(3):
+        with pytest.raises(openai.BadRequestError):
+            create_completion(gateway, temperature=7)
+    assert upstream.requested_models == [*services.models[:3]] * 3
+    # By now the models are as likely at fault as the requests.
+    assert create_completion(gateway, temperature=7).model == services.models[3]
+
+
 def test_new_workers_know_circuits_and_conversations_and_all_decisions_replay(
     start_gateway, upstreams, upstream, services
 ):
@@ -68,6 +90,10 @@ def test_new_workers_know_circuits_and_conversations_and_all_decisions_replay(
     question = {"role": "user", "content": "Review this lease: " + "clause " * 20_000}
     with start_gateway(upstreams, "--workers=2") as gateway:
         assert create_completion(gateway).fedrouter["reasons"] == ["fallback"]
+        # The circuit's first probe must not become due on a slow machine.
+        circuits = Circuits(open_shared_map(gateway.data_directory, "circuits"), services.models)
+        assert list(circuits.get_open_circuits(PROVIDER_SCOPE)) == [services.models[0]]
+        circuits.record_failure(PROVIDER_SCOPE, services.models[0], time.monotonic() + 600)
         best_model = create_completion(gateway, messages=[question], routing={"cost_weight": 0}).model
         workers = psutil.Process(gateway.process.pid).children()
         for worker in workers:

@@ -98,7 +98,7 @@ def test_only_consecutive_failures_open_a_circuit_and_only_a_probe_closes_it(cir
     assert get_probe_time(circuits) is None
 
 
-@pytest.mark.parametrize(("retry_after_seconds", "expected_time"), [(60, 160), (float("inf"), 3700)])
+@pytest.mark.parametrize(("retry_after_seconds", "expected_time"), [(5, 105), (60, 108), (float("inf"), 108)])
 def test_retry_after_opens_a_circuit_at_once(circuits, retry_after_seconds, expected_time):
     circuits.record_failure(PROVIDER_SCOPE, "a", 100, retry_after_seconds)
     circuits.record_failure(PROVIDER_SCOPE, "a", 101)

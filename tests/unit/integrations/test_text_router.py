@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from types import SimpleNamespace
 
@@ -10,6 +11,7 @@ import pytest
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
+from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
@@ -85,6 +87,27 @@ def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, mod
             call = {"role": "assistant", "tool_calls": [{"id": "call-1"}]}
             decision = start_attempt([*MESSAGES, call, {"role": "tool", "tool_call_id": "call-1"}]).decision
     assert (decision.model, decision.reasons) == (model, ("held_for_tool_exchange",))
+
+
+def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
+    async def answer_request():
+        routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
+        routing.record_turn(attempt := await routing.start_attempt(MESSAGES), ["call_0123456789"])
+        routing.record_usage(attempt, Answer(CHAT_API))
+        await text_router.flush_records()
+
+    flushed_paths = []
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder.SYNC_INTERVAL_SECONDS", 600)
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a"], embedder=get_test_spec())
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            monkeypatch.setattr(
+                os, "fsync", lambda number: flushed_paths.append(os.readlink(f"/proc/self/fd/{number}"))
+            )
+            asyncio.run(answer_request())
+    for ending in (".spool", "/usage", "/conversations.v1"):
+        assert any(path.endswith(ending) for path in flushed_paths)
 
 
 def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(tmp_path):

@@ -1,26 +1,36 @@
 """The usage record, its erasure, the report and the budget controller."""
 
 import csv
+import errno
 import io
+import multiprocessing
+import os
 import shutil
+import signal
 import time
 from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
-from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
+from fedrouter.integrations.shared_memory import get_map_path
+from fedrouter.integrations.usage import spool
+from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, get_month, update_budget_state
 from fedrouter.integrations.usage.costs import compute_usage
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
-from fedrouter.integrations.usage.store import Prices, UsageRecord, erase_usage, find_usage_record
+from fedrouter.integrations.usage.spool import UsageRecord
+from fedrouter.integrations.usage.store import Prices, UsageStore, erase_usage, find_usage_record, read_spend
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.state.locks import open_private_file
+from tests.support.cluster import wait_until
 
 FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
 RECORDS = [
@@ -108,7 +118,9 @@ def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):
 def test_record_waits_in_memory_while_it_cannot_be_written(tmp_path):
     recorder = UsageRecorder(tmp_path, None)
     shutil.rmtree(tmp_path / "usage")
+    (tmp_path / "usage").touch()
     recorder.append_record(RECORDS[1])
+    (tmp_path / "usage").unlink()
     recorder.start_syncing()
     recorder.close()
     assert create_report(tmp_path, "2027-02").total.cost == 0.25
@@ -126,6 +138,53 @@ def test_first_request_of_an_idle_process_finds_the_budget_spent(tmp_path):
     recorder.start_syncing()
     assert recorder.budget_cost_weight == MAX_COST_WEIGHT
     recorder.close()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies(tmp_path, monkeypatch):
+    def raise_disk_full(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    def run_worker():
+        recorder.start_syncing()
+        recorder.append_record(record)
+        recorder.start_call(replace(record, decision_id="d-1", is_estimate=True))
+        recorder.start_call(replace(record, decision_id="d-2"))
+        recorder.end_call("d-2", may_be_billed=False)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    volatile_directory = get_map_path(tmp_path, "usage")
+    recorder, record = (
+        UsageRecorder(tmp_path, 3),
+        UsageRecord("d-0", int(time.time()), "a", "", "", 1, 0, 1, 2.0, False),
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(UsageStore, "insert_records", raise_disk_full)
+        patch.setattr(
+            spool,
+            "open_private_file",
+            lambda path: raise_disk_full() if tmp_path in path.parents else open_private_file(path),
+        )
+        (worker := multiprocessing.get_context("fork").Process(target=run_worker)).start()
+        worker.join()
+        assert UsageRecorder(tmp_path, 3).budget_cost_weight == MAX_COST_WEIGHT
+    total = create_report(tmp_path, get_month(record.time)).total
+    assert (total.request_count, total.estimated_count, total.cost) == (2, 1, 4)
+    volatile_directory.rmdir()
+
+
+def test_open_call_outlasts_the_rotation_of_its_spool_file(tmp_path):
+    recorder = UsageRecorder(tmp_path, None)
+    recorder.start_syncing()
+    recorder.start_call(replace(RECORDS[1], cost=9.0))
+    (path,) = wait_until(lambda: len(paths := list(tmp_path.glob("usage/*.spool"))) == 1 and paths)
+    wait_until(lambda: not path.exists())
+    recorder.close()
+    assert read_spend(tmp_path, FEBRUARY) == (0, 9)
+    recorder.append_record(RECORDS[1])
+    assert read_spend(tmp_path, FEBRUARY) == (0.25, 0)
+    assert create_report(tmp_path, "2027-02").total.cost == 0.25
+    assert read_spend(tmp_path, FEBRUARY) == (0.25, 0)
 
 
 def test_compaction_and_cache_writes_are_priced():

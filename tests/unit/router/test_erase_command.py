@@ -19,7 +19,8 @@ from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import NotFoundError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, get_short_decision_id, hash_identifier
-from fedrouter.integrations.usage.store import DIRECTORY_NAME, UsageRecord, get_month, open_usage_store
+from fedrouter.integrations.usage.spool import UsageRecord
+from fedrouter.integrations.usage.store import DIRECTORY_NAME, get_month, open_usage_store
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.reference import quantize_embeddings

@@ -23,11 +23,11 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, Api
-from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.integrations.rules.capabilities import MISSING_ENDPOINT_STATUSES, is_refusal
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.integrations.usage.store import UsageRecord
+from fedrouter.integrations.usage.spool import UsageRecord
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
 _STREAM_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
@@ -108,19 +108,25 @@ class CompletionService:
             return b""
         routing.record_turn(call.attempt, call.upstream.answer.identifiers)
         self._finish_answer(call, Outcome.SUCCESS)
+        await self._router.flush_records()
         return encode_reply(200, _insert_decision(call.upstream.body, call.attempt.decision), headers=header_lines)
 
     async def _find_answer(self, exchange: _Exchange, attempt: Attempt | None) -> _Call | None:
         """Return the first call that has content, starting with `attempt`."""
         while attempt is not None:
-            call = _Call(exchange, attempt, UpstreamCall(self._upstreams[attempt.decision.model], exchange.request))
+            try:
+                call = _Call(exchange, attempt, UpstreamCall(self._upstreams[attempt.decision.model], exchange.request))
+            except BaseException:
+                exchange.routing.end_attempt(attempt, may_be_billed=False)
+                raise
             self._calls[call] = None
             try:
                 await call.upstream.read_start()
             except UpstreamError as error:
-                self._end_call(call, Outcome.FAILURE)
+                # A call that its hedge has closed fails as interrupted.
+                self._end_call(call, Outcome.FAILURE, error.may_be_billed)
                 _log_failure("upstream failed", attempt.decision, str(error))
-                exchange.routing.record_failure(attempt, error.status, error.retry_after_seconds)
+                exchange.routing.record_failure(attempt, error.status, error.retry_after_seconds, error.body)
                 exchange.failures.append((error.with_traceback(None), attempt.decision))
             except BaseException:
                 self._end_call(call, Outcome.CANCELLED)
@@ -142,8 +148,7 @@ class CompletionService:
         return None
 
     async def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
-        """A refusal is quick and free of charge, so it does not count toward `max_attempts`."""
-        if list(exchange.routing.refusals_by_model.values()).count(False) >= self._max_attempts:
+        if exchange.routing.count_attempts() >= self._max_attempts:
             return None
         try:
             return await exchange.routing.start_attempt(exchange.request.messages)
@@ -211,13 +216,14 @@ class CompletionService:
             _log_failure("upstream stream ended early", decision, cause)
             call.exchange.routing.record_failure(call.attempt, 502)
             self._finish_answer(call, Outcome.INTERRUPTED)
+        await self._router.flush_records()
         stream.write(content, is_last=True)
 
     def _finish_answer(self, call: _Call, outcome: Outcome) -> None:
         """Call this before the reply ends, so that feedback finds the usage."""
-        self._end_call(call, outcome)
         routing, answer = call.exchange.routing, call.upstream.answer
         usage = routing.record_usage(call.attempt, answer)
+        self._end_call(call, outcome)
         if outcome is Outcome.SUCCESS:
             routing.record_success(call.attempt)
             for listener in self.listeners:
@@ -226,9 +232,9 @@ class CompletionService:
                 )
                 self._loop.call_soon(listener, exchange)
 
-    def _end_call(self, call: _Call, outcome: Outcome) -> None:
+    def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
         self._calls.pop(call, None)
-        self._router.stalls.discard_call(call.attempt.call)
+        call.exchange.routing.end_attempt(call.attempt, may_be_billed)
         call.upstream.close()
         duration_seconds = time.monotonic() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)
@@ -266,9 +272,10 @@ def _encode_failure(failures: list[tuple[UpstreamError, DecisionReport]]) -> byt
     """Reply with the last provider's fault, which a client may retry, unless most models refused the request."""
     faults = [failure for failure in failures if not is_refusal(failure[0].status)]
     refusals = [failure for failure in failures if is_refusal(failure[0].status)]
-    # Status 404 says only that an upstream lacks the API or the model, and nothing about the request.
     error, decision = (
-        min(refusals, key=lambda failure: failure[0].status == 404) if len(refusals) > len(faults) else faults[-1]
+        min(refusals, key=lambda failure: failure[0].status in MISSING_ENDPOINT_STATUSES)
+        if len(refusals) > len(faults)
+        else faults[-1]
     )
     header_lines = error.header_lines + encode_headers(decision.create_headers())
     return encode_reply(error.status, error.body, error.content_type, header_lines)

@@ -59,7 +59,7 @@ class ModelRequest(msgspec.Struct, frozen=True):
 
 def select_header_lines(head: RequestHead) -> bytes:
     """Return the caller's headers that select a version of the API. Routing parameters in the head are refused."""
-    names = (*head.headers, *parse_qs(head.query.decode("latin-1")))
+    names = (*head.headers, *parse_qs(head.query.decode("latin-1"), keep_blank_values=True))
     refuse_misplaced_parameters(name.decode("latin-1") if isinstance(name, bytes) else name for name in names)
     return format_header_lines(head.headers, _FORWARDED_HEADERS)
 

@@ -9,7 +9,7 @@ from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import ModelName
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.settings_files import load_settings_file
-from fedrouter.integrations.messages import RoutingSettings
+from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS, RoutingSettings
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_SIZE_MIB,
@@ -66,7 +66,7 @@ class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     embedder: EmbedderSettings | None = None
     upstreams: Annotated[dict[ModelName, UpstreamSettings], msgspec.Meta(min_length=1)]
-    max_attempts: Annotated[int, msgspec.Meta(ge=1, le=64)] = 3
+    max_attempts: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_MAX_ATTEMPTS
     judge: JudgeSettings | None = None
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
 

@@ -41,15 +41,11 @@ class UpstreamError(Exception):
 
     def __init__(
         self, cause: str, status: int, body: bytes, header_lines: bytes, content_type: bytes = _JSON_TYPE,
-        retry_after_seconds: float = 0.0,
+        retry_after_seconds: float = 0.0, may_be_billed: bool = False,
     ) -> None:  # fmt: skip
         super().__init__(cause)
         self.status, self.body, self.content_type, self.header_lines = status, body, content_type, header_lines
-        self.retry_after_seconds = retry_after_seconds
-
-    @property
-    def may_be_billed(self) -> bool:
-        return self.header_lines == _NO_RETRY_LINE
+        self.retry_after_seconds, self.may_be_billed = retry_after_seconds, may_be_billed
 
 
 class Upstream:
@@ -211,7 +207,7 @@ class UpstreamCall:
 
     def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
         """The provider may have billed the call, so the caller's client must not repeat it."""
-        return UpstreamError(cause, status, self._encode_error(status, code, cause), _NO_RETRY_LINE)
+        return UpstreamError(cause, status, self._encode_error(status, code, cause), _NO_RETRY_LINE, may_be_billed=True)
 
     def _encode_error(self, status: int, code: str, cause: str) -> bytes:
         return encode_error(status, code, f"upstream of model={self._upstream.name} failed: {cause}")

@@ -26,10 +26,12 @@ from fedrouter.integrations.gateway.settings import AUTO_MODEL, JudgeSettings
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.rules import grades
+from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, get_prices
+from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
@@ -122,13 +124,25 @@ class Judge:
         names = (*SYSTEM_FIELDS, request.api.messages_field)
         prompt = {name: request.fields[name] for name in names if name in request.fields}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
-        reply = await self._caller.fetch_answer(messages, functools.partial(self._may_send_text, exchange))
         prices = self._router.usage.prices.get(model) or get_prices(
             self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
         )
-        judge_usage = compute_usage(reply, prices, create_profile(CHAT_API, {"messages": messages}).input_tokens, 0.0)
-        record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
-        self._router.usage.append_record(replace(record, **judge_usage._asdict()))
+        input_tokens = create_profile(CHAT_API, {"messages": messages}).input_tokens
+
+        def create_record(answer: Answer) -> UsageRecord:
+            record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
+            return replace(record, time=int(time.time()), **compute_usage(answer, prices, input_tokens, 0.0)._asdict())
+
+        self._router.usage.start_call(estimate := create_record(Answer(CHAT_API)))
+        try:
+            reply = await self._caller.fetch_answer(messages, functools.partial(self._may_send_text, exchange))
+        except BaseException as error:
+            may_be_billed = (
+                error.may_be_billed if isinstance(error, UpstreamError) else isinstance(error, asyncio.CancelledError)
+            )
+            self._router.usage.end_call(estimate.decision_id, may_be_billed)
+            raise
+        self._router.usage.append_record(create_record(reply))
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
         feedback = Feedback(

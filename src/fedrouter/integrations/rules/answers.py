@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API, RESPONSES_API, Api
+from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 
 DONE_DATA = b"[DONE]"
 
@@ -116,11 +116,11 @@ class Answer:
             return EventKind.ERROR
         if usage := document.get("usage"):
             self._read_usage(usage)
-        if self.api is not CHAT_API:
+        if self.api not in (CHAT_API, COMPLETIONS_API):
             return self._read_typed_event(document)
         kind = EventKind.USAGE if usage else EventKind.EMPTY
         for choice in _get_objects(document.get("choices")):
-            delta = choice.get("delta")
+            delta = choice.get("delta") if self.api is CHAT_API else {"text": choice.get("text")}
             if isinstance(delta, dict) and (
                 self._read_delta(delta) or any(value for name, value in delta.items() if name != "role")
             ):

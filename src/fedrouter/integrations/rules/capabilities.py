@@ -1,6 +1,7 @@
 """Which models can serve a request: by declaration, and by the status with which a provider turns it down."""
 
 import functools
+import re
 from collections.abc import Collection
 from typing import Annotated
 
@@ -19,6 +20,10 @@ _MAX_OVERESTIMATE_FACTOR = 2
 DEFAULT_CACHED_PRICE_SHARE = 0.1
 # These concern the key, the account or the provider's load, whatever the request holds. Groq uses 498 and 499.
 _PROVIDER_FAULT_STATUSES = frozenset((401, 402, 408, 409, 429, 498, 499))
+
+# These say that an upstream lacks the API or the model, and nothing about the request.
+MISSING_ENDPOINT_STATUSES = frozenset((404, 405, 501))
+_CONTENT_FILTER_PATTERN = re.compile(rb"content[ _]?(filter|policy|management|moderation)", re.IGNORECASE)
 
 
 class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -76,6 +81,10 @@ def select_capable_models(
 def is_refusal(status: int) -> bool:
     """Return whether an error status says that a working provider does not take this request."""
     return status == 501 or (400 <= status < 500 and status not in _PROVIDER_FAULT_STATUSES)
+
+
+def is_content_filter_error(body: bytes) -> bool:
+    return _CONTENT_FILTER_PATTERN.search(body) is not None
 
 
 def get_refusal_scope(profile: RequestProfile) -> Scope:

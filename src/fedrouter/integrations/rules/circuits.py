@@ -12,7 +12,6 @@ from fedrouter.integrations.rules.shared_map import SharedMap, compute_key
 
 # This many consecutive failures open a circuit.
 FAILURE_THRESHOLD = 3
-MAX_RETRY_AFTER_SECONDS = 3600.0
 _COUNT_BITS = 8
 _MAX_FAILURE_COUNT = 2**_COUNT_BITS - 1
 
@@ -51,12 +50,12 @@ class Circuits:
             self._set_state(scope, model, count + 1, now + scope.compute_interval(count + 1), now)
 
     def record_failure(self, scope: Scope, model: str, now: float, retry_after_seconds: float = 0.0) -> None:
-        """A positive `retry_after_seconds` opens the circuit at once."""
+        """A positive `retry_after_seconds` opens the circuit at once, for at most the longest interval of `scope`."""
         count, probe_time = self._get_state(scope, model)
         if count < FAILURE_THRESHOLD:
             count = FAILURE_THRESHOLD if retry_after_seconds > 0 else count + 1
             probe_time = now + scope.min_interval_seconds
-        probe_time = max(probe_time, now + min(retry_after_seconds, MAX_RETRY_AFTER_SECONDS))
+        probe_time = max(probe_time, now + min(retry_after_seconds, scope.max_interval_seconds))
         self._set_state(scope, model, count, probe_time, now)
 
     def record_success(self, scope: Scope, model: str, now: float, is_probe: bool) -> None:
@@ -64,6 +63,17 @@ class Circuits:
         count = self._get_state(scope, model)[0]
         if count and (is_probe or count < FAILURE_THRESHOLD):
             self._set_state(scope, model, 0, 0.0, now)
+
+    def record_capability(self, scope: Scope, model: str, now: float) -> None:
+        """Note that `model` has answered the kind of request of `scope`."""
+        self._entries.set_value(compute_key(f"{model} capable", scope.key), FAILURE_THRESHOLD, now)
+
+    def contradict_capability(self, scope: Scope, model: str, now: float) -> bool:
+        """Return whether `model` was known to answer this kind. FAILURE_THRESHOLD calls in a row end that."""
+        entry = self._entries.get_entry(key := compute_key(f"{model} capable", scope.key))
+        if count := entry[0] if entry else 0:
+            self._entries.set_value(key, count - 1, now)
+        return count > 0
 
     def _read_open_circuits(self, scope: Scope, marker: object) -> Mapping[str, float]:
         """`marker` serves only as part of the cache key."""

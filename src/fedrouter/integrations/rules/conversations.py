@@ -32,10 +32,9 @@ class Conversations:
         for key in keys:
             self._entries.set_value(key, self._tags_by_model[model] << 32 | min(token_count, _HALF_WORD_MASK), now)
 
-    def find_previous_turn(self, keys: Iterable[int], now: float) -> PreviousTurn | None:
-        for key in keys:
-            if (entry := self._entries.get_entry(key)) and (model := self._models_by_tag.get(entry[0] >> 32)):
-                return PreviousTurn(model, entry[0] & _HALF_WORD_MASK, now - entry[1])
+    def find_turn(self, key: int, now: float) -> PreviousTurn | None:
+        if (entry := self._entries.get_entry(key)) and (model := self._models_by_tag.get(entry[0] >> 32)):
+            return PreviousTurn(model, entry[0] & _HALF_WORD_MASK, now - entry[1])
         return None
 
 

@@ -1,7 +1,7 @@
 """A hash table of fixed size over a buffer that several processes read and write without a lock."""
 
 import struct
-from mmap import mmap
+from typing import Protocol
 
 import xxhash
 
@@ -17,15 +17,22 @@ def compute_key(content: str | bytes, seed: int = 0) -> int:
     return xxhash.xxh3_64_intdigest(content.encode(errors="replace") if isinstance(content, str) else content, seed)
 
 
+class _Buffer(Protocol):
+    def __len__(self) -> int: ...
+    def __getitem__(self, indices: slice, /) -> bytes | bytearray: ...
+    def __setitem__(self, indices: slice, content: bytes, /) -> None: ...
+
+
 class SharedMap:
     """Maps 64-bit hashes to 64-bit values. A full bucket drops its oldest entry, so any entry may be missing."""
 
-    def __init__(self, buffer: mmap | bytearray) -> None:
+    def __init__(self, buffer: _Buffer) -> None:
         self._buffer, self._bucket_count = buffer, len(buffer) // BUCKET_SIZE
 
     def get_entry(self, key: int) -> tuple[int, float] | None:
         """Return the value and the time at which it was set."""
-        words = _BUCKET.unpack_from(self._buffer, key % self._bucket_count * BUCKET_SIZE)
+        offset = key % self._bucket_count * BUCKET_SIZE
+        words = _BUCKET.unpack(self._buffer[offset : offset + BUCKET_SIZE])
         for index in _ENTRY_INDICES:
             if words[index] ^ words[index + 1] ^ words[index + 2] == key:
                 return words[index + 1], words[index + 2] / 1000
@@ -33,7 +40,7 @@ class SharedMap:
 
     def set_value(self, key: int, value: int, now: float) -> None:
         offset, time_ms = key % self._bucket_count * BUCKET_SIZE, int(now * 1000)
-        words, target_index = _BUCKET.unpack_from(self._buffer, offset), 0
+        words, target_index = _BUCKET.unpack(self._buffer[offset : offset + BUCKET_SIZE]), 0
         for index in _ENTRY_INDICES:
             if words[index] ^ words[index + 1] ^ words[index + 2] == key:
                 target_index = index

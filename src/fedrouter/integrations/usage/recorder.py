@@ -1,26 +1,39 @@
 """One process's writer of the usage record, and its view of the budget."""
 
+import asyncio
 import atexit
-import fcntl
+import contextlib
 import logging
+import os
 import threading
 import time
-import uuid
 from collections import deque
 from collections.abc import Mapping
-from io import FileIO
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_private_directory
-from fedrouter.integrations.usage.store import DIRECTORY_NAME, SPOOL_SUFFIX, Prices, UsageRecord, open_usage_store
-from fedrouter.router.state.locks import open_private_file
+from fedrouter.integrations.shared_call import SharedCall
+from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
+from fedrouter.integrations.usage.store import (
+    DIRECTORY_NAME,
+    OVERHEAD_SUFFIX,
+    Prices,
+    Spend,
+    list_spool_directories,
+    open_usage_store,
+    read_spend,
+    remove_erased_labels,
+)
+from fedrouter.policy.decision import MAX_COST_WEIGHT
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 
 SYNC_INTERVAL_SECONDS = 1.0
-# While the disk is full, this many records wait in memory.
+# If no spool file can be written, this many records wait in memory.
 _MAX_UNWRITTEN_COUNT = 500_000
+_ADMISSION_INTERVAL_SECONDS = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -28,72 +41,150 @@ _logger = logging.getLogger(__name__)
 class UsageRecorder:
     """It is thread-safe. `budget_cost_weight` is the lowest weight that keeps `monthly_budget`, or 0 without one."""
 
+    _thread: threading.Thread | None
+
     def __init__(self, data_directory: Path, monthly_budget: float | None) -> None:
         self._data_directory, self._monthly_budget = data_directory, monthly_budget
+        self._erased_identifiers = ErasedIdentifiers(data_directory)
         self.budget_cost_weight = 0.0
         self.prices: Mapping[str, Prices] = {}
-        self._spool: FileIO | None = None
-        self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
-        self._mutex, self._stop_event = threading.Lock(), threading.Event()
-        self._thread: threading.Thread | None = None
+        self._reset_process_state()
         self._sync_store()
 
     def start_syncing(self) -> None:
         """Call this with each request, because a forked worker has none of its parent's threads."""
-        if self._thread is None or not self._thread.is_alive():
+        if self._process_id != os.getpid():
+            for spool in (*self._spools, *self._rotated_spools):
+                spool.close()
+            self._reset_process_state()
+        if self._thread is None:
+            self._thread = threading.Thread(target=self._sync_periodically, name="fedrouter-usage", daemon=True)
             if self._monthly_budget is not None:
                 self._sync_store()  # Other processes may have spent the budget since the constructor ran.
-            self._thread = threading.Thread(target=self._sync_periodically, name="fedrouter-usage", daemon=True)
             self._thread.start()
             atexit.register(self.close)
 
-    def append_record(self, record: UsageRecord) -> None:
-        """The record survives the death of this process at once, and a power loss after the next sync."""
-        # The first newline ends a line that a full disk cut short.
-        line = b"\n%b" % msgspec.json.encode(record)
+    def start_call(self, estimate: UsageRecord) -> None:
+        """Call this before the request is sent. If this process dies during the call, `estimate` is recorded."""
         with self._mutex:
-            try:
-                self._spool = self._spool or self._create_spool()
-                if self._spool.write(line) == len(line):
-                    return
-            except OSError:
-                pass
-            self._unwritten_records.append(record)
+            self._open_calls[estimate.decision_id] = estimate
+            self._added_cost += estimate.cost
+            self._write_entry(CallStart(estimate))
+
+    def end_call(self, decision_id: str, may_be_billed: bool) -> None:
+        """End a call without an answer. This does nothing if the call has already ended."""
+        with self._mutex:
+            if (estimate := self._open_calls.pop(decision_id, None)) is None:
+                return
+            model = estimate.model.removesuffix(OVERHEAD_SUFFIX) + OVERHEAD_SUFFIX
+            record = replace(estimate, time=int(time.time()), model=model)
+            self._write_entry(record if may_be_billed else CallEnd(decision_id))
+
+    def append_record(self, record: UsageRecord) -> None:
+        """The record survives the death of this process at once, and a power loss after `flush_records`."""
+        with self._mutex:
+            estimate = self._open_calls.pop(record.decision_id, None)
+            self._added_cost += max(record.cost - (estimate.cost if estimate else 0.0), 0.0)
+            self._write_entry(record)
+
+    def flush_records(self) -> None:
+        with self._mutex:
+            spools = [*self._rotated_spools, *self._spools]
+        for spool in spools:
+            spool.flush()
+
+    async def wait_for_budget(self) -> bool:
+        """Return whether any budget is left. Wait while the calls in progress are expected to spend it.
+
+        The caller must call `start_call` before it yields to the event loop.
+        """
+        while (budget := self._monthly_budget) is not None:
+            spend, added_cost = await self._spend_call.get_result()
+            if spend is None:
+                return self.budget_cost_weight < MAX_COST_WEIGHT
+            if spend.recorded_cost >= budget:
+                return False
+            if spend.recorded_cost + spend.open_cost + self._added_cost - added_cost < budget:
+                break
+            await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
+        return True
 
     def close(self) -> None:
         self._stop_event.set()
-        if self._thread is not None:
+        if self._thread is not None and self._process_id == os.getpid():
             self._thread.join()
 
-    def _create_spool(self) -> FileIO:
-        """The file gets its suffix only once it is locked, because a reader deletes an unlocked one."""
-        path = self._data_directory / DIRECTORY_NAME / uuid.uuid4().hex
-        file = open_private_file(path)
-        fcntl.flock(file, fcntl.LOCK_EX)
-        path.rename(path.with_suffix(SPOOL_SUFFIX))
-        return file
+    def _reset_process_state(self) -> None:
+        self._process_id = os.getpid()
+        # The last of `_spools` is being written. `_rotated_spools` are deleted once the database has their records.
+        self._spools: list[SpoolFile] = []
+        self._rotated_spools: list[SpoolFile] = []
+        self._open_calls: dict[str, UsageRecord] = {}
+        # The sum of the estimates of this process's calls, and of the costs beyond them.
+        self._added_cost = 0.0
+        self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
+        self._mutex, self._stop_event = threading.Lock(), threading.Event()
+        self._thread = None
+        self._spend_call = SharedCall(self._read_spend)
+
+    def _read_spend(self) -> tuple[Spend | None, float]:
+        """Return the month's spend, or None if it is unreadable, and `_added_cost` before the read."""
+        added_cost = self._added_cost
+        with contextlib.suppress(FedRouterError):
+            return read_spend(self._data_directory, time.time()), added_cost
+        return None, added_cost
+
+    def _write_entry(self, entry: SpoolEntry) -> None:
+        if self._spools and self._spools[-1].append_entry(entry):
+            return
+        for directory in list_spool_directories(self._data_directory):
+            if all(spool.directory != directory for spool in self._spools):
+                with contextlib.suppress(OSError):
+                    self._spools.append(SpoolFile(directory))
+                    if self._spools[-1].append_entry(entry):
+                        return
+        if isinstance(entry, UsageRecord):
+            self._unwritten_records.append(entry)
 
     def _sync_periodically(self) -> None:
         is_stopped = False
         while not is_stopped:
             is_stopped = self._stop_event.wait(SYNC_INTERVAL_SECONDS)
-            if self._spool is not None or self._unwritten_records or self._monthly_budget is not None:
+            has_entries = self._spools or self._rotated_spools or self._unwritten_records
+            if has_entries or self._monthly_budget is not None:
                 self._sync_store()
+
+    def _rotate_spools(self) -> None:
+        """The new file starts with the open calls."""
+        erased_hashes = self._erased_identifiers.get_hashes()
+        with self._mutex:
+            if not self._rotated_spools:
+                self._rotated_spools, self._spools = self._spools, []
+                for estimate in self._open_calls.values():
+                    self._write_entry(CallStart(remove_erased_labels(estimate, erased_hashes)))
 
     def _sync_store(self) -> None:
         with self._mutex:
-            if self._spool is not None:
-                self._spool.close()
-            self._spool, records = None, list(self._unwritten_records)
+            records = list(self._unwritten_records)
             self._unwritten_records.clear()
+        budget = self._monthly_budget
         try:
             create_private_directory(self._data_directory / DIRECTORY_NAME)
+            self._rotate_spools()
             with open_usage_store(self._data_directory) as store:
                 if records:
                     store.insert_records(records)
                 store.update_prices(self.prices)
-                if (budget := self._monthly_budget) is not None:
+                if budget is not None:
                     self.budget_cost_weight = store.update_budget(budget, time.time()).get_cost_weight(budget)
+            for spool in list(self._spools):
+                spool.flush()
+            for spool in self._rotated_spools:
+                spool.delete()
+            self._rotated_spools = []
         except (FedRouterError, OSError) as error:
             self._unwritten_records += records
             _logger.error("usage cannot be recorded", extra={"error": str(error)})
+            if budget is not None and (spend := self._read_spend()[0]) is not None:
+                weight = self.budget_cost_weight if self.budget_cost_weight < MAX_COST_WEIGHT else 0.0
+                self.budget_cost_weight = MAX_COST_WEIGHT if spend.recorded_cost >= budget else weight

@@ -5,10 +5,10 @@ into one SQLite database. Any process may do that, any number of times, because 
 """
 
 import contextlib
-import fcntl
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -16,18 +16,20 @@ from msgspec.structs import replace
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import hash_label_entries
+from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
+from fedrouter.integrations.usage.spool import UsageRecord, read_spools
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
-from fedrouter.router.state.locks import try_lock_file
 
 FORMAT_VERSION = 1
 DIRECTORY_NAME = "usage"
-SPOOL_SUFFIX = f".v{FORMAT_VERSION}.spool"
-# Feedback is accepted for 30 days. Monthly totals are kept for good.
+# For this long, feedback needs no cost. Monthly totals are kept for good.
 RETENTION_SECONDS = 31 * 86_400
 # This follows the model of a call that gave no caller an answer. No model name has a space.
 OVERHEAD_SUFFIX = " overhead"
 _LOCK_TIMEOUT_SECONDS = 30.0
+# Requests wait for this read.
+_READ_TIMEOUT_SECONDS = 1.0
 _MIN_EXPIRED_ROW_COUNT = 1000
 
 _SUM_COLUMNS = ("request_count", "estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost")
@@ -68,19 +70,11 @@ class Prices(msgspec.Struct, frozen=True):
         return (input_cost + output_tokens * self.output_price) / 1e6
 
 
-class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One call to a provider. A missing label is "". `is_estimate` means that `cost` rests on no reported usage."""
+class Spend(NamedTuple):
+    """A month's cost in USD. `open_cost` is the estimate for the calls in progress."""
 
-    decision_id: str
-    time: int
-    model: str
-    client: str
-    matter: str
-    input_tokens: int
-    cached_tokens: int
-    output_tokens: int
-    cost: float
-    is_estimate: bool
+    recorded_cost: float
+    open_cost: float
 
 
 class UsageTotal(msgspec.Struct, frozen=True):
@@ -97,7 +91,10 @@ class UsageTotal(msgspec.Struct, frozen=True):
     cost: float
 
 
-_decode_record = msgspec.json.Decoder(UsageRecord).decode
+_SUM_NEW_COSTS = (
+    f"SELECT total(json_extract(value, '$[{UsageRecord.__struct_fields__.index('cost')}]')) FROM json_each(?) "
+    "WHERE NOT EXISTS (SELECT 1 FROM requests WHERE decision_id = json_extract(value, '$[0]'))"
+)
 # One statement for all rows: `executemany` would wait for the interpreter's lock after each row.
 _INSERT_RECORDS = "INSERT OR IGNORE INTO requests SELECT {} FROM json_each(?)".format(
     ", ".join(f"json_extract(value, '$[{index}]')" for index in range(len(UsageRecord.__struct_fields__)))
@@ -147,17 +144,12 @@ class UsageStore:
     def insert_records(self, records: list[UsageRecord]) -> None:
         """Also delete expired requests, at a higher rate than new ones arrive."""
         if self._erased_hashes:
-            records = list(map(self._remove_erased_labels, records))
+            records = [remove_erased_labels(record, self._erased_hashes) for record in records]
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
         self._execute(
             "DELETE FROM requests WHERE rowid < (SELECT min(rowid) FROM requests) + ? AND time < ?",
             (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, records[0].time - RETENTION_SECONDS),
         )
-
-    def _remove_erased_labels(self, record: UsageRecord) -> UsageRecord:
-        """An answer can end after the erasure of its client or matter."""
-        hashes = hash_label_entries("client", record.client) + hash_label_entries("matter", record.matter)
-        return record if self._erased_hashes.isdisjoint(hashes) else replace(record, client="", matter="")
 
     def _get_document(self, name: str) -> str:
         row = self._execute("SELECT content FROM documents WHERE name = ?", (name,)).fetchone()
@@ -173,24 +165,43 @@ def open_usage_store(data_directory: PathLike) -> Iterator[UsageStore]:
     """Move the spooled records into the database, run the block, and commit durably."""
     with _connect_database(data_directory) as connection:
         connection.execute("BEGIN IMMEDIATE")
-        store, closed_paths = UsageStore(connection, ErasedIdentifiers(Path(data_directory)).get_hashes()), []
-        for path, is_closed, content in _read_spools(data_directory):
-            closed_paths += [path] * is_closed
-            if records := list(_decode_lines(content.splitlines())):
-                store.insert_records(records)
+        store = UsageStore(connection, ErasedIdentifiers(Path(data_directory)).get_hashes())
+        if (content := read_spools(list_spool_directories(data_directory))).records:
+            store.insert_records(content.records)
         yield store
         connection.commit()
-        for path in closed_paths:
+        for path in content.orphaned_paths:
             path.unlink(missing_ok=True)
+
+
+def read_spend(data_directory: PathLike, now: float) -> Spend:
+    """Return the spend of the month of `now`. This writes nothing, so it works on a full disk."""
+    with _connect_database(data_directory, _READ_TIMEOUT_SECONDS) as connection:
+        content, month = read_spools(list_spool_directories(data_directory)), get_month(now)
+        records = {record.decision_id: record for record in content.records if get_month(record.time) == month}
+        groups = (_encode_json(entries) for entries in (list(records.values()), content.open_calls))
+        statement = f"SELECT (SELECT total(cost) FROM months WHERE month = ?) + ({_SUM_NEW_COSTS}), ({_SUM_NEW_COSTS})"
+        return Spend(*connection.execute(statement, (month, *groups)).fetchone())
+
+
+def list_spool_directories(data_directory: PathLike) -> list[Path]:
+    """The second, in memory-backed storage, takes the records while the disk is full."""
+    volatile_path = find_volatile_path(Path(data_directory), DIRECTORY_NAME)
+    return [Path(data_directory, DIRECTORY_NAME), *([volatile_path] if volatile_path else [])]
+
+
+def remove_erased_labels(record: UsageRecord, erased_hashes: frozenset[int]) -> UsageRecord:
+    """An answer can end after the erasure of its client or matter."""
+    hashes = hash_label_entries("client", record.client) + hash_label_entries("matter", record.matter)
+    return record if erased_hashes.isdisjoint(hashes) else replace(record, client="", matter="")
 
 
 def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord | None:
     """This writes nothing. It reads the spool files first, because a record leaves them only after its commit."""
-    prefix = b"\n[%b," % msgspec.json.encode(decision_id)
     with _connect_database(data_directory) as connection:
-        for _, _, content in _read_spools(data_directory):
-            if start := content.find(prefix) + 1:
-                return next(_decode_lines([content[start:].partition(b"\n")[0]]), None)
+        for record in read_spools(list_spool_directories(data_directory)).records:
+            if record.decision_id == decision_id:
+                return record
         row = connection.execute("SELECT * FROM requests WHERE decision_id = ?", (decision_id,)).fetchone()
     return None if row is None else msgspec.convert(row, UsageRecord, strict=False)
 
@@ -206,12 +217,14 @@ def erase_usage(
 
 
 @contextlib.contextmanager
-def _connect_database(data_directory: PathLike) -> Iterator[sqlite3.Connection]:
+def _connect_database(
+    data_directory: PathLike, timeout_seconds: float = _LOCK_TIMEOUT_SECONDS
+) -> Iterator[sqlite3.Connection]:
     path = Path(data_directory, DIRECTORY_NAME, "usage.sqlite3")
     if not path.parent.is_dir():
         raise NotFoundError(f"data_directory={str(data_directory)!r} has no usage record of a gateway or plug-in")
     try:
-        with contextlib.closing(sqlite3.connect(path, _LOCK_TIMEOUT_SECONDS, isolation_level=None)) as connection:
+        with contextlib.closing(sqlite3.connect(path, timeout_seconds, isolation_level=None)) as connection:
             # Erased labels must not stay in free pages, and a spool file is deleted right after the commit.
             connection.executescript("PRAGMA secure_delete = ON; PRAGMA synchronous = EXTRA")
             version = connection.execute("PRAGMA user_version").fetchone()[0]
@@ -222,21 +235,6 @@ def _connect_database(data_directory: PathLike) -> Iterator[sqlite3.Connection]:
             yield connection
     except (OSError, sqlite3.Error) as error:
         raise RetryLaterError(f"the usage record {path} is unavailable: {error}", "usage_failed") from error
-
-
-def _read_spools(data_directory: PathLike) -> Iterator[tuple[Path, bool, bytes]]:
-    """Yield each spool file, whether its writer has closed it, and its content."""
-    for path in Path(data_directory, DIRECTORY_NAME).glob(f"*{SPOOL_SUFFIX}"):
-        with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
-            # A writer holds the lock for as long as it may append.
-            yield path, try_lock_file(file, fcntl.LOCK_SH), file.readall()
-
-
-def _decode_lines(lines: list[bytes]) -> Iterator[UsageRecord]:
-    for line in lines:
-        # A full disk or a power loss can cut a line short.
-        with contextlib.suppress(ValueError):
-            yield _decode_record(line)
 
 
 def _encode_json(value: object) -> str:

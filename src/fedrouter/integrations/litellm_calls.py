@@ -1,0 +1,226 @@
+"""Wraps the calls of a `litellm.Router` that lists the plug-in.
+
+LiteLLM's hooks do not show a call's API, its cancellation or a stream's events, and LiteLLM does not retry a stream
+that fails after its first chunk but before any content. See journal/bug-litellm-streams.md.
+"""
+
+import contextlib
+import functools
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+import litellm
+import msgspec
+from litellm.litellm_core_utils.hidden_params import served_from_cache
+
+from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
+from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, read_response
+from fedrouter.integrations.rules.answers import EventKind
+from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
+
+_APIS_BY_METHOD = {
+    "acompletion": CHAT_API,
+    "atext_completion": COMPLETIONS_API,
+    "aresponses": RESPONSES_API,
+    "aanthropic_messages": MESSAGES_API,
+    "anthropic_messages": MESSAGES_API,
+}
+
+
+class RouterCall(msgspec.Struct):
+    """The plug-in's hooks append to `attempts`."""
+
+    api: Api
+    attempts: list[PendingAttempt] = []
+
+    def get_attempt(self) -> PendingAttempt | None:
+        """Return None if the call is not routed, or has fallen back to a group without mapped models."""
+        return self.attempts[-1] if self.attempts and not self.attempts[-1].has_failed else None
+
+    @contextlib.contextmanager
+    def enter_context(self) -> Iterator[None]:
+        token = current_call.set(self)
+        try:
+            yield
+        except Exception as error:
+            if self.attempts:
+                self.attempts[-1].record_failure(getattr(error, "original_exception", None) or error)
+            for attempt in self.attempts:
+                attempt.restore_status()
+            raise
+        finally:
+            current_call.reset(token)
+
+
+current_call: ContextVar[RouterCall | None] = ContextVar("fedrouter_call", default=None)
+
+
+@functools.cache
+def wrap_routers(plugin_type: type) -> None:
+    """Wrap the methods of each later `litellm.Router` whose `plugins` include an instance of `plugin_type`."""
+    router_type: Any = litellm.Router
+    initialize_router, create_router = router_type.__init__, router_type.from_config
+
+    def wrap_methods(router: Any) -> Any:
+        if any(isinstance(plugin, plugin_type) for plugin in router.registry().plugins("routing")):
+            for name, api in _APIS_BY_METHOD.items():
+                setattr(router, name, _wrap_method(router, getattr(router, name), api))
+        return router
+
+    @functools.wraps(initialize_router)
+    def initialize_wrapped_router(router: Any, *arguments: Any, **keywords: Any) -> None:
+        initialize_router(router, *arguments, **keywords)
+        wrap_methods(router)
+
+    @functools.wraps(create_router)
+    def create_wrapped_router(*arguments: Any, **keywords: Any) -> Any:
+        return wrap_methods(create_router(*arguments, **keywords))
+
+    # The proxy uses the second.
+    router_type.__init__, router_type.from_config = initialize_wrapped_router, staticmethod(create_wrapped_router)
+
+
+def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -> Callable[..., Awaitable[Any]]:
+    @functools.wraps(method)
+    async def call_method(*arguments: Any, **keywords: Any) -> Any:
+        # LiteLLM's plug-in pipeline refuses the objects of its own replies, which a tool loop appends.
+        arguments = tuple(map(_convert_messages, arguments))
+        keywords |= {name: _convert_messages(keywords[name]) for name in keywords.keys() & {api.messages_field}}
+        call, retry_count = RouterCall(api), keywords.get("num_retries")
+        retry_count = (router.num_retries or 0) if retry_count is None else retry_count
+        try:
+            while True:
+                with call.enter_context():
+                    reply = await method(*arguments, **keywords)
+                if (attempt := call.get_attempt()) is None:
+                    return reply
+                attempt.is_cached |= served_from_cache(reply)
+                if not hasattr(reply, "__aiter__"):
+                    if (answer := read_response(reply)) is not None:
+                        attempt.record_answer(answer)
+                    await attempt.owner.flush_records()
+                    return reply
+                stream = _ObservedStream(reply, reader := _StreamReader(reply, call))
+                await reader.read_start()
+                last_attempt = call.attempts[-1]
+                if not (reader.has_failed_early and last_attempt.routing.has_untried_model()):
+                    return stream
+                if last_attempt.routing.count_attempts() > retry_count:
+                    return stream
+                await reader.close_stream()
+        except BaseException:
+            for attempt in call.attempts:
+                attempt.record_cancellation()
+            raise
+
+    return call_method
+
+
+def _convert_messages(value: object) -> object:
+    if isinstance(value, list) and any(hasattr(entry, "model_dump") for entry in value):
+        return list(map(convert_model_object, value))
+    return value
+
+
+class _StreamReader:
+    """Reads a stream for its attempt. `has_failed_early` means that it failed before any content."""
+
+    def __init__(self, stream: Any, call: RouterCall) -> None:
+        self._stream, self._iterator, self._call, self._buffer = stream, aiter(stream), call, EventBuffer()
+        self._chunks: deque[object] = deque()
+        # StopAsyncIteration, or the error, which the caller gets after `_chunks`.
+        self._ending: Exception | None = None
+        self._has_content = self.has_failed_early = False
+
+    async def read_start(self) -> None:
+        try:
+            while not (self._has_content or self._ending or self.has_failed_early):
+                await self._read_chunk()
+        except BaseException:
+            await self.close_stream()
+            raise
+
+    async def get_chunk(self) -> object:
+        while not self._chunks:
+            if (ending := self._ending) is not None:
+                self._ending = StopAsyncIteration()
+                raise ending
+            await self._read_chunk()
+        return self._chunks.popleft()
+
+    async def close_stream(self) -> None:
+        """LiteLLM's proxy may still drain the stream for its usage, so a hook ends the attempt."""
+        self._call.attempts[-1].is_closed = True
+        self._chunks.clear()
+        if hasattr(self._stream, "aclose"):
+            await self._stream.aclose()
+
+    async def _read_chunk(self) -> None:
+        chunk = None
+        try:
+            with self._call.enter_context(), contextlib.suppress(StopAsyncIteration):
+                chunk = await anext(self._iterator)
+        except Exception as error:
+            self._ending, self.has_failed_early = error, not self._has_content
+            return
+        attempt, kinds = self._call.get_attempt(), [EventKind.LAST]
+        if chunk is None:
+            self._ending = StopAsyncIteration()
+        else:
+            # The attempt may have failed while its last chunks were under way.
+            kinds = [self._call.attempts[-1].read_event(data) for data in self._list_event_data(chunk)]
+            if not (attempt and attempt.hides_usage and getattr(chunk, "usage", None) and kinds == [EventKind.USAGE]):
+                self._chunks.append(chunk)
+        self._has_content |= EventKind.CONTENT in kinds
+        if EventKind.ERROR in kinds:
+            self._call.attempts[-1].record_failure(None)
+            self.has_failed_early = not self._has_content
+        elif attempt is not None and (EventKind.LAST in kinds or EventKind.USAGE in kinds):
+            # Without the provider's usage, LiteLLM counts the visible text.
+            provider_chunks = getattr(self._stream, "chunks", None) if self._call.api is CHAT_API else None
+            if provider_chunks and not any(getattr(entry, "usage", None) for entry in provider_chunks):
+                attempt.answer.is_estimate = True
+            # Otherwise the success hook gets LiteLLM's count.
+            if attempt.answer.output_tokens is not None or attempt.is_cached:
+                attempt.record_answer(attempt.answer)
+            await attempt.owner.flush_records()
+
+    def _list_event_data(self, chunk: object) -> list[bytes]:
+        if isinstance(chunk, bytes | str):
+            events = self._buffer.take_events(chunk.encode() if isinstance(chunk, str) else chunk)
+            return list(map(get_event_data, events))
+        return [msgspec.json.encode(convert_model_object(chunk), enc_hook=str)]
+
+
+class _ObservedStream:
+    """Stands in for LiteLLM's stream, whose type and attributes the proxy inspects."""
+
+    def __init__(self, stream: object, reader: _StreamReader) -> None:
+        vars(self).update(_observed_stream=stream, _stream_reader=reader)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return type(self._observed_stream)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(vars(self).get("_observed_stream"), name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        setattr(self._observed_stream, name, value)
+
+    def __aiter__(self) -> AsyncIterator[object]:
+        return self
+
+    async def __anext__(self) -> object:
+        return await self._stream_reader.get_chunk()
+
+    async def __aenter__(self) -> "_ObservedStream":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.aclose()
+
+    async def aclose(self) -> None:
+        await self._stream_reader.close_stream()

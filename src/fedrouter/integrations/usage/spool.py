@@ -1,0 +1,128 @@
+"""The files to which a process appends its calls, one JSON line each, until the database has them.
+
+A process locks its files for as long as it lives, and deletes them itself. So an unlocked file is a dead process's.
+"""
+
+import contextlib
+import fcntl
+import os
+import threading
+import uuid
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.formats.files import create_private_directory, sync_directory
+from fedrouter.router.state.locks import open_private_file, try_lock_file
+
+SPOOL_SUFFIX = ".v1.spool"
+# This limits the memory that a process uses while the disk is full.
+_MAX_FILE_SIZE = 128 << 20
+
+
+class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One call to a provider. A missing label is "". `is_estimate` means that `cost` rests on no reported usage."""
+
+    decision_id: str
+    time: int
+    model: str
+    client: str
+    matter: str
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    cost: float
+    is_estimate: bool
+
+
+class CallStart(msgspec.Struct, frozen=True, tag="start", gc=False):
+    """A later UsageRecord or CallEnd replaces `estimate`. Release 0.3.0 skips both kinds of tagged lines."""
+
+    estimate: UsageRecord
+
+
+class CallEnd(msgspec.Struct, frozen=True, tag="end", gc=False):
+    """The call was not billed."""
+
+    decision_id: str
+
+
+SpoolEntry = UsageRecord | CallStart | CallEnd
+_decode_record = msgspec.json.Decoder(UsageRecord).decode
+_decode_call = msgspec.json.Decoder(CallStart | CallEnd).decode
+
+
+class SpoolFile:
+    def __init__(self, directory: Path) -> None:
+        """The file gets its suffix only once it is locked, because a reader deletes an unlocked one."""
+        self.directory, path = directory, create_private_directory(directory) / uuid.uuid4().hex
+        self._file, self._path = open_private_file(path), path.with_suffix(SPOOL_SUFFIX)
+        fcntl.flock(self._file, fcntl.LOCK_EX)
+        path.rename(self._path)
+        self._size, self._flushed_size, self._flush_mutex = 0, 0, threading.Lock()
+
+    def append_entry(self, entry: SpoolEntry) -> bool:
+        """Return whether the whole line was written."""
+        # The first newline ends a line that a full disk cut short.
+        line = b"\n%b" % msgspec.json.encode(entry)
+        with contextlib.suppress(OSError):
+            if self._size < _MAX_FILE_SIZE and self._file.write(line) == len(line):
+                self._size += len(line)
+                return True
+        return False
+
+    def flush(self) -> None:
+        """A failing disk fails no request."""
+        with self._flush_mutex, contextlib.suppress(OSError):
+            if (size := self._size) > self._flushed_size and not self._file.closed:
+                os.fsync(self._file.fileno())
+                if not self._flushed_size:
+                    sync_directory(self.directory)
+                self._flushed_size = size
+
+    def delete(self) -> None:
+        with self._flush_mutex:
+            self._path.unlink(missing_ok=True)
+            self.close()
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class SpoolContent(msgspec.Struct):
+    """`records` ends with the estimates of the calls that dead processes left open. `open_calls` are in progress."""
+
+    records: list[UsageRecord]
+    open_calls: list[UsageRecord]
+    orphaned_paths: list[Path]
+
+
+def read_spools(directories: Iterable[Path]) -> SpoolContent:
+    records, orphaned_paths, ended_ids = [], [], set()
+    estimates: dict[str, tuple[UsageRecord, bool]] = {}
+    with contextlib.ExitStack() as stack:
+        files = []
+        # All locks are tested first, so that every file of a process that counts as dead is complete when it is read.
+        for path in (path for directory in directories for path in directory.glob(f"*{SPOOL_SUFFIX}")):
+            with contextlib.suppress(FileNotFoundError):
+                file = stack.enter_context(path.open("rb", buffering=0))
+                is_orphaned = try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink > 0
+                files.append((file, is_orphaned))
+                orphaned_paths += [path] * is_orphaned
+        for file, is_orphaned in files:
+            for line in file.readall().splitlines():
+                try:
+                    entry = _decode_record(line) if line[:1] == b"[" else _decode_call(line)
+                except ValueError:  # A full disk or a power loss can cut a line short.
+                    continue
+                if isinstance(entry, CallStart):
+                    estimates[entry.estimate.decision_id] = entry.estimate, is_orphaned
+                else:
+                    ended_ids.add(entry.decision_id)
+                    records += [entry] if isinstance(entry, UsageRecord) else []
+    open_calls: list[UsageRecord] = []
+    for estimate, is_orphaned in estimates.values():
+        if estimate.decision_id not in ended_ids:
+            (records if is_orphaned else open_calls).append(estimate)
+    return SpoolContent(records, open_calls, orphaned_paths)
