@@ -28,7 +28,13 @@ from fedrouter.client.ledger.migration import LEDGER_FORMAT_VERSION, create_empt
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
 from fedrouter.errors import LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
-from fedrouter.formats.files import PathLike, create_private_directory, sync_directory, write_file_atomically
+from fedrouter.formats.files import (
+    PathLike,
+    create_private_directory,
+    inherit_owner,
+    sync_directory,
+    write_file_atomically,
+)
 from fedrouter.formats.proofs import Receipt
 from fedrouter.numerics.arrays import Array
 
@@ -81,6 +87,7 @@ class LedgerStore:
     def hold_lock(self) -> Iterator[None]:
         """Exclude other runs. The kernel releases the lock if the process dies."""
         with open(create_private_directory(self.directory) / "lock", "ab") as file:
+            inherit_owner(file.name)
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
