@@ -39,13 +39,13 @@ def servers(tmp_path_factory):
 def calibrate(servers, tmp_path):
     """A function that writes a log of 150 queries with the fields `logged`, runs the command and returns its report."""
 
-    def run(*options, base_url=servers.base_url, logged=(), expected_status=0):
+    def run(*options, base_url=servers.base_url, logged=(), log_config="", expected_status=0):
         rows = [
             {"query": f"What does clause {index} mean for {client}?", "client": client, **dict(logged)}
             for index, client in enumerate(CLIENTS * 50)
         ]
         (tmp_path / "log.jsonl").write_text("\n".join(map(json.dumps, rows)))
-        (tmp_path / "log.toml").write_text('exclude.clients = ["Walled Off"]')
+        (tmp_path / "log.toml").write_text(log_config or 'exclude.clients = ["Walled Off"]')
         upstreams = {name: {"base_url": base_url, "input_price": 1, "output_price": 50} for name in (*MODELS, "judge")}
         config = {"upstreams": upstreams, "judge": {"model": "judge", "log_config": "log.toml"}}
         config["node"] = {"floor_directory": "floor"}
@@ -139,3 +139,14 @@ def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, ch
     # At most 8 requests were in progress at the change, and none of their answers reached the judge.
     assert upstream.requested_models in [[MODELS[0]] * count for count in range(1, 9)]
     assert (report["is_outdated"], report["graded_count"]) == (True, 0)
+
+
+@pytest.mark.parametrize(("label", "expected_count"), [("project x", 0), ("Jane Roe", 0), ("Other", 5)])
+def test_later_exclusion_of_a_tag_reaches_calibration_rows(calibrate, tmp_path, label, expected_count):
+    logged = {"messages": "Draft a lease", "request_tags": ["Project X"], "end_user": "Jane Roe"}
+    log_config = 'preset = "litellm"\ncolumns.query = "query"'
+    calibrate("--queries=5", "--max-spend=50", f"--models={MODELS[0]}", logged=logged, log_config=log_config)
+    log = open_log(tmp_path / "data" / "feedback", LogConfig(exclude=Exclusions(clients=(label,))))
+    log.set_default_embedder(get_test_spec())
+    batches = log.read_batches(MODELS, get_test_spec().embedding_space)
+    assert sum(len(batch.quality) for batch in batches) == expected_count

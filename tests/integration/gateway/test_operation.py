@@ -271,3 +271,9 @@ def test_blend_from_another_machine_applies_without_a_restart(services, upstream
             client.send_blend(blend)
         assert (gateway.data_directory / "firm.blend").read_bytes() == blend
         wait_until(lambda: "fedrouter_router_blended 1" in gateway.http.get("/metrics").text)
+
+
+def test_first_request_after_a_restart_is_answered(start_gateway, upstream, services):
+    for is_first_start in (True, False):
+        with start_gateway({services.models[0]: {"base_url": upstream.url}}, is_ready=is_first_start) as gateway:
+            assert create_completion(gateway).model == services.models[0]

@@ -58,7 +58,8 @@ _DECISION_COLUMNS = {
 }
 
 PRESETS = {
-    None: Preset(_STANDARD_COLUMNS),
+    # `client calibrate` writes this column.
+    None: Preset(_STANDARD_COLUMNS, owner_columns=("possible_labels",)),
     # The table LiteLLM_SpendLogs, then StandardLoggingPayload. `model_group` is an alias, so it is never used.
     "litellm": Preset(
         _STANDARD_COLUMNS

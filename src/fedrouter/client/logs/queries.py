@@ -22,6 +22,7 @@ class LoggedQuery(NamedTuple):
     query_id_hash: int
     client_hashes: set[int]
     matter_hashes: set[int]
+    possible_hashes: set[int]  # Of the values that an exclusion can match, such as tags.
 
     def __repr__(self) -> str:
         return f"LoggedQuery(query_id_hash={self.query_id_hash})"
@@ -40,9 +41,10 @@ def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[Logg
     id_hashes = hash_query_ids(batch.get_cells("query_id"))
     model_indices, quality = converter.convert_models(batch, problems)[0], converter.convert_quality(batch, problems)
     clients, matters = _group_labels(labels.by_kind["client"]), _group_labels(labels.by_kind["matter"])
+    possible = _group_labels(labels.possible)
     queries, erased_texts, erased_hashes = [], set(), set(converter.erased_hashes)
     for row, text in texts.items():
-        query = LoggedQuery(text, None, None, int(id_hashes[row]), clients[row], matters[row])
+        query = LoggedQuery(text, None, None, int(id_hashes[row]), clients[row], matters[row], possible[row])
         if problems[row] == Problem.NONE:
             query = query._replace(model=converter.models[model_indices[row]], quality=float(quality[row]))
         if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):

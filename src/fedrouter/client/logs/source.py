@@ -24,6 +24,7 @@ from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, lo
 from fedrouter.client.logs.feedback_files import is_feedback_file
 from fedrouter.client.logs.file_versions import FileVersions
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
+from fedrouter.client.logs.labels import request_label_fields
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.report import LogReport, Problem
@@ -236,7 +237,10 @@ class FileLog:
         """Use no query before the pass has ended, nor one whose ID is then in `report.excluded_query_id_hashes`."""
         self._check_embedding_space(embedding_space)
         part = self._listed_parts[0]
-        request = FieldRequest(create_field_request(part.config, has_embedder=True).candidates, ["query"])
+        candidates = create_field_request(part.config, has_embedder=True).candidates
+        request = FieldRequest(
+            {**candidates, **request_label_fields(part.config, needs_possible_labels=True)}, ["query"]
+        )
         _check_label_fields(part, request)
         convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)

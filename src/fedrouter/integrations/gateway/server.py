@@ -1,8 +1,11 @@
 """The gateway as a server: a supervisor and HTTP workers, which together form one routing node."""
 
+import asyncio
+import contextlib
 import functools
 import gc
 import ssl
+import time
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +14,7 @@ import uvloop
 from yarl import URL
 
 from fedrouter.embedders import create_embedder
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.files import create_private_directory
 from fedrouter.http.server.application import HttpLimits, ServerState
@@ -33,6 +37,8 @@ from fedrouter.router.state.table_loader import TableLoader
 
 # After SIGTERM, answers in progress have this long to finish.
 STOP_TIMEOUT_SECONDS = 60.0
+# A new worker leaves connections in the backlog for this long while the node loads its table.
+_TABLE_TIMEOUT_SECONDS = 5.0
 _HTTP_LIMITS = HttpLimits(request_timeout_seconds=120)
 # Longer than for a routing node, because killing a worker aborts answers that a provider has billed.
 _HEARTBEAT_TIMEOUT_SECONDS = 60
@@ -90,6 +96,7 @@ class GatewayServer:
 
     async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
         heartbeat.start_in_event_loop()
+        await _wait_for_table(router)
         text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
         text_router.usage.start_syncing()
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
@@ -106,3 +113,12 @@ class GatewayServer:
     def _close_listeners(self) -> None:
         for listener in self._listeners:
             listener.close()
+
+
+async def _wait_for_table(router: Router) -> None:
+    deadline = time.monotonic() + _TABLE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(FedRouterError):
+            _ = router.table
+            return
+        await asyncio.sleep(0.01)

@@ -70,6 +70,12 @@ class _Restrictions(NamedTuple):
     blocked_models: frozenset[str]
 
 
+class _CalibrationRow(FeedbackRow):
+    """`possible_labels` lets a later exclusion match the tags and user names of the logged query."""
+
+    possible_labels: str
+
+
 class _JobError(Exception):
     """This query gets no grade for this model."""
 
@@ -184,12 +190,14 @@ class Calibration:
         if self._needs_anchors:
             grade = grades.rescale_grade(grade, sums.judge_sum / sums.count, sums.firm_sum / sums.count)
         client, matter = (next(map(format_hash, hashes), None) for hashes in (query.client_hashes, query.matter_hashes))
-        row = FeedbackRow(
+        possible_hashes = query.possible_hashes - query.client_hashes - query.matter_hashes
+        row = _CalibrationRow(
             query_id=format_hash(query.query_id_hash), model=model, quality=grade, cost=usage.cost,
             timestamp=datetime.now(UTC), embedding_space=self._status.embedding_space.name, client=client,
             matter=matter, input_tokens=usage.input_tokens, output_tokens=usage.output_tokens, table_version=None,
             is_exploration=False, expected_quality=None, expected_cost=None, grader=grades.format_grader(self._judge),
             embedding=base64.b64encode(embedding.data).decode(),
+            possible_labels=";".join(map(format_hash, sorted(possible_hashes))),
         )  # fmt: skip
         day = str(row.timestamp.date())
         if self._is_plan_current() and not await asyncio.to_thread(self._files.append_rows, day, [row]):

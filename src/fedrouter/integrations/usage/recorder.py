@@ -57,12 +57,13 @@ class UsageRecorder:
             for spool in (*self._spools, *self._rotated_spools):
                 spool.close()
             self._reset_process_state()
-        if self._thread is None:
-            self._thread = threading.Thread(target=self._sync_periodically, name="fedrouter-usage", daemon=True)
-            if self._monthly_budget is not None:
-                self._sync_store()  # Other processes may have spent the budget since the constructor ran.
-            self._thread.start()
-            atexit.register(self.close)
+        with self._start_mutex:
+            if self._thread is None or not self._thread.is_alive():
+                if self._monthly_budget is not None:
+                    self._sync_store()  # Other processes may have spent the budget since the constructor ran.
+                self._thread = threading.Thread(target=self._sync_periodically, name="fedrouter-usage", daemon=True)
+                self._thread.start()
+                atexit.register(self.close)
 
     def start_call(self, estimate: UsageRecord) -> None:
         """Call this before the request is sent. If this process dies during the call, `estimate` is recorded."""
@@ -123,7 +124,7 @@ class UsageRecorder:
         # The sum of the estimates of this process's calls, and of the costs beyond them.
         self._added_cost = 0.0
         self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
-        self._mutex, self._stop_event = threading.Lock(), threading.Event()
+        self._mutex, self._start_mutex, self._stop_event = threading.Lock(), threading.Lock(), threading.Event()
         self._thread = None
         self._spend_call = SharedCall(self._read_spend)
 
