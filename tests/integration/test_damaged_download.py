@@ -1,15 +1,29 @@
-"""A table that is damaged in transit is downloaded again."""
+"""A table or an embedder file that is damaged in transit is downloaded again."""
+
+import itertools
 
 import httpx
 import pytest
 
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.embedders import fetch_embedder_files
 from fedrouter.errors import SignatureError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_cluster
+from tests.support.embedder import get_test_spec
+
+
+def test_damaged_embedder_file_is_downloaded_again(tmp_path):
+    spec = get_test_spec()
+    paths, download_counter = fetch_embedder_files(spec), itertools.count()
+
+    def fetch_file(digest):
+        return paths[digest].read_bytes() if next(download_counter) else b"damaged"
+
+    assert fetch_embedder_files(spec, tmp_path, fetch_file).keys() == paths.keys()
 
 
 def test_upload_survives_damaged_tables_but_never_accepts_one(tmp_path, monkeypatch):

@@ -256,6 +256,7 @@ def erase_queries(
     from fedrouter.cli.client_erasure import (
         CopyReport,
         check_data_directories,
+        delete_temporary_blends,
         erase_copies,
         find_erased_decisions,
         list_blend_paths,
@@ -291,6 +292,8 @@ def erase_queries(
             state_directory, identifiers, data_directory or (), blend, unattributed, dry_run
         )
         report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
+    if not dry_run:
+        delete_temporary_blends(filter(None, (state_directory, *(data_directory or ()))), blend)
     if report.query_count == 0 and copies in (None, CopyReport()):
         raise NotFoundError(
             "no row of the ledger or record of a node has one of these identifiers; check their spelling and "

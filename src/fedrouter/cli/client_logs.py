@@ -68,7 +68,7 @@ def run_check(
     """Try a summary of the log and report what it would use, skip and merge. Nothing is uploaded or stored."""
     from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.logs.check import check_log
-    from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, check_log_config
+    from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS
     from fedrouter.client.upload.session import LedgerSession, fetch_status
     from fedrouter.embedders import resolve_embedder
 
@@ -79,7 +79,6 @@ def run_check(
         if store:
             with store.hold_lock():
                 ledger = store.load_ledger()
-            check_log_config(ledger.header, log_config)
         if credentials:
             connection = stack.enter_context(CoordinatorConnection(load_credentials(credentials), _RETRY_SECONDS))
             status = fetch_status(connection)
@@ -183,11 +182,14 @@ def _create_blend(source: "FileLog", table: TableData, prices: str) -> "Blend":
 
 
 def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":
+    from fedrouter.client.ledger.state import LedgerHeader
     from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.logs import open_log
+    from fedrouter.client.summarize.summarizer import check_log_config
 
-    erased_hashes = LedgerStore(state_directory).load_header().erased_hashes if state_directory else []
-    return open_log(paths, log_config, cache_directory=state_directory, erased_hashes=erased_hashes)
+    header = LedgerStore(state_directory).load_header() if state_directory else LedgerHeader()
+    check_log_config(header, log_config)
+    return open_log(paths, log_config, cache_directory=state_directory, erased_hashes=header.erased_hashes)
 
 
 def split_names(names: str | None) -> list[str] | None:

@@ -12,6 +12,7 @@ from fedrouter.formats.embedder import EmbedderFile, EmbedderSpec
 from fedrouter.formats.files import create_private_directory, lock_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 
+_MAX_DOWNLOAD_COUNT = 3
 # Returns the content of the file with the given digest, or raises NotFoundError.
 FileFetcher = Callable[[str], bytes]
 
@@ -73,7 +74,10 @@ def _download_file(spec: EmbedderSpec, file: EmbedderFile, fetch_file: FileFetch
     content = None
     if fetch_file:
         with suppress(NotFoundError):
-            content = fetch_file(file.digest)
+            # A download can be damaged in transit.
+            for _ in range(_MAX_DOWNLOAD_COUNT):
+                if compute_digest(content := fetch_file(file.digest)) == file.digest:
+                    return content
     if content is None:
         if spec.revision is None:
             raise EmbedderError(f"{file.name} of model={spec.model!r} is neither cached nor served by the coordinator")

@@ -215,3 +215,23 @@ def test_new_blend_omits_erased_rows(tmp_path):
     erase_rows(tmp_path / "state", {"matter": ["7"]})
     options = "--table", tmp_path / "table", "--state-directory", tmp_path / "state", "--output", tmp_path / "blend"
     assert json.loads(run_command("client", "blend", path, *options, "--json").stdout)["row_count"] == ROW_COUNT - 10
+
+
+@pytest.mark.parametrize("command", ["blend", "evaluate"])
+def test_command_without_the_log_config_is_refused_after_a_release_with_exclusions(tmp_path, command):
+    path = tmp_path / "log.parquet"
+    create_frame(ROW_COUNT, 64).assign(client=["Acme", "Cole"] * (ROW_COUNT // 2)).to_parquet(path)
+    fedrouter.build_table([summarize_log(path, EXCLUSION)], MODELS).save(tmp_path / "table")
+    options = ["--table", tmp_path / "table", "--state-directory", tmp_path / "state", "--json"]
+    options += ["--output", tmp_path / "blend"] * (command == "blend")
+    result = run_command("client", command, path, *options, expected_status=1)
+    assert json.loads(result.stdout)["error"]["code"] == "missing_log_config"
+
+
+def test_erasure_deletes_the_temporary_file_of_a_killed_blend_write(tmp_path):
+    create_frame(ROW_COUNT, 64).assign(client="Acme").to_parquet(path := tmp_path / "log.parquet")
+    summarize_log(path)
+    (temporary_path := tmp_path / "state/.firm.blend.abc.tmp").write_bytes(b"rows")
+    for arguments in (["--dry-run"], []):
+        run_command("client", "erase", "--state-directory", tmp_path / "state", "--client", "Acme", *arguments)
+        assert temporary_path.exists() == bool(arguments)

@@ -165,8 +165,8 @@ def open_source(
 def check_log_config(header: LedgerHeader, log_config: PathLike | None) -> None:
     if header.has_exclusions and log_config is None:
         raise InvalidInputError(
-            "the latest release had [exclude] entries, but no log config is given; pass --log-config, "
-            "with a config that has no [exclude] if the exclusions have ended",
+            "the latest release had [exclude] entries, but no log config is given; pass --log-config (for calibrate, "
+            "set log_config in [judge]), with a config that has no [exclude] if the exclusions have ended",
             "missing_log_config",
         )
 
