@@ -12,4 +12,7 @@ many attempts in 10 s as it made in 1.5 s. The error keeps the code of the last 
 
 **Cost.** When every node is down, or none has `min_table_version`, the error comes after the timeout and not sooner.
 
+`test_clients_lose_no_request_when_a_node_fails` had once failed for an unknown reason. This limit is one possible cause. With the fix, it
+passed 12 times in a row on two cores beside eight busy processes.
+
 **Test.** `test_call_outlasts_a_failure_of_all_nodes_that_ends_before_its_timeout`.

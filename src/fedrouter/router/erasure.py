@@ -214,6 +214,20 @@ def _read_feedback(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]:
             for _, entries in itertools.groupby(_read_rows(path), lambda entry: len(entry[0].embedding)):
                 while chunk_entries := list(itertools.islice(entries, _CHUNK_ROW_COUNT)):
                     yield _create_feedback_chunk(file, chunk_entries)
+            if is_writable:
+                _erase_torn_rows(path, file)
+
+
+def _erase_torn_rows(path: Path, file: FileIO) -> None:
+    """Blank the rows that a crash has cut short or left with zeros. They can hold an erased query, and have no use."""
+    with path.open("rb") as reader:
+        for line in reader:
+            if b"\0" in line or not line.endswith((b"\n", b"}")):
+                content, offset = line.removesuffix(b"\n"), reader.tell() - len(line)
+                with hold_lock(file):
+                    # A writer may have completed the last row meanwhile, or replaced it.
+                    if os.pread(file.fileno(), len(content) + 1, offset) == line:
+                        _overwrite_bytes(file, b" " * len(content), offset)
 
 
 def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:

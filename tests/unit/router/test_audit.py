@@ -367,3 +367,11 @@ def test_decision_is_not_recorded_without_the_copy_of_its_blend(publisher, open_
 
     assert wait_until(try_route).blend_digest
     assert (replay().is_verified, replay().replayed_count) == (True, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="The log is flushed once a second, so a power loss takes the latest records.")
+def test_record_is_on_the_disk_before_its_reply(synced_sizes, open_router, directory, monkeypatch):
+    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 3600)
+    open_router().route(create_embeddings(1)[0])
+    (status,) = [path.stat() for path in (directory / "audit").iterdir()]
+    assert synced_sizes[status.st_ino] == status.st_size

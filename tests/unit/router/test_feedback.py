@@ -13,10 +13,11 @@ import pytest
 from fedrouter import Router
 from fedrouter.client.logs import open_log
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.router import engine
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.erasure import ErasureRequest, erase_node_records
 from fedrouter.router.feedback import files, keys
 from fedrouter.router.feedback.decision_ids import decrypt_token
 from fedrouter.router.messages import Feedback
@@ -289,3 +290,17 @@ def test_bytes_of_the_token_file_give_the_servers_key(open_router, directory):
         decision = router.route(EMBEDDINGS[0])
     shutil.rmtree(directory)
     assert open_router(feedback_secret=b"token").record_feedback(decision.decision_id, 1, 0).model == decision.model
+
+
+def test_rows_that_a_crash_has_torn_outlast_no_erasure(open_router, directory):
+    router = open_router()
+    for embedding, matter in zip(EMBEDDINGS, "1232", strict=False):
+        router.record_feedback(router.route(embedding, matter=matter).decision_id, 1, 0.01)
+    (path,) = (directory / "feedback").iterdir()
+    rows = path.read_bytes().splitlines(keepends=True)
+    path.write_bytes(rows[0] + bytes(100) + rows[1][100:] + rows[2] + rows[3][:-100])
+    request = ErasureRequest(frozenset([hash_identifier("matter", "2")]), lambda rows: np.zeros(len(rows), bool))
+    erase_node_records([directory], request, dry_run=False)
+    assert path.read_bytes().split() == (rows[0] + rows[2]).split()
+    router.record_feedback(router.route(EMBEDDINGS[5], matter="4").decision_id, 1, 0.01)
+    assert [row["matter"] for row in read_feedback_rows(directory)] == list("134")
