@@ -12,7 +12,8 @@ from fedrouter.policy.builder.succession.contrasts import COST, Observations, Pe
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import Topics
 from fedrouter.policy.builder.succession.spatial_scan import Contrast, SpatialScan
-from tests.support.closed_loop import TOPIC_COUNT, ClosedLoop
+from tests.support.client_logs import get_topic_centers
+from tests.support.closed_loop import DIMENSION, TOPIC_COUNT, ClosedLoop
 from tests.support.samples import change_table, create_table_data
 
 # A table that knows every topic, but not which queries suit which model, has a regret of 0.06.
@@ -226,3 +227,11 @@ def test_scan_extends_a_shift_to_the_unobserved_neighbor():
     np.testing.assert_allclose(scan.estimate_shifts(contrast), np.arange(16) < 4, atol=0.02)
     assert scan.compute_log_bayes_factor(contrast) > 100
     assert scan.compute_log_bayes_factor(contrast._replace(differences=np.zeros(16))) < 0
+
+
+@pytest.mark.xfail(strict=True, reason="a sequential table keeps evidence that has left the uploads")
+def test_erased_topic_leaves_a_sequential_table(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.logs, loop.ledgers = [log[log.client != "client-0"] for log in loop.logs], [Ledger() for _ in loop.logs]
+    loop.publish_table()
+    assert loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar

@@ -58,6 +58,7 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         parent_digest="",
         manifest_digest=manifest.manifest_digest,
         sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
+        has_absent_firms=build_input.has_absent_firms,
     )
     build_time = time.monotonic()
 

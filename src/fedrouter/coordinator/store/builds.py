@@ -11,7 +11,7 @@ from fedrouter.coordinator.rounds.rules import (
     MAX_BUILD_FAILURE_COUNT,
     has_lease_expired,
 )
-from fedrouter.coordinator.store.rounds import change_state, get_manifest, require_round
+from fedrouter.coordinator.store.rounds import change_state, get_manifest, list_participants, require_round
 from fedrouter.coordinator.store.schema import rounds
 from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
@@ -28,6 +28,7 @@ class BuildInput:
     models: tuple[ModelSpec, ...]
     previous: TableData | None
     removal_round_id: int
+    has_absent_firms: bool
 
 
 class FirmRemovedError(ConflictError):
@@ -71,6 +72,7 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
         previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
         removal_round_id=transaction.state.removal_round_id,
+        has_absent_firms=any(entry.upload_digest is None for entry in list_participants(transaction, round_id)),
     )
 
 

@@ -71,12 +71,14 @@ def build_table_data(
     parent_digest: str = "",
     manifest_digest: str = "",
     sample_weights: Mapping[str, int] | None = None,
+    has_absent_firms: bool = True,
     settings: PolicySettings = DEFAULT_SETTINGS,
 ) -> BuildResult:
     """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
 
     `previous` supplies the warm start and the regions to carry over; one from another embedding space is ignored.
-    `sample_weights` are the firms' registered weights, by firm ID.
+    `sample_weights` are the firms' registered weights, by firm ID. Unless `has_absent_firms`, no region is carried
+    over: evidence that the summaries lack was then withdrawn, for example by an erasure.
     """
     pool: Sequence[ModelSpec] = parse_model_pool(models)
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
@@ -95,14 +97,15 @@ def build_table_data(
         )
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
-            previous = _fit_table(evidence, None, header, settings, executor).data
-        result = _fit_table(evidence, previous, header, settings, executor)
+            previous = _fit_table(evidence, None, header, has_absent_firms, settings, executor).data
+        result = _fit_table(evidence, previous, header, has_absent_firms, settings, executor)
     return BuildResult(round_table(result.data), result.flagged_firms)
 
 
 def _fit_table(
-    evidence: Evidence, previous: TableData | None, header: TableHeader, settings: PolicySettings, executor: Executor
-) -> BuildResult:
+    evidence: Evidence, previous: TableData | None, header: TableHeader, has_absent_firms: bool,
+    settings: PolicySettings, executor: Executor,
+) -> BuildResult:  # fmt: skip
     pool = header.models
     succession = Succession(evidence, previous, pool, header.version, executor)
     evidence = succession.evidence
@@ -116,7 +119,7 @@ def _fit_table(
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
     screening = fit_regressions(quality, cost, compute_list_prices(pool, input_costs.token_costs), executor)
     arrays, is_provisional = assemble_arrays(evidence.centroids, regions, pool, input_costs, (quality, cost), executor)
-    if previous and not succession.is_sequential:
+    if previous and has_absent_firms and not succession.is_sequential:
         arrays = carry_over_regions(
             arrays,
             previous,

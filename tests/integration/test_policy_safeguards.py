@@ -1,0 +1,89 @@
+"""Margins, `min_quality` and erasure, through real clients, a coordinator and a node."""
+
+import contextlib
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedrouter import RouterClient
+from fedrouter.client.uploader import upload_log
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.errors import NoEligibleModelError, RetryLaterError
+from fedrouter.formats.credentials import load_credentials
+from tests.support.client_logs import MODELS, create_rows, get_topic_centers
+from tests.support.cluster import run_cluster, run_command, wait_until
+
+TOPIC_COUNT, FIRM_COUNT, DIMENSION = 16, 5, 64
+CENTERS = get_topic_centers(TOPIC_COUNT, DIMENSION)
+QUALITY = expit([-0.4, 0.1, 1.0] + np.random.default_rng(0).normal(0, 0.4, (TOPIC_COUNT, 3)))
+QUALITY[:2] = [0.45, 0.5, 0.62]
+
+
+def create_log(firm, topics=range(TOPIC_COUNT)):
+    """Return 300 rows per topic, with binary scores."""
+    rows = create_rows(300 * len(topics), firm, topics, dimension=DIMENSION, noise=0.5)
+    models, labels = np.array([MODELS.index(name) for name in rows.model]), (rows.embedding @ CENTERS.T).argmax(axis=1)
+    scores = np.random.default_rng([firm, 1]).random(len(rows)) < QUALITY[labels, models]
+    return rows.replace_columns(quality=scores.astype(float), cost=np.array([0.001, 0.002, 0.004])[models])
+
+
+class Federation:
+    def __init__(self, directory, admin, node):
+        self.directory, self.admin, self.node = directory, admin, node
+        self.credentials = admin.add_firms({f"firm-{index}": 1000 for index in range(FIRM_COUNT)})
+
+    def run_round(self, logs):
+        """The first `len(logs)` firms upload."""
+        self.admin.open_round()
+        for (name, credentials), log in zip(self.credentials.items(), logs, strict=False):
+            upload_log(log.write_parquet(self.directory / f"{name}.parquet"), credentials, self.directory / name)
+        version = self.admin.close_round().table_version
+        wait_until(lambda: self.get_served_version() == version)
+
+    def get_served_version(self):
+        with contextlib.suppress(RetryLaterError):
+            return self.node.route(CENTERS[-1]).table_version
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with (
+        run_cluster(tmp_path / "cluster", dimension=DIMENSION) as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+        RouterClient([cluster.routers[0].url], token=cluster.routers[0].token) as node,
+    ):
+        yield Federation(tmp_path, admin, node)
+
+
+def test_node_trusts_neither_lucky_samples_nor_an_estimate_without_samples(federation):
+    logs = []
+    for firm, lucky_count in enumerate([7, 8, 6, 0, 0]):
+        rows = create_log(firm)
+        is_lucky = (rows.client == "client-0") & (rows.model == "small")
+        is_untried = (rows.client == "client-1") & (rows.model == "large")
+        lucky_rows = rows[is_lucky][:lucky_count].replace_columns(quality=1.0 if firm < 2 else 0.5)
+        logs.append(rows[~is_lucky & ~is_untried] + lucky_rows)
+    federation.run_round(logs)
+
+    assert federation.node.route(CENTERS[0]).model == "large"
+    assert federation.node.route(CENTERS[1], allowed_models=["large"]).expected_quality > 0.65 > QUALITY[1, 2]
+    with pytest.raises(NoEligibleModelError):
+        federation.node.route(CENTERS[1], min_quality=0.65)
+    assert federation.node.route(CENTERS[2], min_quality=QUALITY[2, 2] - 0.1).model == "large"
+
+
+@pytest.mark.parametrize(
+    "absent_count",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a carried region keeps erased evidence"))],
+)
+def test_erased_topic_leaves_the_next_table(federation, absent_count):
+    logs = [create_log(firm, range(firm >= 3, TOPIC_COUNT)) for firm in range(FIRM_COUNT)]
+    federation.run_round(logs)
+    assert not federation.node.route(CENTERS[0]).is_unfamiliar
+    for firm in range(3):
+        run_command(
+            "client", "erase", "--client", "client-0", "--state-directory", federation.directory / f"firm-{firm}"
+        )
+    federation.run_round(logs[: FIRM_COUNT - absent_count])
+    assert federation.node.route(CENTERS[0]).is_unfamiliar
