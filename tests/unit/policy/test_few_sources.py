@@ -7,6 +7,7 @@ import pytest
 from scipy.special import expit
 
 from fedrouter import ModelSpec
+from fedrouter.formats.period_sums import SumFlag
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.comparison import describe_table
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -253,3 +254,51 @@ def test_one_of_three_firms_that_logs_another_unit_is_flagged_and_sets_no_price(
     table, flags = build_with_flags(summaries, LISTED_MODELS)
     assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
     assert list(flags) == ["firm-02"]
+
+
+@pytest.mark.parametrize(
+    "payer_count", [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no upload shows the full price"))]
+)
+def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(cooperative, payer_count):
+    """Firms 0 to 9 pay half for `cheap` and `middle`. Of the other 20 firms, `payer_count` have tried `middle`."""
+    summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
+    summaries[:10] = [replace(summary, cost_sums=summary.cost_sums * [0.5, 0.5, 1]) for summary in summaries[:10]]
+    table, _ = build_with_flags(summaries)
+    assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+
+
+def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():
+    cooperative = create_cooperative(topic_count=40)
+    cooperative.quality[:, 1] = expit(cooperative.rng.normal(0, 0.5, 40))
+    counts = np.full((40, 3), 100)
+    counts[:10, 1] = 0
+    summaries = [cooperative.create_summary(index, counts * [1, index < 5, 1]) for index in range(20)]
+    margin = build_with_flags(summaries)[0].estimate_models(cooperative.centers[0])["middle"].margin
+    for index in range(2):
+        entries = summaries[index].list_entries()
+        entries["flags"][entries["model"] == 1] = SumFlag.ROUTED.value
+        summaries[index] = replace(summaries[index], period_sums=entries)
+    estimate = build_with_flags(summaries)[0].estimate_models(cooperative.centers[0])["middle"]
+    assert estimate.margin == pytest.approx(margin, rel=0.1) and margin > 0.03
+
+
+@pytest.mark.xfail(strict=True, reason="two false sources in every region outvote true sources in separate regions")
+def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_sources(cooperative):
+    """Each true source covers a quarter of the topics. The false ones are 0.15 too high or too low on each topic."""
+    summaries = [
+        cooperative.create_summary(index, 400 * ((np.arange(3) != 1) | (np.arange(12)[:, None] // 3 == index)))
+        for index in range(98)
+    ]
+    shifts = np.tile([0.15, -0.15], 6)
+    false_summaries = [change_model(cooperative.create_summary(index, 400), shifts) for index in (98, 99)]
+    for uploads in (summaries, summaries + false_summaries):
+        table, _ = build_with_flags(uploads)
+        qualities = [table.estimate_models(center)["middle"].quality for center in cooperative.centers]
+        assert qualities == pytest.approx(cooperative.quality[:, 1], abs=0.08), len(uploads)
+
+
+@pytest.mark.xfail(strict=True, reason="the uploads equal those of four sources with a discount and two without")
+def test_two_of_six_sources_that_triple_their_costs_do_not_raise_the_price(cooperative):
+    summaries = create_summaries(cooperative, 6, firm_count=40)
+    summaries[:2] = [change_model(entry, cost_factor=3) for entry in summaries[:2]]
+    assert build_with_flags(summaries)[0].estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.25)

@@ -200,11 +200,14 @@ def _select_dominant_sources(
 def _compute_routed_shares(design: Design) -> Floats:
     """Return [K, M]: the routed share of the samples of the region or of the model, whichever is larger.
 
-    Every firm weighs the same, whatever counts it claims.
+    Every firm weighs the same, whatever counts it claims. A model's routed samples count only if they come from more
+    firms than the suspects, or from half of all firms.
     """
     routed, totals = (np.bincount(design.contributions, design.counts * values) for values in (design.is_routed, 1))
     counts = design.firm_counts[:-1]
     sums = sum_cells(design.contribution_region_models, routed / totals, *counts.shape)
+    routing_firm_counts = np.count_nonzero(design.sum_by_source(design.is_routed), axis=0)
+    sums *= routing_firm_counts >= min(SUSPECT_COUNT + 1, design.firm_count / 2)
     by_model, by_region = (sums.sum(axis) / np.maximum(counts.sum(axis), 1) for axis in (0, 1))
     return np.asarray(np.maximum(by_model, by_region[:, None]))
 

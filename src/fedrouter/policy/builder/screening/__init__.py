@@ -27,6 +27,8 @@ _MAX_NEAR_DEVIATION = 0.5
 SUSPECT_COUNT, _MAX_LOW_SHARE = 2, 0.1
 # Negative log probabilities: of each source that contradicts a level, and of any erring to the model's disadvantage.
 _QUALITY_LOSSES, _COST_LOSSES = (1.0, 0.5), (0.6, 1.6)
+# The weight of a source's price if its firm has a discount on another model.
+_DISCOUNTED_FIRM_WEIGHT = 0.1
 # Scales an excluded source's tolerance and loss, so that the iteration does not alternate between two verdicts.
 _HYSTERESIS = 0.8
 _CANDIDATE_COUNT = 33
@@ -133,6 +135,7 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
     # One source does not set the first price against two, or its wrong unit would pass for their discounts.
     counts = sources.count_sources()
     prices = _select_ranked(values, np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT))
+    weights = np.ones(values.shape)
     for _ in range(2):
         deviations = values - prices
         # Discounts are likelier than surcharges, so a firm's factor is low only if all of its costs are.
@@ -145,18 +148,21 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
         near_deviations = distances[distances < _MAX_NEAR_DEVIATION]
         variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
         savings = SourceMeans(firms - sources.means, sources.precisions / (1 + sources.precisions * variance))
-        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES)
-        prices = -levels
+        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES, weights)
+        prices, has_discount = -levels, errors > 0
+        weights[has_discount.sum(axis=1, keepdims=True) > has_discount] = _DISCOUNTED_FIRM_WEIGHT
     return firms, -errors
 
 
 def _find_errors(
-    sources: SourceMeans, was_excluded: NDArray[np.bool_], priors: list[LevelPrior], unit_losses: tuple[float, float]
-) -> tuple[Floats, Floats]:
+    sources: SourceMeans, was_excluded: NDArray[np.bool_], priors: list[LevelPrior], unit_losses: tuple[float, float],
+    weights: Floats | float = 1.0,
+) -> tuple[Floats, Floats]:  # fmt: skip
     """Return each model's most plausible level [M], and by how much a source contradicts it [firm_count, M], or 0.
 
     Higher means favor the model. Any number of sources may be too high, because discounts and a biased choice of
-    queries affect many firms alike. Only a few may be too low.
+    queries affect many firms alike. Only a few may be too low. `weights` [firm_count, M] scale the losses of the
+    sources that are too high.
     """
     counts, factors = sources.count_sources(), np.where(was_excluded, _HYSTERESIS, 1)
     tolerances = factors * (_MIN_TOLERANCE + _STANDARD_ERROR_COUNT / np.sqrt(sources.precisions + 1e-30))
@@ -164,7 +170,8 @@ def _find_errors(
     candidates = np.take_along_axis(np.ma.sort(sources.mask_means(), axis=0).filled(0), ranks, axis=0)
     distances = np.clip((sources.means - candidates[:, None]) / tolerances, -1, 1)
     source_loss, low_loss = unit_losses
-    losses = source_loss * (factors * distances**2).sum(axis=1) + low_loss * np.minimum(distances.min(axis=1), 0) ** 2
+    squares = factors * np.where(distances > 0, weights, 1) * distances**2
+    losses = source_loss * squares.sum(axis=1) + low_loss * np.minimum(distances.min(axis=1), 0) ** 2
     losses[(distances == -1).sum(axis=1) > np.maximum(SUSPECT_COUNT, _MAX_LOW_SHARE * counts)] = np.inf
     for offsets, variances in priors:
         losses += _PRIOR_FREEDOM / 2 * np.log1p((candidates - offsets) ** 2 / (variances * _PRIOR_FREEDOM))
