@@ -175,12 +175,14 @@ def compute_coverages(table: TableData, embeddings: np.ndarray, quality: np.ndar
     (errors, squares), rows = np.hsplit(moments[labels][is_measured], 2), rows[is_measured]
     sampling_variances = np.maximum(squares - errors**2, 0) / (query_counts[is_measured, None] - 1)
     limits = 2 * np.sqrt(table.arrays.quality_deviations[rows] ** 2 + sampling_variances)
-    net_errors = errors - errors.mean()
+    net_errors, is_above_limit = errors - errors.mean(), errors <= reference.compute_min_quality_margins(table)[rows]
     return {
         "Within 2 deviations": (np.abs(errors) <= limits).mean(),
         "Net of the mean error": (np.abs(net_errors) <= limits).mean(),
         "The same without samples": (np.abs(net_errors) <= limits)[table.arrays.sample_counts[rows] == 0].mean(),
-        "Above the bound": (errors <= table.arrays.quality_margins[rows]).mean(),
+        "Above the estimate less the margin": (errors <= table.arrays.quality_margins[rows]).mean(),
+        "Above the limit for min_quality": is_above_limit.mean(),
+        "The limit without samples": is_above_limit[table.arrays.sample_counts[rows] == 0].mean(),
     }
 
 

@@ -283,18 +283,21 @@ def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():
 
 
 @pytest.mark.xfail(strict=True, reason="two false sources in every region outvote true sources in separate regions")
-def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_sources(cooperative):
+def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_sources():
     """Each true source covers a quarter of the topics. The false ones are 0.15 too high or too low on each topic."""
+    cooperative, quarters = create_cooperative(topic_count=60), np.arange(60)[:, None] // 15
+    cooperative.quality[:, 1] = expit(cooperative.rng.normal(0, 0.5, 60))
     summaries = [
-        cooperative.create_summary(index, 400 * ((np.arange(3) != 1) | (np.arange(12)[:, None] // 3 == index)))
-        for index in range(98)
+        cooperative.create_summary(index, 400 * ((np.arange(3) != 1) | (quarters == index))) for index in range(98)
     ]
-    shifts = np.tile([0.15, -0.15], 6)
-    false_summaries = [change_model(cooperative.create_summary(index, 400), shifts) for index in (98, 99)]
+    shifts = np.tile([0.15, -0.15], 30)
+    false_summaries = [change_model(cooperative.create_summary(index, 100), shifts) for index in (98, 99)]
+    errors = []
     for uploads in (summaries, summaries + false_summaries):
         table, _ = build_with_flags(uploads)
         qualities = [table.estimate_models(center)["middle"].quality for center in cooperative.centers]
-        assert qualities == pytest.approx(cooperative.quality[:, 1], abs=0.08), len(uploads)
+        errors.append(np.abs(qualities - cooperative.quality[:, 1]).mean())
+    assert errors[1] < 2 * errors[0]
 
 
 @pytest.mark.xfail(strict=True, reason="the uploads equal those of four sources with a discount and two without")
