@@ -16,7 +16,7 @@ from tests.support.cluster import run_cluster, run_command, wait_until
 
 TOPIC_COUNT, FIRM_COUNT, DIMENSION = 16, 5, 64
 CENTERS = get_topic_centers(TOPIC_COUNT, DIMENSION)
-QUALITY = expit([-0.4, 0.1, 1.0] + np.random.default_rng(0).normal(0, 0.4, (TOPIC_COUNT, 3)))
+QUALITY = expit(np.random.default_rng(0).normal([-0.4, 0.1, 1.0], 0.4, (TOPIC_COUNT, 3)))
 QUALITY[:2] = [0.45, 0.5, 0.62]
 
 
