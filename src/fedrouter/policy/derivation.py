@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.table import (
     ARRAY_SPECS,
-    FORMAT_VERSION,
+    EXTENDED_FORMAT_VERSION,
     MAX_MAGNITUDE,
     NO_EVIDENCE_MARGIN,
     TableArrays,
@@ -106,7 +106,7 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
     """
     arrays, models = table.arrays, table.header.models
     input_price, output_price = (price or 0.0 for price in model.get_list_prices())
-    has_split = table.header.format_version >= FORMAT_VERSION
+    has_split = table.header.format_version >= EXTENDED_FORMAT_VERSION
     input_lengths = np.where(arrays.typical_input_tokens > 0, arrays.typical_input_tokens, _DEFAULT_INPUT_TOKENS)
     lengths = [
         arrays.costs[:, index] * TOKENS_PER_PRICE_UNIT / other.output_price

@@ -137,3 +137,10 @@ def test_carried_region_does_not_take_an_estimate_from_the_samples_of_another_to
     assert get_age(second, cooperative.centers[0]) == 1
     assert second.data.arrays.sample_counts[second.route(cooperative.centers[0]).region].tolist() == [300, 0, 300]
     assert (new.quality, new.margin) == pytest.approx((old.quality, old.margin), abs=0.002)
+
+
+def test_round_without_absent_firms_carries_no_withdrawn_evidence(cooperative, summaries):
+    first = build_table(summaries, MODELS).data
+    summaries[37:] = [cooperative.create_summary(index, topics=range(1, 12)) for index in range(37, 40)]
+    table = RoutingTable(build_table_data(summaries, MODELS, first, version=2, has_absent_firms=False).data)
+    assert not table.data.arrays.region_ages.any() and table.route(cooperative.centers[0]).is_unfamiliar

@@ -3,8 +3,12 @@
 import numpy as np
 import pytest
 
+from fedrouter import ModelSpec, RoutingTable
 from fedrouter.client.log_source import UNKNOWN_TOKEN_COUNT
+from fedrouter.formats.federation import PriceChange
+from fedrouter.policy.derivation import derive_table_data
 from tests.support.closed_loop import OUTPUT_TOKENS, ClosedLoop
+from tests.support.samples import add_input_costs, change_table, create_table_data
 
 MEAN_INPUT_TOKENS = np.exp(6.4 + 1 / 2)
 
@@ -27,3 +31,12 @@ def test_cost_follows_the_length_although_most_firms_do_not_show_it(change_rows)
         expected_cost = ((input_tokens or MEAN_INPUT_TOKENS) + 2 * OUTPUT_TOKENS) / 1e6
         costs = [estimate.cost for estimate in table.estimate_models(None, input_tokens).values()]
         assert costs == pytest.approx([expected_cost] * 3, rel=0.08)
+
+
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_prompt_of_a_formerly_free_model_is_priced_in_every_table_with_input_costs(format_version):
+    source = change_table(add_input_costs(create_table_data()), format_version=format_version)
+    model = ModelSpec("a", input_price=0.0, output_price=4.0, price_changes=(PriceChange(1, 1.0, 3.0, 4.0),))
+    table = RoutingTable(derive_table_data(source, [model, "b"], version=2, parent_digest=""))
+    short_cost, long_cost = (table.estimate_models(None, length)["a"].cost for length in (1, 100_001))
+    assert long_cost - short_cost == pytest.approx(0.3)

@@ -55,3 +55,12 @@ def test_few_samples_of_a_third_firm_do_not_confirm_a_lucky_model(seed):
         summaries.append(cooperative.create_summary(index, counts))
         summaries[-1].quality_sums[0, 0] = sample_count * (0.95 if index < 2 else 0.5)
     assert build_table(summaries, MODELS).route(cooperative.centers[0]).model == "dear"
+
+
+@pytest.mark.xfail(strict=True, reason="no upload shows that the queries of one centroid differ in difficulty")
+def test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_easy_one():
+    cooperative = create_varied_cooperative()
+    hard_subject, subject_qualities = cooperative.centers[0].copy(), [0.55, 0.95]
+    cooperative.centers[0], cooperative.quality[0, 2] = cooperative.centers[:2].mean(axis=0), np.mean(subject_qualities)
+    table = build_table(cooperative.create_summaries(8, topics=[0, *range(2, 60)]), MODELS)
+    assert table.estimate_models(hard_subject)["dear"].cautious_quality <= subject_qualities[0]
