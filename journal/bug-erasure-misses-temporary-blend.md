@@ -6,6 +6,6 @@
 
 **Cause.** The command looked only for the blend's own name.
 
-**Fix.** It deletes those files beside every blend that it covers. A write that is in progress then fails, and is repeated.
+**Fix.** It deletes those files in the state directory, as it does beside every blend that it covers. A write that is in progress then fails, and is repeated.
 
 **Test.** `test_erasure_deletes_the_temporary_file_of_a_killed_blend_write` in `tests/unit/logs/test_erasure.py`.

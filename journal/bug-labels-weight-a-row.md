@@ -7,7 +7,7 @@ and `row_count` was too high.
 
 **Cause.** The reader repeats a row for each further label, so that the ledger records the label. The copies counted as repeats.
 
-**Fix.** A copy has no score, and counts neither in a mean nor in the statistics. It still counts in the ledger's own number of rows
-per evaluation, because a stored cell is corrected only while that number is unchanged.
+**Fix.** A copy has no score, and counts neither in a mean nor in the statistics. See also
+[bug-label-count-blocks-corrections.md](bug-label-count-blocks-corrections.md).
 
 **Test.** `test_row_with_several_labels_counts_once` in `tests/unit/client/test_withdrawn_rows.py`.

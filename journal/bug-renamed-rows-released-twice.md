@@ -11,13 +11,13 @@ rounding. The conversion to a new embedding space registered the renamed rows wi
 
 **Fix.** The ledger, now at format version 3, keeps each evaluation's last logged score and cost beside the frozen ones. Renames are
 compared with those, within the tolerance for rounding, also during a conversion. Evaluations that replace those of another model
-count as the same rows if half of them keep their cost, if they keep their score far more often than chance explains, or if the
+count as the same rows if they keep their cost or their score far more often than chance explains, or if the
 scores lie on a line. A cell with a regraded member is withheld, because the frozen score may belong to another model's answer.
 
 An earlier test required that rows with halved scores and unchanged costs be released under the new model. Their two sums give the
 last row's score, so that test now uses independent scores and costs.
 
-**What no rule can fix.** If most scores and most costs change with the name, the log equals that of a firm that ran its test set on a
+**What no rule can fix.** If most scores change with the name, and the costs change too or are all equal, the log equals that of a firm that ran its test set on a
 new model and deleted the old results. Withholding both would deny every such firm its evidence on new models. They are released.
 
 **Cost.** A firm that renames and regrades in one round loses those cells. Version 3 takes 30 more bytes per row than version 2,

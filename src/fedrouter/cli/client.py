@@ -256,12 +256,13 @@ def erase_queries(
     from fedrouter.cli.client_erasure import (
         CopyReport,
         check_data_directories,
-        delete_temporary_blends,
         erase_copies,
         find_erased_decisions,
         list_blend_paths,
     )
     from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows
+    from fedrouter.formats.files import BLEND_FILE_NAME
+    from fedrouter.router.erasure import delete_partial_files
 
     try:
         lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
@@ -292,8 +293,8 @@ def erase_queries(
             state_directory, identifiers, data_directory or (), blend, unattributed, dry_run
         )
         report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
-    if not dry_run:
-        delete_temporary_blends(filter(None, (state_directory, *(data_directory or ()))), blend)
+    if state_directory and not dry_run:
+        delete_partial_files(state_directory, BLEND_FILE_NAME)
     if report.query_count == 0 and copies in (None, CopyReport()):
         raise NotFoundError(
             "no row of the ledger or record of a node has one of these identifiers; check their spelling and "

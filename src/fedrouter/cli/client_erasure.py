@@ -1,8 +1,7 @@
 """The part of `fedrouter client erase` that joins the ledger with the files of routing nodes and gateways."""
 
-import glob
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -41,13 +40,6 @@ def list_blend_paths(state_directory: Path | None, blend_paths: Sequence[Path]) 
     """Add the blend that `client run` keeps in the state directory."""
     own_paths = state_directory.glob(BLEND_FILE_NAME) if state_directory else ()
     return list({path.resolve(): path for path in (*own_paths, *blend_paths)}.values())
-
-
-def delete_temporary_blends(directories: Iterable[Path], blend_paths: Iterable[Path]) -> None:
-    """Delete the files that a killed write of a blend has left beside it."""
-    for path in (*(directory / BLEND_FILE_NAME for directory in directories), *blend_paths):
-        for temporary_path in path.parent.glob(f".{glob.escape(path.name)}.*.tmp"):
-            temporary_path.unlink(missing_ok=True)
 
 
 def check_data_directories(data_directories: Sequence[Path]) -> None:

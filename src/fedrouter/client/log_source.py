@@ -38,6 +38,8 @@ class LogBatch:
     expected_quality: NDArray[np.float64] | None = None  # [n]; NaN if unknown.
     expected_cost: NDArray[np.float64] | None = None  # [n]; USD, NaN if unknown.
     text_hashes: NDArray[np.uint64] | None = None  # [n]; from `hash_text`, or 0 for a row that has its own vector.
+    # Only from `read_segments`: ascending row indices, and the hashes of further values that may be their labels.
+    possible_labels: tuple[NDArray[np.intp], NDArray[np.uint64]] | None = None
     # Only from `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
     previous_embeddings: NDArray[np.float32] | None = None
 

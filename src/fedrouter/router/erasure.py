@@ -308,7 +308,7 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     elif not dry_run and not is_kept.all():
         write_file_atomically(path, blend.select_rows(is_kept).to_bytes(), template=path)
     if not dry_run:
-        _delete_partial_files(path.parent, path.name)
+        delete_partial_files(path.parent, path.name)
     return int(np.count_nonzero(~is_kept))
 
 
@@ -320,18 +320,18 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
     if (data_directory / BLEND_FILE_NAME).exists():
         erase_blend_rows(data_directory / BLEND_FILE_NAME, request, dry_run)
     elif not dry_run:
-        _delete_partial_files(data_directory, BLEND_FILE_NAME)
+        delete_partial_files(data_directory, BLEND_FILE_NAME)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
     paths = [path for path in paths if erase_blend_rows(path, request, dry_run=True)]
     if not dry_run and (data_directory / "blends").is_dir():
         save_blended_tables(data_directory, {path.stem for path in paths})
         for path in paths:
             write_file_atomically(path, b"", template=path)
-        _delete_partial_files(data_directory / "blends", "")
+        delete_partial_files(data_directory / "blends", "")
     return len(paths)
 
 
-def _delete_partial_files(directory: Path, name: str) -> None:
+def delete_partial_files(directory: Path, name: str) -> None:
     """Delete what killed calls of `write_file_atomically` left of files whose name starts with `name`, and sync."""
     for path in directory.glob(f".{glob.escape(name)}*.tmp"):
         path.unlink(missing_ok=True)

@@ -113,6 +113,26 @@ def test_rotation_with_row_numbers_dates_and_default_costs_withholds_no_row(pass
     assert ledger.queries.values["is_barred"].sum() <= 4
 
 
+def test_new_export_with_row_numbers_a_flat_cost_and_few_failures_is_released():
+    ledger = Ledger()
+    for seed in range(2):
+        quality = np.random.default_rng(seed + 10).random(2000) < 0.96
+        rows = create_rows(2000, seed, models=["small"], dimension=64)
+        summary = summarize_rows(
+            rows.replace_columns(quality=quality, cost=0.002, query_id=np.arange(2000).astype(str)), ledger
+        )
+    assert summary.sizes.sum() > 1800
+
+
+def test_rows_of_an_earlier_format_are_recognized_by_their_divided_costs():
+    """Before version 3, the ledger kept a cost only after its division by the price factor."""
+    rows, pool = ROWS.replace_columns(quality=1), [ModelSpec("small", price_changes=(PriceChange(0, 0.7),))]
+    summarize_rows(rows, ledger := Ledger(), pool)
+    ledger.evaluations.values["logged_cost"] = ledger.evaluations.values["cost"]
+    summarize_rows(rows[:200] + redact_rows(rows[200:]), ledger, pool)
+    assert (ledger.queries.count, count_released_queries(ledger, 300)) == (400, 0)
+
+
 @pytest.mark.xfail(strict=True, reason="such a log is indistinguishable from one that was rotated")
 def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_withheld():
     rows = round_values(ROWS).replace_columns(query_id="")

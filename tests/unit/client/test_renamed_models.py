@@ -100,3 +100,14 @@ def test_copies_under_a_second_spelling_are_not_released_again():
     summarize_rows(rows[:20], ledger)
     sums = summarize_rows(rows + rows.replace_columns(model="large"), ledger).quality_sums.sum(axis=0)
     assert sums[2] - sums[0] != pytest.approx(rows.quality[20], abs=1e-4)
+
+
+@pytest.mark.parametrize("is_flat_price", [False, True])
+def test_successor_with_about_the_same_costs_is_released(is_flat_price):
+    rows, ledger = create_rows(400, topics=[0]), Ledger()
+    for seed, model in enumerate(("small", "large")):
+        rng = np.random.default_rng(seed + 10)
+        cost = 0.01 if is_flat_price else 100 * rows.cost * rng.uniform(1, 1.02, 400)
+        quality = rng.random(400) < 0.7
+        summary = summarize_rows(rows.replace_columns(model=model, quality=quality, cost=cost), ledger, POOL)
+    assert summary.quality_sums.sum(axis=0).tolist() == [0, quality.sum(), 0]

@@ -131,6 +131,22 @@ def test_shifted_row_numbers_link_no_wrong_query():
     assert not ledger.queries.values["is_barred"][100:500].any()
 
 
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_rows_of_equal_score_in_another_order_link_no_wrong_query(has_ids):
+    columns = {
+        "model": "small",
+        "quality": np.arange(600) // 200 / 2,
+        "cost": 0.01 if has_ids else 1.03 ** -np.arange(600),
+    }
+    old_rows, new_rows = (
+        rows.replace_columns(**columns, query_id=rows.query_id if has_ids else "") for rows in (OLD_ROWS, NEW_ROWS)
+    )
+    summarize_rows(old_rows, ledger := Ledger())
+    convert_rows(new_rows[:200][::-1] + new_rows[200:], ledger)
+    assert_no_wrong_link(ledger, 600)
+    assert ledger.queries.values["is_barred"][:600].sum() == (0 if has_ids else 200)
+
+
 def test_log_that_cannot_be_linked_is_refused():
     summarize_rows(OLD_ROWS, ledger := Ledger())
     with pytest.raises(LedgerError, match="600 of 600 rows cannot be linked"):

@@ -1,5 +1,8 @@
 """Erasures, exclusions and the age limit reach the rows that they must, and no others."""
 
+import shutil
+from pathlib import Path
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -96,3 +99,26 @@ def test_row_with_several_labels_counts_once(tmp_path):
     preview = preview_offline(tmp_path / "log.parquet", MODELS, tmp_path / "state")
     assert (preview.statistics.row_count, preview.statistics.read_row_count) == (800, 800)
     assert {sums.quality_sum / sums.count for centroid in preview.centroids for sums in centroid.sums} == {0.5}
+
+
+@pytest.mark.parametrize("label", ["Acme, Beta", '{"id": 7, "display_name": "Acme"}'])
+def test_exclusion_reaches_a_deleted_row_whose_label_only_may_name_the_client(summarize, label):
+    rows = ROWS.replace_columns(client=["Cole"] * 399 + [label])
+    expected_counts = count_evidence(summarize(rows))
+    assert count_evidence(summarize(rows[:-1], config_text='exclude = {clients = ["Birch"]}')) == expected_counts
+    summary = summarize(rows[:-1], config_text='exclude = {clients = ["Acme"]}')
+    assert (np.subtract(expected_counts, count_evidence(summary)) >= (20, 5)).all()
+
+
+def test_correction_applies_after_the_number_of_labels_has_changed(summarize):
+    expected_cost = summarize(ROWS.replace_columns(client="A; B")).cost_sums.sum() / 100
+    assert summarize(ROWS.replace_columns(cost=ROWS.cost / 100)).cost_sums.sum() == pytest.approx(expected_cost)
+
+
+def test_correction_applies_to_a_version_2_ledger_that_counted_label_copies(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "fixtures/ledger-v2-label-copies", tmp_path, dirs_exist_ok=True)
+    options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path / "state"}
+    summary = summarize_log(
+        tmp_path / "log.parquet", **options, log_config=write_config(tmp_path, "cost_factor = 0.01")
+    )
+    assert summary.cost_sums.sum() == pytest.approx(pd.read_parquet(tmp_path / "log.parquet")["cost"].sum() / 100)

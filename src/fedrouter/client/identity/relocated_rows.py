@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.value_runs import extend_keys, match_runs, select_run_length
-from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.cells import compute_current_values, count_current_rows
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.numerics.arrays import Array
 
@@ -47,8 +47,11 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
     label_columns = times_ms.astype(np.uint64), id_hashes[queries]
     is_relocated = np.zeros(np.count_nonzero(is_new), np.bool_)
     if is_absent.any():
-        keys = extend_keys(hash_values(quality, cost), models)
-        is_relocated |= _match_unedited_rows(keys, label_columns, is_new, is_absent)
+        # A ledger before version 3 kept only the cost after its division by the price factor.
+        divided_cost = np.where(is_new, compute_current_values(ledger).cost, cost)
+        for values in (cost,) if np.array_equal(cost, divided_cost) else (cost, divided_cost):
+            keys = extend_keys(hash_values(quality, values), models)
+            is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent)
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
     for column in (quality.view(np.uint32), cost.view(np.uint32), extend_keys(coarse_quality, coarse_cost)):
         is_relocated |= _match_edited_runs(column[is_new], column[~is_new])
@@ -57,16 +60,19 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
     return np.unique(queries[is_new][is_relocated])
 
 
-def _match_unedited_rows(keys: Array, label_columns: tuple[Array, ...], is_new: Array, is_absent: Array) -> Array:
+def _match_unedited_rows(
+    keys: Array, label_columns: tuple[Array, ...], models: Array, is_new: Array, is_absent: Array
+) -> Array:
     """Return which new evaluations have the key of an absent one, and also its label or its neighbors."""
     length = select_run_length(keys[~is_new], _MAX_FALSE_MATCH_RATE / np.count_nonzero(is_absent))
     is_match = match_runs(keys[is_new], keys[is_absent], length)
     for labels in label_columns:
         is_reused = np.isin(labels[is_new], labels[is_absent & (labels != 0)])
         if is_reused.any():
-            labeled_keys = extend_keys(keys, labels)
-            is_equal = is_reused & np.isin(labeled_keys[is_new], labeled_keys[is_absent])
-            is_match |= is_equal & (is_equal.sum() >= _MIN_AGREEMENT_SHARE * is_reused.sum())
+            is_equal, chance_share = _compare_labeled_values(
+                labels, keys, models, np.flatnonzero(is_new)[is_reused], is_absent
+            )
+            is_match[is_reused] |= is_equal & (is_equal.mean() >= max(_MIN_AGREEMENT_SHARE, (1 + chance_share) / 2))
     return is_match
 
 
@@ -96,17 +102,22 @@ def _match_edited_labels(labels: Array, value_columns: tuple[Array, ...], models
     is_reused = np.isin(labels[is_new], labels[is_old])
     if not is_reused.any():
         return is_reused
-    # The next row of the same model has the same default cost, so it shows how often values agree by chance.
     rows = np.flatnonzero(is_new)[is_reused]
-    rows = rows[np.argsort(models[rows], kind="stable")]
     for values in value_columns:
-        old_keys = extend_keys(labels[is_old], values[is_old])
-        share, chance_share = (
-            np.isin(extend_keys(labels[rows], values[value_rows]), old_keys).mean()
-            for value_rows in (rows, np.roll(rows, 1))
-        )
+        is_equal, chance_share = _compare_labeled_values(labels, values, models, rows, is_old)
+        share = is_equal.mean()
         # Hoeffding's bound on the probability of such a share.
         probability = np.exp(-2 * len(rows) * (share - chance_share) ** 2)
         if 2 * share > 1 + chance_share and probability <= _MAX_CHANCE_PROBABILITY:
             return is_reused
     return np.zeros_like(is_reused)
+
+
+def _compare_labeled_values(
+    labels: Array, values: Array, models: Array, rows: Array, is_old: Array
+) -> tuple[Array, float]:
+    """Return which `rows` have the label and value of an old evaluation, and the share that would by chance."""
+    old_keys, sorted_rows = extend_keys(labels[is_old], values[is_old]), rows[np.argsort(models[rows], kind="stable")]
+    # The next row of the same model has the same default cost, so it shows how often values agree by chance.
+    chance_share = np.isin(extend_keys(labels[sorted_rows], values[np.roll(sorted_rows, 1)]), old_keys).mean()
+    return np.isin(extend_keys(labels[rows], values[rows]), old_keys), float(chance_share)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute_max_copy_distance, find_cell_roles
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.price_factors import compute_price_bands
-from fedrouter.client.ledger.state import NO_INDEX, VALUE_FIELDS, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
 from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
@@ -41,8 +41,11 @@ def compute_current_values(ledger: Ledger) -> CurrentValues:
 
 
 def count_current_rows(ledger: Ledger) -> NDArray[np.int32]:
-    """Return the number of rows, label copies included, that each evaluation has in `ledger.rows`."""
-    return np.bincount(ledger.rows.values["evaluation"], minlength=ledger.evaluations.count).astype(np.int32)
+    """Return the number of rows, without label copies, that each evaluation has in `ledger.rows`."""
+    rows = ledger.rows.values
+    return np.bincount(rows["evaluation"][~np.isnan(rows["quality"])], minlength=ledger.evaluations.count).astype(
+        np.int32
+    )
 
 
 def record_logged_values(ledger: Ledger) -> None:
@@ -154,7 +157,7 @@ class CellCutter:
         ledger, evaluations, sizes = self._ledger, self._ledger.evaluations.values, np.bincount(member_cells)
         # Ascending indices avoid a cache miss for each field of each member.
         indices = np.sort(members)
-        evaluations["row_count"][indices] = np.minimum(self._values.row_counts[indices], np.iinfo(np.uint16).max)
+        evaluations["row_count"][indices] = np.minimum(self._values.row_counts[indices], UNKNOWN_ROW_COUNT - 1)
         for name in VALUE_FIELDS:
             evaluations[name][indices] = getattr(self._values, name)[indices]
         evaluations["frozen_logged_cost"][indices] = evaluations["logged_cost"][indices]

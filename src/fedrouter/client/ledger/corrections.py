@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import CurrentValues
-from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.state import UNKNOWN_ROW_COUNT, Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE
 from fedrouter.numerics.arrays import Array
 
@@ -24,10 +24,12 @@ _QUALITY_FIELD, _COST_FIELD = 1, 2
 ALL_FIELDS = _QUALITY_FIELD | _COST_FIELD
 
 
-def compare_logged_values(evaluations: Array, others: Array) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+def compare_logged_values(
+    evaluations: Array, others: Array, relative_cost_tolerance: float = _RELATIVE_COST_TOLERANCE
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return which pairs of evaluations have the same logged score, and the same logged cost, up to rounding."""
     costs = others["logged_cost"]
-    cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, _RELATIVE_COST_TOLERANCE * costs)
+    cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, relative_cost_tolerance * costs)
     has_same_score = np.abs(evaluations["logged_quality"] - others["logged_quality"]) <= _QUALITY_TOLERANCE
     return has_same_score, np.abs(evaluations["logged_cost"] - costs) <= cost_tolerances
 
@@ -40,6 +42,8 @@ def apply_corrections(
     `has_price_change` marks the evaluations whose time is after a change of their model's price.
     """
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
+    is_unset = (evaluations["row_count"] == UNKNOWN_ROW_COUNT) & (values.row_counts > 0)
+    evaluations["row_count"][is_unset] = np.minimum(values.row_counts[is_unset], UNKNOWN_ROW_COUNT - 1)
     # A mean over another number of rows is the effect of repeats or rotation, and is no edit.
     is_comparable = (evaluations["row_count"] > 0) & (evaluations["row_count"] == values.row_counts)
     # A token count is set once. Its cell has no net cost before every member has one.

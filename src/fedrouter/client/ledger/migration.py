@@ -2,12 +2,13 @@
 
 import numpy as np
 
-from fedrouter.client.ledger.cells import record_logged_values
+from fedrouter.client.ledger.cells import count_current_rows, record_logged_values
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
     EVALUATION_DTYPE,
     ROW_DTYPE,
     UNKNOWN_LABEL_BIT,
+    UNKNOWN_ROW_COUNT,
     GrowableArray,
     Ledger,
     LedgerHeader,
@@ -50,9 +51,10 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
     record_logged_values(ledger)
     evaluations["frozen_logged_cost"] = np.nan
     evaluations["oldest_time_seconds"] = np.minimum(evaluations["time_ms"] // 1000, 2**32 - 1)
-    evaluations["label_kinds"][np.isin(evaluations["query"], ledger.clients_and_matters.values["query"])] = (
-        UNKNOWN_LABEL_BIT
-    )
+    is_labeled = np.isin(evaluations["query"], ledger.clients_and_matters.values["query"])
+    evaluations["label_kinds"][is_labeled] = UNKNOWN_LABEL_BIT
+    has_all_rows = evaluations["row_count"] == count_current_rows(ledger)
+    evaluations["row_count"][is_labeled & has_all_rows & (evaluations["row_count"] > 1)] = UNKNOWN_ROW_COUNT
     mark_shared_queries(ledger)
     # The next pass reads the whole log again, for the new fields.
     ledger.header.segments = []

@@ -5,6 +5,7 @@ values, or its moved rows are never released. See journal/privacy-check.md.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.corrections import ALL_FIELDS, compare_logged_values
@@ -16,6 +17,9 @@ _MIN_AGREEMENT_SHARE = 0.95
 _MIN_CORRELATION = 0.95
 # Evaluations that replace those of another model are the same rows if this share keeps its score or its cost.
 _MIN_UNEDITED_SHARE = 0.5
+_MAX_CHANCE_SHARE = 0.1
+# With long prompts, two models at one price have costs within a few percent.
+_COST_TOLERANCE = 1e-3
 
 
 def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
@@ -53,30 +57,35 @@ def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int) -> tupl
     new_indices, old_indices = pairs[:, row_counts[pairs[0]] > 0]
     new, old, is_absent = evaluations[new_indices], evaluations[old_indices], row_counts[old_indices] == 0
     has_same_score, has_same_cost = compare_logged_values(new, old)
-    is_renamed = is_absent & has_same_score & (has_same_cost | (new["time_ms"] == old["time_ms"]))
+    is_renamed = np.zeros(len(new), np.bool_)
     model_pairs = 2 * (old["model"].astype(np.intp) * len(ledger.header.models) + new["model"]) + is_absent
     for model_pair in np.unique(model_pairs):
         rows = np.flatnonzero(model_pairs == model_pair)
         if is_absent[rows[0]]:
-            is_renamed[rows] |= _has_related_values(new[rows], old[rows])
+            is_renamed[rows] = _find_replaced_rows(new[rows], old[rows])
         else:
             is_renamed[rows] = (has_same_score & has_same_cost)[rows].mean() >= _MIN_AGREEMENT_SHARE
     new_indices, positions = np.unique(new_indices[is_renamed], return_index=True)
     return new_indices, old_indices[is_renamed][positions]
 
 
-def _has_related_values(new: Array, old: Array) -> bool:
-    """Return whether the evaluations `new` may be `old` again, with their scores or their costs edited."""
-    has_same_score, has_same_cost = compare_logged_values(new, old)
-    chance_share = compare_logged_values(new, np.roll(old, 1))[0].mean()
-    if has_same_score.mean() >= min(_MIN_AGREEMENT_SHARE, chance_share + _MIN_UNEDITED_SHARE):
-        return True
+def _find_replaced_rows(new: Array, old: Array) -> NDArray[np.bool_]:
+    """Return which of one model's evaluations `new` may be the absent `old` ones again, with a score or cost edited."""
+    (has_same_score, has_same_cost), (has_chance_score, has_chance_cost) = (
+        compare_logged_values(new, values, _COST_TOLERANCE) for values in (old, np.roll(old, 1))
+    )
+    has_same_time = new["time_ms"] == old["time_ms"]
     # Scores on another scale lie on a line.
     new_scores, old_scores = (values["logged_quality"] - values["logged_quality"].mean() for values in (new, old))
-    is_rescaled = abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(
-        old_scores
-    )
-    return bool(is_rescaled or has_same_cost.mean() >= _MIN_UNEDITED_SHARE)
+    if (
+        has_same_score.mean() >= min(_MIN_AGREEMENT_SHARE, has_chance_score.mean() + _MIN_UNEDITED_SHARE)
+        or has_same_cost.mean() >= has_chance_cost.mean() + _MIN_UNEDITED_SHARE
+        or (has_same_score & has_same_time).mean() >= _MIN_UNEDITED_SHARE
+        or abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(old_scores)
+    ):
+        return np.ones(len(new), np.bool_)
+    # If scores often agree by chance, withholding only the rows that agree would bias the others.
+    return np.asarray(has_same_score & (has_same_cost | has_same_time) & (has_chance_score.mean() < _MAX_CHANCE_SHARE))
 
 
 def _list_frozen_siblings(ledger: Ledger, indices: Array) -> Array:

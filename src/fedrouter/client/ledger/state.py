@@ -53,6 +53,8 @@ EVALUATION_DTYPE = np.dtype(
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 # A ledger before version 3 did not record the kind of a label.
 UNKNOWN_LABEL_BIT = 4
+# It also counted label copies in `row_count`. The next pass that has the rows replaces this value.
+UNKNOWN_ROW_COUNT = 2**16 - 1
 # The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
 ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "logged_cost")]])
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
@@ -192,6 +194,8 @@ class Ledger:
         self.cells = GrowableArray(CELL_DTYPE)
         self.query_ids = GrowableArray(IDENTIFIER_DTYPE)
         self.clients_and_matters = GrowableArray(IDENTIFIER_DTYPE)
+        # Further values that may name a client or matter, such as tags. Only an exclusion uses them.
+        self.possible_labels = GrowableArray(IDENTIFIER_DTYPE)
         self.waiting_queries = GrowableArray("<i4")
         # Permanent cluster ID -> index into `cluster_centers`. Merged clusters share an index.
         self.cluster_indices = GrowableArray("<i4")

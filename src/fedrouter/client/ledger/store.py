@@ -113,7 +113,8 @@ class LedgerStore:
         ledger = create_empty_ledger(manifest.header, manifest.format_version)
         blocks: list[tuple[str, Array]] = []
         for name, array in ledger.get_arrays().items():
-            if array is ledger.earlier_signatures and not manifest.header.earlier_spaces:
+            # Earlier releases did not write every array.
+            if name not in manifest.block_digests:
                 continue
             digests, block_size = manifest.block_digests[name], manifest.block_size
             tail_offset = len(digests) * block_size

@@ -53,6 +53,7 @@ class ConvertedBatch:
     found_dimension: int | None
     labels: dict[IdentifierKind, Labels]
     matched_exclusions: set[int]
+    possible_labels: Labels
 
     def list_identifiers(self) -> Labels:
         """Return every query ID, client and matter."""
@@ -85,13 +86,25 @@ class ConvertedBatch:
         weight in the mean of its query's repeats.
         """
         if len((rows := self.select_usable_rows()).quality):
-            yield rows
+            yield replace(rows, possible_labels=self._select_possible_labels())
         for kind, labels in self.labels.items():
             extra_rows, extra_hashes = labels.split_first(len(self.problems))[1]
             if (is_usable := self.problems[extra_rows] == Problem.NONE).any():
                 rows, hashes = self._select_rows(extra_rows[is_usable]), extra_hashes[is_usable]
                 rows.quality[:] = np.nan
                 yield replace(rows, client_hashes=hashes) if kind == "client" else replace(rows, matter_hashes=hashes)
+
+    def _select_possible_labels(self) -> Labels:
+        """Return the usable rows' possible labels that are no certain ones, by index among those rows."""
+        is_usable, possible, certain = (
+            self.problems == Problem.NONE,
+            self.possible_labels,
+            join_labels(self.labels.values()),
+        )
+        keys, certain_keys = (labels.hashes + labels.rows.astype(np.uint64) for labels in (possible, certain))
+        indices = np.flatnonzero(is_usable[possible.rows] & ~np.isin(keys, certain_keys))
+        indices = indices[np.argsort(possible.rows[indices], kind="stable")]
+        return Labels((np.cumsum(is_usable) - 1)[possible.rows[indices]], possible.hashes[indices])
 
     def _select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> LogBatch:
         return LogBatch(**{name: array[selection] for name, array in vars(self.rows).items() if array is not None})
@@ -100,7 +113,9 @@ class ConvertedBatch:
 def create_field_request(config: LogConfig, has_embedder: bool = False) -> FieldRequest:
     """Return the fields that `RowConverter` needs."""
     preset = PRESETS[config.preset]
-    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | request_label_fields(config)
+    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | request_label_fields(
+        config, needs_possible_labels=True
+    )
     candidates |= {role: (name,) for role, name in config.columns.items()}
     if config.embeddings:
         del candidates["embedding"]
@@ -161,7 +176,7 @@ class RowConverter:
             batch.row_numbers,
             batch.unreadable_rows,
             set(batch.cells),
-            LogBatch(embeddings, model_indices, quality, cost, **fields),
+            LogBatch(embeddings, model_indices, quality, cost, possible_labels=None, **fields),
             problems,
             find_unpriced_reasoning(batch) & (problems == Problem.NONE),
             texts,
@@ -169,6 +184,7 @@ class RowConverter:
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels.by_kind,
             self.excluded_hashes.intersection(labels.possible.hashes.tolist()),
+            labels.possible,
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:

@@ -231,7 +231,7 @@ class _Ingestion:
         if self._repeated_queries:
             is_repeated = np.zeros(ledger.queries.count, np.bool_)
             is_repeated[np.concatenate(self._repeated_queries)] = True
-            for identifiers in (ledger.query_ids, ledger.clients_and_matters):
+            for identifiers in (ledger.query_ids, ledger.clients_and_matters, ledger.possible_labels):
                 _remove_duplicate_identifiers(identifiers, is_repeated)
 
     def _append_rows(self, window: Window, query_indices: Array) -> Array:
@@ -250,6 +250,10 @@ class _Ingestion:
 
     def _append_identifiers(self, window: Window, query_indices: Array, is_new: Array) -> None:
         ledger = self._ledger
+        rows, records = window.possible_label_rows, ledger.possible_labels.extend(len(window.possible_label_rows))
+        records["hash"], records["query"] = window.possible_label_hashes, query_indices[rows]
+        if not is_new[rows].all():
+            self._repeated_queries.append(query_indices[rows][~is_new[rows]])
         for hashes, identifiers in (
             (window.query_id_hashes, ledger.query_ids),
             (window.client_hashes, ledger.clients_and_matters),

@@ -27,6 +27,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
 
 _MAX_FALSE_LINK_RATE, _MIN_RUN_LENGTH = 1e-9, 4
+_COST_TOLERANCE = 1e-3
 
 
 def follow_embedding_space(
@@ -52,7 +53,7 @@ def _convert_ledger(
     ingest_log(ledger, source, pool, settings, get_time_ms())
     # A row that seems new, but has the values of a query that was not found, may be that query.
     keys, queries = _compute_value_keys(ledger)
-    is_unlinked = (queries >= old_query_count) & np.isin(keys, old_keys[~is_found[old_queries]])
+    is_unlinked = (queries >= old_query_count) & np.isin(keys, old_keys[~is_found[old_queries]]).any(axis=1)
     is_unlinked |= np.isin(queries, find_relocated_queries(ledger, old_query_count))
     if 2 * np.count_nonzero(is_unlinked) > len(keys):
         raise LedgerError(
@@ -72,27 +73,24 @@ def _select_log_rows(ledger: Ledger) -> tuple[Array, Array]:
 
 
 def _compute_value_keys(ledger: Ledger) -> tuple[Array, Array]:
-    """Return a hash of the quality and cost of each row, and its query."""
+    """Return hashes [n, 2] of each row's quality with its logged and its divided cost, and each row's query."""
     rows, queries = _select_log_rows(ledger)
-    return hash_values(rows["quality"], rows["logged_cost"]), queries
+    return np.stack([hash_values(rows["quality"], rows[name]) for name in ("logged_cost", "cost")], axis=1), queries
 
 
 def _link_rows(ledger: Ledger, source: LogSource, space: EmbeddingSpace) -> Iterator[tuple[Array, Array]]:
     """Yield embeddings in `space` and their queries, or NO_INDEX: by text, else by position, else by query ID."""
-    columns = [(np.empty(0, np.int32), np.empty(0, np.float32), np.empty(0, np.uint64))]
+    columns: list[tuple[Array, ...]] = [
+        tuple(np.empty(0, dtype) for dtype in (np.int32, np.float32, np.float32, np.uint64))
+    ]
     columns += (_select_columns(batch) for batch in _read_batches(ledger, source, space))
-    models, quality, id_hashes = map(np.concatenate, zip(*columns, strict=True))
-    position_queries, id_queries = _link_positions(ledger, models, quality), _link_query_ids(ledger, id_hashes)
-    has_both = (position_queries != NO_INDEX) & (id_queries != NO_INDEX)
-    # Row numbers shift when the oldest rows are dropped.
-    if 2 * np.count_nonzero(has_both & (position_queries != id_queries)) > np.count_nonzero(has_both):
-        id_queries[:] = NO_INDEX
-    linked_queries, start = np.where(position_queries == NO_INDEX, id_queries, position_queries), 0
+    log_columns = [np.concatenate(parts) for parts in zip(*columns, strict=True)]
+    linked_queries, start = _link_columns(ledger, *log_columns), 0
     search = MissingQueries(ledger.signatures.values, np.ones(ledger.queries.count, np.bool_), None)
     for batch in _read_batches(ledger, source, space):
         rows = slice(start, start := start + len(batch.quality))
         queries = linked_queries[rows]
-        if not all(map(np.array_equal, _select_columns(batch), (models[rows], quality[rows], id_hashes[rows]))):
+        if not all(map(np.array_equal, _select_columns(batch), (column[rows] for column in log_columns))):
             # The log has changed since the first read.
             queries = _link_query_ids(ledger, _select_columns(batch)[-1])
         if batch.previous_embeddings is not None:
@@ -110,10 +108,15 @@ def _read_batches(ledger: Ledger, source: LogSource, space: EmbeddingSpace) -> I
     return source.read_batches(header.models, space)
 
 
-def _select_columns(batch: LogBatch) -> tuple[Array, Array, Array]:
-    """Return copies of the models, scores and query ID hashes. A view could keep the embeddings in memory."""
+def _select_columns(batch: LogBatch) -> tuple[Array, ...]:
+    """Return copies of the models, scores, costs and query ID hashes. A view could keep the embeddings in memory."""
     id_hashes = np.zeros(len(batch.quality)) if batch.query_id_hashes is None else batch.query_id_hashes
-    return batch.model_indices.astype(np.int32), batch.quality.astype(np.float32), id_hashes.astype(np.uint64)
+    return (
+        batch.model_indices.astype(np.int32),
+        batch.quality.astype(np.float32),
+        batch.cost.astype(np.float32),
+        id_hashes.astype(np.uint64),
+    )
 
 
 def _link_query_ids(ledger: Ledger, id_hashes: Array) -> Array:
@@ -126,20 +129,30 @@ def _link_query_ids(ledger: Ledger, id_hashes: Array) -> Array:
     return np.where(hashes[positions] == id_hashes, queries[positions], NO_INDEX)
 
 
-def _link_positions(ledger: Ledger, models: Array, quality: Array) -> Array:
-    """Return the query of each row of the log whose scores continue like those of the last pass, or NO_INDEX.
+def _link_columns(ledger: Ledger, models: Array, quality: Array, cost: Array, id_hashes: Array) -> Array:
+    """Return the query of each row of the log by its position or its ID, or NO_INDEX.
 
     `ledger.rows` has the unchanged segments first, and any file may have grown, so the two orders can differ.
     """
-    rows, queries = _select_log_rows(ledger)
-    count, old_models = min(len(rows), len(quality)), ledger.evaluations.values["model"][rows["evaluation"]]
-    if np.array_equal(old_models[:count], models[:count]) and np.array_equal(rows["quality"][:count], quality[:count]):
-        return np.append(queries[:count], np.full(len(quality) - count, NO_INDEX))
-    old_keys = rows["quality"].view(np.uint32)
+    (rows, old_queries), id_queries = _select_log_rows(ledger), _link_query_ids(ledger, id_hashes)
+    old_keys, old_models = rows["quality"].view(np.uint32), ledger.evaluations.values["model"][rows["evaluation"]]
     # Repeated rows are no chance matches.
     first_rows = np.sort(np.unique(rows["evaluation"], return_index=True)[1])
-    length = select_run_length(old_keys[first_rows], _MAX_FALSE_LINK_RATE / len(rows), _MIN_RUN_LENGTH)
-    return link_runs(quality.view(np.uint32), old_keys, queries, length)
+    length = select_run_length(old_keys[first_rows], _MAX_FALSE_LINK_RATE / max(len(rows), 1), _MIN_RUN_LENGTH)
+    count, queries = min(len(rows), len(quality)), np.full(len(quality), NO_INDEX)
+    if np.array_equal(old_models[:count], models[:count]) and np.array_equal(rows["quality"][:count], quality[:count]):
+        queries[:count] = old_queries[:count]
+    else:
+        queries = link_runs(quality.view(np.uint32), old_keys, old_queries, length)
+    if not length:
+        # The scores identify no position, as in a log that is sorted by them.
+        queries[:count][~np.isclose(cost[:count], rows["logged_cost"][:count], _COST_TOLERANCE, 0)] = NO_INDEX
+        return np.where(id_queries == NO_INDEX, queries, id_queries)
+    has_both = (queries != NO_INDEX) & (id_queries != NO_INDEX)
+    # Row numbers shift when the oldest rows are dropped.
+    if 2 * np.count_nonzero(has_both & (queries != id_queries)) > np.count_nonzero(has_both):
+        return queries
+    return np.where(queries == NO_INDEX, id_queries, queries)
 
 
 def _replace_embeddings(

@@ -258,7 +258,9 @@ def _ingest_with_exclusions(
     if not excluded_hashes:
         return ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     assert isinstance(source, DescribedLogSource)
-    erase_frozen_sums(ledger, find_tagged_queries(ledger, excluded_hashes))
+    possible_labels = ledger.possible_labels.values
+    possible_queries = possible_labels["query"][np.isin(possible_labels["hash"], np.array(excluded_hashes, np.uint64))]
+    erase_frozen_sums(ledger, np.union1d(find_tagged_queries(ledger, excluded_hashes), possible_queries))
     old_row_keys = compute_row_keys(ledger)
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     # The ledger knows a row that was released before it had its label only by its query ID and its signature.

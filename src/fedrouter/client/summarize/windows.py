@@ -30,6 +30,8 @@ class Window(NamedTuple):
     client_hashes: Array | None
     matter_hashes: Array | None
     text_hashes: Array | None
+    possible_label_rows: Array
+    possible_label_hashes: Array
 
 
 def get_window_row_count(dimension: int) -> int:
@@ -76,5 +78,21 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("input_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("table_versions", np.int64, NOT_ROUTED),
-        *map(join_hashes, ("query_id_hashes", "client_hashes", "matter_hashes", "text_hashes")),
+        join_hashes("query_id_hashes"),
+        join_hashes("client_hashes"),
+        join_hashes("matter_hashes"),
+        join_hashes("text_hashes"),
+        *_join_possible_labels(parts),
     )
+
+
+def _join_possible_labels(parts: list[tuple[LogBatch, slice]]) -> tuple[Array, Array]:
+    row_parts, hash_parts, start = [np.empty(0, np.intp)], [np.empty(0, np.uint64)], 0
+    for batch, rows in parts:
+        if batch.possible_labels:
+            label_rows, hashes = batch.possible_labels
+            selection = slice(*label_rows.searchsorted([rows.start, rows.stop]))
+            row_parts.append(label_rows[selection] - rows.start + start)
+            hash_parts.append(hashes[selection])
+        start += rows.stop - rows.start
+    return np.concatenate(row_parts), np.concatenate(hash_parts)
