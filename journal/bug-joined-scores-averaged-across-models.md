@@ -15,6 +15,10 @@ share the ID of its fallback.
 Joining on the model in every case was rejected: score files spell models differently, and a log with one answer per ID
 would then lose its scores.
 
+The first version trusted any column `model`. An independent tester (a model) showed a file in which it names the judges: one model lost all its rows, and the
+other got only its own grade. The column now counts only if it names every model of the pool that has a scored answer
+(`test_model_column_that_names_the_judges_is_ignored`).
+
 **Twin.** An ID that a spreadsheet or pandas has rounded, such as `1.23457E+18`, matches the rows of other IDs. Both joins
 now stop at one. IDs of mixed types (`7`, `"7"`, `7.0`) already matched.
 

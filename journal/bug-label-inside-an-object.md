@@ -7,11 +7,14 @@ The words `id` and `name` counted as labels.
 
 **Cause.** A regular expression took quoted strings from the undecoded text, and objects in a list went through `str()`.
 
-**Fix.** The cell is decoded as JSON, or as a Python literal if pandas wrote it. Erasure uses an object's ID, name and number, and exclusion
-uses every value. Using every value for both was rejected: erasing a parent company would take its subsidiaries' rows.
+**Fix.** One tokenizer reads lists and objects as JSON, Python, NumPy and PostgreSQL write them, and decodes each quoted string. An object's strings
+and IDs are labels, and its keys if it has no ID or name. Exclusion also compares its other keys and numbers.
 
-The first rewrite of the splitter, for [lists and commas](bug-labels-split-wrongly.md), had no case for objects and missed even the plain name.
-It was never released. `ast.literal_eval` is not used for lists, because it joins NumPy's `['a' 'b']` into one string.
+Two attempts failed, and neither was released. Independent testers (models) found both.
+
+1. The first rewrite of the splitter, for [lists and commas](bug-labels-split-wrongly.md), had no case for objects and missed even the plain name.
+2. The second decoded JSON and Python literals, and gave erasure only `id`, `name` and `number`. It missed seven forms that 0.3.0 had excluded, such as a
+   struct with a date, which is no literal. An erasure that 0.3.0 had recorded also stopped covering `{"id": 7, "company": "Acme"}`.
 
 **Cost.** None measured; each distinct cell is decoded once per use.
 

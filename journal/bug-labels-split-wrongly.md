@@ -15,6 +15,9 @@ another client's records.
 **Fix.** `formats/identifiers.py` has the only splitter. `split_label` gives the labels that a text certainly names, for
 erasure and exclusion. `list_possible_labels` adds every run of up to four parts between commas or brackets, for exclusion only.
 
+The first version joined parts across brackets with commas, and took `(Closed) Acme (UK)` for a list, so names with brackets escaped. An
+independent tester (a model) found that; `test_exclusion_finds_a_name_with_brackets` covers it.
+
 Splitting at commas for erasure was rejected, because erasing `Smith` would take `Smith, John`.
 
 **Cost.** Excluding `Smith` now also withholds the rows of `Smith, John`. Labels are hashed twice per distinct cell. Records that

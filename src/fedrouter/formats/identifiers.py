@@ -1,14 +1,11 @@
 """The identifiers by which a firm excludes and erases records: query IDs, clients and matters."""
 
-import ast
-import contextlib
 import itertools
 import re
 import unicodedata
 from functools import lru_cache
-from typing import Any, Literal
+from typing import Literal
 
-import msgspec
 import xxhash
 
 IdentifierKind = Literal["query_id", "client", "matter"]
@@ -20,13 +17,21 @@ MULTIPLE_LABELS_HASH = 1
 
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
-# NumPy separates quoted strings and numbers by spaces.
-_ENTRY_PATTERN = re.compile(r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|[\d.]+(?=(?: +[\d.]+){0,99} *$)|[^,\s][^,]*""")
-# The escapes of Python's `repr`, and of a PostgreSQL array.
-_ESCAPE_PATTERN = re.compile(r"""\\(?:x[\da-f]{2}|u[\da-f]{4}|U000[\da-f]{5}|[nrt'"\\])""")
+_TOKEN_PATTERN = re.compile(
+    r"""
+    datetime\.\w+\([^()]*\) | [\w.]{1,40}\((?=['"\d])  # A date in Python's repr, and the start of np.str_('Acme').
+    | (?P<quoted>'(?:[^'\\]|\\.)*+' | "(?:[^"\\]|\\.)*+") (?P<colon>\s*:)?
+    | (?P<bare>[\d.]++(?=(?:\s+[\d.]++){0,99}\s*])  # NumPy separates numbers by spaces.
+        | [^][{}(),;|'"\s] (?:[^][{}(),;|]|\([^()]*\))*+)
+    """,
+    re.VERBOSE | re.DOTALL,
+)
+# The escapes of JSON, of Python's repr and of a PostgreSQL array.
+_ESCAPE_PATTERN = re.compile(r"""\\(?:x[\da-f]{2}|u[\da-fA-F]{4}|U000[\da-f]{5}|[bfnrt'"\\])""", re.ASCII)
+_CONSTANTS = frozenset(["null", "none", "nan", "true", "false"])
 _NUMBER_PATTERN = re.compile(r"([1-9]\d{0,2}(?:[.,'\s]\d{3})+|\d+)(?:[.,]00?)?")
-_LABEL_KEY_PATTERN = re.compile(r"(client|matter)?[ _]?(id|name|number)", re.IGNORECASE)
-_NOTE_PATTERN = re.compile(r"^[\[{(][^]})]*[]})]\s*(?=\S)")
+_LABEL_KEY_PATTERN = re.compile(r"(id|name|number|no|code)$", re.IGNORECASE)
+_NOTE_PATTERN = re.compile(r"""^[\[{(][^][{}()'"]*[]})]\s*(?=\w)""")
 # Of one name, as in `Dewey, Cheatem, Howe, LLP`.
 _MAX_COMMA_COUNT = 3
 # Word processors replace quotes and hyphens while the user types. Variation selectors are invisible.
@@ -71,10 +76,11 @@ def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
 
 
 def _unquote_entry(entry: str) -> str:
-    if not entry[0] == entry[-1] in "'\"":
-        return entry
-    text = _ESCAPE_PATTERN.sub(lambda match: match[0].encode().decode("unicode_escape"), entry[1:-1])
-    return text.encode(errors="replace").decode()
+    text = _ESCAPE_PATTERN.sub(
+        lambda match: match[0].encode().decode("unicode_escape"), entry[1:-1].replace("\\/", "/")
+    )
+    # JSON writes some characters as two surrogates.
+    return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
 def remove_number_format(label: str) -> str:
@@ -82,44 +88,52 @@ def remove_number_format(label: str) -> str:
     return re.sub(r"\D", "", match[1]) if (match := _NUMBER_PATTERN.fullmatch(label)) else label
 
 
-def _list_values(value: Any, has_all_members: bool) -> list[str]:
-    if isinstance(value, dict):
-        members = [member for key, member in value.items() if _LABEL_KEY_PATTERN.fullmatch(str(key))]
-        value = members if members and not has_all_members else [*value.values()]
-    if isinstance(value, list):
-        return [label for entry in value for label in _list_values(entry, has_all_members)]
-    return [] if value is None else [str(value).removesuffix(".0") if isinstance(value, float) else str(value)]
+def _split_collection(text: str) -> tuple[list[str], list[str]]:
+    """Return the labels in a list or an object, and its other keys and numbers."""
+    labels, keys, numbers = list[str](), list[str](), list[str]()
+    for quoted, colon, bare in _TOKEN_PATTERN.findall(text):
+        if quoted:
+            (keys if colon else labels).append(_unquote_entry(quoted))
+        elif (bare := bare.strip()) and bare.casefold() not in _CONSTANTS:
+            (labels if not keys or _LABEL_KEY_PATTERN.search(keys[-1]) else numbers).append(bare)
+    # An object without an ID or a name may have the labels as its keys.
+    return (labels, keys + numbers) if any(map(_LABEL_KEY_PATTERN.search, keys)) else (labels + keys, numbers)
 
 
-def split_label(text: str, has_all_members: bool = False) -> list[str]:
+def _is_collection(text: str) -> bool:
+    return bool(_LIST_PATTERN.fullmatch(text)) and not _NOTE_PATTERN.match(text)
+
+
+def split_label(text: str) -> list[str]:
     """Return the labels that `text` names.
 
-    These are the entries of a list as JSON, Python or PostgreSQL writes it. Of an object they are its ID, name and
-    number, or all its values if it has none of those or with `has_all_members`. Other text names itself, each part of
-    `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
+    These are the entries of a list, or the strings and IDs of an object, as JSON, Python or PostgreSQL writes them.
+    Other text names itself, each part of `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
     """
-    if not _LIST_PATTERN.fullmatch(text := text.strip()):
-        parts = [part.strip() for part in re.split(r"[;|\n]", text)]
-        return list(dict.fromkeys([text, *parts, *(_NOTE_PATTERN.sub("", part) for part in parts)]))
-    with contextlib.suppress(msgspec.DecodeError, RecursionError):
-        return _list_values(msgspec.json.decode(text), has_all_members)
-    if re.match(r"\[?{'[^']*':", text):
-        with contextlib.suppress(ValueError, TypeError, SyntaxError, MemoryError, RecursionError):
-            return _list_values(ast.literal_eval(text), has_all_members)
-    entries = [_unquote_entry(entry.strip()) for entry in _ENTRY_PATTERN.findall(text[1:-1])]
-    # Without quotes, text such as `[Acme, Inc.]` can also be one label.
-    return entries if re.fullmatch(r"""(?s).(['"].*['"],?)?.""", text) else list(dict.fromkeys([text, *entries]))
+    if _is_collection(text := text.strip()):
+        labels = _split_collection(text)[0]
+        # Without quotes, text such as `[Acme, Inc.]` can also be one label.
+        is_ambiguous = labels and not re.search("""['"]""", text) and not re.fullmatch(r"\[[\d\s.,]*]", text)
+        return list(dict.fromkeys([text, *labels] if is_ambiguous else labels))
+    parts = [part.strip() for part in re.split(r"[;|\n]", text)]
+    return list(dict.fromkeys([text, *parts, *(_NOTE_PATTERN.sub("", part) for part in parts)]))
 
 
 def list_possible_labels(text: str) -> list[str]:
-    """Return `split_label`, the parts between commas or brackets, and unformatted numbers. Only exclusion may use it.
+    """Return `split_label`, and what else may be a label in `text`. Only exclusion may use it.
 
     `Acme, Beta` can be two labels, and `Smith, John` is one.
     """
-    labels = split_label(text, has_all_members=True)
-    for parts in [re.split(r"[][{}(),]", label) for label in labels]:
+    labels = split_label(text)
+    if _is_collection(text := text.strip()):
+        labels += [*_split_collection(text)[1], *([] if re.search("""['"]""", text) else text[1:-1].split())]
+    for label in list(labels):
+        labels += re.split(r"[][{}(),;|]", label)
+        parts = label.split(",")
         for start, length in itertools.product(range(len(parts)), range(1, _MAX_COMMA_COUNT + 2)):
-            labels.append(",".join(parts[start : start + length]).strip())
+            run = ",".join(parts[start : start + length]).strip()
+            labels += [run, _NOTE_PATTERN.sub("", run)]
+    labels = list(dict.fromkeys(map(str.strip, labels)))
     return list(dict.fromkeys([*labels, *map(remove_number_format, labels)]))
 
 

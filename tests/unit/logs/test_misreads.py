@@ -189,3 +189,10 @@ def test_boolean_scores_are_the_ends_of_the_range(tmp_path, score_range, expecte
     for path, write in ((tmp_path / "log.parquet", frame.to_parquet), (tmp_path / "log.csv", frame.to_csv)):
         write(path)
         assert read_log(path, f"score_range = {score_range}")[0].quality.tolist() == expected
+
+
+def test_model_column_that_names_the_judges_is_ignored(tmp_path):
+    (tmp_path / "scores.csv").write_text("id,model,score\n1,b,1\n1,c,0\n2,b,1\n2,c,0.5\n3,b,1\n3,b,0\n")
+    rows = [ROW | {"id": key, "model": model} for key, model in ((1, "a"), (2, "b"), (3, "a"), (3, "b"))]
+    rows, problems = read_log(write_json_lines(tmp_path / "log.jsonl", rows), SCORE_JOIN)
+    assert (rows.quality.tolist(), problems) == ([0.5, 0.75], {"ambiguous_score": 2})

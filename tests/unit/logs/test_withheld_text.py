@@ -12,7 +12,7 @@ import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidLogError
-from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.identifiers import hash_identifier, split_label
 from tests.support.logs import MARKER, MODELS, serve_embeddings, write_config, write_json_lines
 
 EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
@@ -52,17 +52,24 @@ def test_log_without_the_label_column_is_refused_before_any_text_is_sent(tmp_pat
         {"id": 7, "billing": {"company": "Müller GmbH"}},
         json.dumps({"name": "Müller GmbH"}),
         repr({"id": 7, "name": "Müller GmbH", "parent": None}),
+        {"Müller GmbH": 0.5, "Gamma": 0.5},
+        "[{'id': 7, 'name': 'Müller GmbH'} {'id': 8, 'name': 'Gamma'}]",
+        "[np.str_('Gamma'), np.str_('Müller GmbH')]",
+        "{'name': 'Müller GmbH', 'opened': datetime.date(2024, 1, 2), 'rate': Decimal('1.5')}",
+        "[('Müller GmbH', 7), ('Gamma', 8)]",
+        "[Gamma; Müller GmbH]",
     ],
 )
 def test_exclusion_finds_a_label_inside_an_object(tmp_path, server, label):
+    assert "Müller GmbH" in split_label(label if isinstance(label, str) else json.dumps(label))
     path = write_json_lines(tmp_path / "log.jsonl", [ROW, EXCLUDED_ROW | {"client": label}])
     assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
 
 
-@pytest.mark.parametrize(("label", "expected_count"), [("Acme", 1), ("7", 1), ("name", 0), ("Holding", 0)])
+@pytest.mark.parametrize(("label", "expected_count"), [("Acme", 1), ("7", 1), ("name", 0), ("9", 0)])
 def test_erasure_uses_the_id_and_the_name_of_an_object(tmp_path, server, label, expected_count):
     rows = [ROW | {"query": f"Question {index}"} for index in range(50)]
-    rows[0]["client"] = {"id": 7, "name": "Acme", "parent": "Holding"}
+    rows[0]["client"] = {"id": 7, "company": "Acme", "seats": 9}
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
     assert erase_rows(tmp_path / "state", {"client": [label]}).query_count == expected_count
@@ -143,3 +150,30 @@ def test_exclusion_ignores_the_format_of_a_number(tmp_path, server, label, entry
     path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"matter": "10.42"}, EXCLUDED_ROW | {"matter": label}])
     problems = read_texts(server, path, f"[exclude]\nmatters = [{json.dumps(entry)}]")
     assert (problems, server.inputs) == ({"excluded": 1}, [ROW["query"]])
+
+
+@pytest.mark.parametrize("label", ["Acme (UK) Ltd, Beta", "[Beta, Acme (UK) Ltd]", "Beta, (Closed) Acme (UK) Ltd"])
+def test_exclusion_finds_a_name_with_brackets(tmp_path, server, label):
+    path = write_json_lines(tmp_path / "log.jsonl", [EXCLUDED_ROW | {"client": label}])
+    assert read_texts(server, path, '[exclude]\nclients = ["Acme (UK) Ltd"]') == {"excluded": 1}
+
+
+def test_note_before_a_name_with_brackets_is_no_list():
+    assert split_label("(Closed) Acme (UK)") == ["(Closed) Acme (UK)", "Acme (UK)"]
+
+
+def test_erased_label_of_a_last_row_without_a_line_break_reaches_the_ledger(tmp_path, server):
+    (path := tmp_path / "log.csv").write_text("embedding,model,quality,cost,client\n[1 0],a,1,1,Acme")
+    log = open_log(path, erased_hashes=[hash_identifier("client", "Acme")])
+    ((_, rows),) = log.read_segments(MODELS, log.detect_embedding_space(), None)
+    assert rows.client_hashes.tolist() == [hash_identifier("client", "Acme")]
+
+
+def test_new_file_may_lack_the_label_column_of_the_other_files(tmp_path, server):
+    config = write_config(tmp_path, f'{server.config}{EXCLUSION}unlabeled_rows = "keep"')
+    options = {"firm_id": "f", "models": MODELS, "state_directory": tmp_path / "state", "log_config": config}
+    write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": f"Question {index}"} for index in range(50)])
+    fedrouter.summarize_log(tmp_path / "logs", **options)
+    write_json_lines(tmp_path / "logs/2.jsonl", [{name: ROW[name] for name in ROW if name != "client"}])
+    fedrouter.summarize_log(tmp_path / "logs", **options)
+    assert server.inputs[-1] == ROW["query"]

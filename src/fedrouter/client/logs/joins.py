@@ -142,8 +142,10 @@ class ScoreJoin:
         settings: JoinSettings,
         config: LogConfig,
         shared_traces: NDArray[np.uint64],
-        resolver: ModelResolver,
+        models: Sequence[str],
     ) -> None:
+        resolver = ModelResolver(models, config.aliases)
+        self._pool_hashes = np.array(list(map(resolver.hash_name, models)), np.uint64)
         self._preset, self._hash_model = PRESETS[config.preset], lru_cache(maxsize=1024)(resolver.hash_name)
         is_langfuse, path_names = config.preset == "langfuse", ", ".join(map(str, paths))
         segments = list_segments(file for path in paths for file in find_files(path))
@@ -194,7 +196,8 @@ class ScoreJoin:
         scores = scores[(scores["id"] == 0) | (scores["id"] != np.append(scores["id"][1:], np.uint64(0)))]
         self._row_scores = _MeanScores(scores["key"], scores["quality"])
         self._model_scores = _MeanScores(scores["key"] ^ scores["model"], scores["quality"])
-        self._shared_keys = _find_shared_keys(scores["key"], scores["model"])
+        self._shared_keys = _find_shared_keys(scores["key"], scores["model"] * (not is_langfuse))
+        self._scored_models = np.unique(scores["model"])
         trace_scores = scores[scores["key"] == 0]
         self._trace_scores = _MeanScores(trace_scores["trace"], trace_scores["quality"])
         self._shared_traces = shared_traces
@@ -206,8 +209,12 @@ class ScoreJoin:
             self._preset.apply_filters(batch, problems := np.zeros(len(batch.row_numbers), np.uint8))
             key_parts.append(self._key.hash_log_keys(batch)[problems == Problem.NONE])
             model_parts.append(self._hash_models(batch)[problems == Problem.NONE])
-        shared_keys = _find_shared_keys(np.concatenate(key_parts), np.concatenate(model_parts))
-        self._shared_keys = np.union1d(self._shared_keys, shared_keys)
+        keys, model_hashes = np.concatenate(key_parts), np.concatenate(model_parts)
+        expected_models = np.intersect1d(model_hashes[~np.isnan(self._row_scores.get_quality(keys))], self._pool_hashes)
+        if not np.isin(expected_models, self._scored_models).all():
+            # The scores' column `model` names something else, such as the judge.
+            self._model_scores, self._shared_keys = _MeanScores(keys[:0], np.empty(0)), keys[:0]
+        self._shared_keys = np.union1d(self._shared_keys, _find_shared_keys(keys, model_hashes))
 
     def _hash_models(self, batch: RawBatch) -> NDArray[np.uint64]:
         return map_cells(batch.get_cells("model"), self._hash_model, np.uint64)

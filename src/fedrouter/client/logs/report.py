@@ -84,7 +84,7 @@ DESCRIPTIONS = {
     Problem.MISSING_QUALITY: "the row has no score",
     Problem.AMBIGUOUS_SCORE: (
         "the only score covers a trace with several generations, or an ID that several models answered; "
-        "for the latter, add a column `model` to the scores"
+        "for the latter, the scores need a column `model` that names each of those models"
     ),
     Problem.UNKNOWN_COST: "cost is empty or zero, which means unknown; see [default_costs] of the log config",
     Problem.MISSING_EMBEDDING: "the row has no embedding",

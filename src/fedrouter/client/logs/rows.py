@@ -220,7 +220,10 @@ class RowConverter:
             mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
         if self.excluded_hashes or (self.erased_hashes and not self.accepts_any_model):
             # A label that is cut or still missing would match nothing.
-            mark_rows(problems, batch.row_numbers == batch.unterminated_row, Problem.INCOMPLETE_LINE)
+            is_cut = batch.row_numbers == batch.unterminated_row
+            is_cut[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = False
+            # A reset of the ledger must bar the row, as it does an excluded one.
+            mark_rows(problems, is_cut, Problem.UNLABELED if self.accepts_any_model else Problem.INCOMPLETE_LINE)
         if self.langfuse_index:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         PRESETS[self.config.preset].apply_filters(batch, problems)

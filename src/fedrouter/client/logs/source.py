@@ -25,7 +25,6 @@ from fedrouter.client.logs.feedback_files import is_feedback_file
 from fedrouter.client.logs.file_versions import FileVersions
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.labels import request_label_fields
-from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.report import LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
@@ -318,9 +317,9 @@ class FileLog:
         for part in self._listed_parts:
             indices = {segment[:2]: next(counter) for segment in part.segments}
             request, found_fields = create_field_request(part.config, bool(self.embedder)), set()
-            if segments := list(filter(is_selected, part.segments)):
+            if any(map(is_selected, part.segments)):
                 if part is self._listed_parts[0]:
-                    _check_label_fields(dataclasses.replace(part, segments=segments), request)
+                    _check_label_fields(part, request)
                 convert = self._create_converter(part, models, embedding_space).convert_batch
                 for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
                     found_fields |= batch.found_fields
@@ -347,8 +346,7 @@ class FileLog:
         score_join = None
         if config.scores:
             shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
-            resolver = ModelResolver(models, config.aliases)
-            score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, resolver)
+            score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, models)
             if not index:
                 candidates = create_field_request(config).candidates
                 names = [name for name in candidates if name.partition(":")[0] in ("score_key", "model", "filter")]
