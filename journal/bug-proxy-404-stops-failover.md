@@ -6,7 +6,7 @@
 
 **Cause.** Every 4xx was a final refusal, whoever had sent it.
 
-**Fix.** An error without the coordinator's JSON body counts as an outage of that URL, except 413, which no retry cures.
+**Fix.** An error without the coordinator's JSON body counts as an outage of that URL, except 413, which no retry cures. So does an HTML page with status 200.
 
 **Cost.** A URL that names the wrong server is reported after the retry time, with status 75.
 

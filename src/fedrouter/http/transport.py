@@ -260,7 +260,7 @@ class CoordinatorConnection:
                 return RetryLaterError(f"{url}: {type(error).__name__}: {error}")
             except Exception as error:  # Raised again on the caller's thread.
                 return error
-            if response.is_success:
+            if response.is_success and not response.headers.get("content-type", "").startswith("text/html"):
                 return response
             refusal = decode_error_reply(response.status_code, response.content)
             # Only a coordinator's refusal is final. A proxy without a backend may answer with any status but 413.

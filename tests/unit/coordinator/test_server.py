@@ -16,9 +16,12 @@ import trustme
 import uvloop
 
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.coordinator.rounds.rules import BUILD_LEASE_MS
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
-from fedrouter.errors import AuthenticationError, RetryLaterError
+from fedrouter.coordinator.store.members import list_firms
+from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
+from fedrouter.formats.admin_messages import Request
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
 from fedrouter.formats.table import decode_table
@@ -100,6 +103,8 @@ def test_build_that_exceeds_its_timeout_refuses_the_round(directory):
     with run_coordinator(directory, build_timeout_seconds=0.001) as coordinator:
         report = coordinator.run_round([coordinator.admin.add_firm("x", 100)])
     assert report.refusal_reason == "the build failed 3 times: it exceeded build_timeout_seconds=0.001"
+    # After each failure, another coordinator has had the time of a lease to claim the build.
+    assert report.finished_ms - report.sealed_ms >= 2 * BUILD_LEASE_MS
 
 
 @pytest.mark.parametrize("witness", ["node", "firm"])
@@ -160,3 +165,25 @@ def test_workers_share_the_limit_of_concurrent_uploads(tmp_path):
         stack.close()
         with CoordinatorConnection(firm) as member:
             member.send_request("POST", "/v1/changes", ChangeLog())
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("encoding", ["SQL_ASCII", "LATIN1"])
+def test_database_stores_every_name_or_is_refused(postgres_server, tmp_path, encoding):
+    name = f"test_{encoding.lower()}"
+    postgres_server.execute_statement(
+        f"CREATE DATABASE {name} OWNER fedrouter ENCODING '{encoding}' TEMPLATE template0"
+    )
+    url = f"postgresql://fedrouter@127.0.0.1:{postgres_server.port}/{name}"
+    initialize = functools.partial(
+        initialize_coordinator, tmp_path / "store", MODELS, ["http://127.0.0.1:1"], database_url=url
+    )
+    if encoding == "LATIN1":
+        with pytest.raises(InvalidInputError, match="encoding=LATIN1"):
+            initialize()
+        return
+    initialize()
+    driver = StoreDriver(tmp_path / "store")
+    with contextlib.closing(driver.store):
+        driver.add_firms(**{"Şahin Law": 100})
+        assert [firm.name for firm in driver.run(list_firms, Request())] == ["Şahin Law"]

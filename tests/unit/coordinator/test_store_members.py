@@ -1,11 +1,15 @@
 """What a replaced token and a removed firm leave behind."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from fedrouter.coordinator.rounds import build_worker
 from fedrouter.coordinator.store import builds, federation, members, tables
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats import admin_messages as api
+from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller
 from tests.support.samples import create_table_data
 
@@ -89,3 +93,18 @@ def test_republishing_does_not_bring_back_the_evidence_of_a_removed_firm(driver)
     with pytest.raises(ConflictError, match="removed firm='y'"):
         driver.run(tables.republish_table, api.TableSelector(with_firm.version))
     driver.run(tables.republish_table, api.TableSelector(without_firm.version))
+
+
+def test_build_worker_forgets_the_uploads_of_a_refused_round(driver):
+    driver.add_firms(x=100, y=900)
+    summaries, stop_event = {}, threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(build_worker.prefetch_summaries, driver.store, summaries, stop_event)
+        try:
+            for _ in range(2):
+                digest = driver.upload("x", driver.open_round()).upload_digest
+                wait_until(lambda digest=digest: digest in summaries)
+                assert driver.seal_round().state == "refused"
+        finally:
+            stop_event.set()
+    assert list(summaries) == [digest]

@@ -132,13 +132,14 @@ def test_build_uses_prefetched_uploads_and_reads_the_later_ones(driver, monkeypa
     driver.add_firms(x=100, y=100)
     round_id = driver.open_round()
     driver.upload("x", round_id)
-    prefetched, stop_event = {"digest of another round": create_summary("z")}, threading.Event()
+    prefetched, stop_event = {}, threading.Event()
     with ThreadPoolExecutor(1) as executor:
         executor.submit(prefetch_summaries, driver.store, prefetched, stop_event)
         try:
-            wait_until(lambda: len(prefetched) == 2)
+            wait_until(lambda: len(prefetched) == 1)
         finally:
             stop_event.set()
+    prefetched["digest of another round"] = create_summary("z")
     overwrite_contents(driver, schema.upload_contents, b"reading this again would fail the build")
     driver.upload("y", round_id)
     driver.seal_round()

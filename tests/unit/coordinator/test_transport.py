@@ -51,6 +51,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def send_reply(self, status, body):
         with contextlib.suppress(OSError):
             self.send_response(status)
+            self.send_header("content-type", "text/html" if body.startswith(b"<html>") else "application/json")
             self.end_headers()
             self.wfile.write(body)
 
@@ -177,7 +178,7 @@ def test_silent_poll_moves_to_the_next_coordinator_without_a_probe(start_server)
     assert (len(paused.paths), len(healthy.paths), paused.probe_count) == (1, 1, 0)
 
 
-@pytest.mark.parametrize("http_status", [302, 403, 404, 502])
+@pytest.mark.parametrize("http_status", [200, 302, 403, 404, 502])
 def test_reply_of_a_proxy_without_a_backend_is_an_outage(start_server, http_status):
     proxy, healthy = start_server((http_status, b"<html>no backend</html>")), start_server(OK)
     assert send_requests(proxy.url, healthy.url)[0].url.port == healthy.server_port

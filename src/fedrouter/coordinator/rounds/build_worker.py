@@ -88,9 +88,11 @@ def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], st
         has_found_upload = False
         # `finish_round` reads whatever is missing, and reports any error that persists.
         with suppress(FedRouterError):
-            for digest, summary in _read_summaries(
-                store, store.run(get_manifest, RoundSelector()), summaries_by_digest
-            ):
+            manifest = store.run(get_manifest, RoundSelector())
+            # This process outlives a refused round if the next one opens at once.
+            for digest in summaries_by_digest.keys() - {entry.upload_digest for entry in manifest.uploads}:
+                del summaries_by_digest[digest]
+            for digest, summary in _read_summaries(store, manifest, summaries_by_digest):
                 summaries_by_digest[digest], has_found_upload = summary, True
                 if stop_event.is_set():
                     return

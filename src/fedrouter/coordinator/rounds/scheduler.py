@@ -86,6 +86,8 @@ class RoundScheduler:
         if reason is not None:
             logger.error("build_attempt_failed", extra={"round_id": round_id, "reason": reason})
             await self._follower.run_procedure(record_build_failure, round_id, reason[:MAX_REASON_LENGTH])
+            # The fault may be this coordinator's, so another one gets the next attempt.
+            await asyncio.sleep(BUILD_LEASE_MS / 1000)
 
     async def _run_worker(self, round_id: int) -> str | None:
         """Return why the build failed, or None."""

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 import msgspec
-from sqlalchemy import insert, select
+from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
@@ -46,6 +46,7 @@ class Snapshot:
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def create_federation(transaction: Transaction, state: FederationState, admin_token_digest: str) -> None:
     """Initialize an empty database. Repeating this with the same signing key changes nothing."""
+    _check_encoding(transaction)
     migrations.upgrade_schema(transaction.connection)
     if transaction.execute(select(federation.c.public_key)).first() is None:
         public_key = derive_public_key(transaction.private_key)
@@ -68,10 +69,22 @@ def open_federation(transaction: Transaction) -> None:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> None:
+    _check_encoding(transaction)
     open_federation(transaction)
     transaction.update_state(started_ms=transaction.now_ms)
     if is_only_coordinator:
         transaction.update_state(is_upgrade_pending=False)
+
+
+def _check_encoding(transaction: Transaction) -> None:
+    """Any member can send a name that another encoding cannot hold. SQL_ASCII stores the bytes unchanged."""
+    if transaction.connection.dialect.name == "postgresql":
+        encoding = transaction.execute(select(func.current_setting("server_encoding"))).scalar_one()
+        if encoding not in ("UTF8", "SQL_ASCII"):
+            raise InvalidInputError(
+                f"the database has encoding={encoding}, expected UTF8; `coordinator backup` and `restore` move a "
+                "federation to another database"
+            )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -88,7 +88,9 @@ class PrimaryConnector:
             # libpq's default falls back to plain text, and never verifies the server.
             defaults["sslmode"] = os.environ.get("PGSSLMODE", "verify-full")
         # Behind a pooler in transaction mode, a prepared statement stays on a session that another client gets next.
-        self._parameters: dict[str, Any] = defaults | parameters | {"prepare_threshold": None}
+        self._parameters: dict[str, Any] = (
+            defaults | parameters | {"prepare_threshold": None, "client_encoding": "UTF8"}
+        )
 
     def open_connection(self, timeout_seconds: float) -> tuple[psycopg.Connection[Any], Endpoint]:
         """Raise psycopg.OperationalError unless a primary accepts within `timeout_seconds`."""

@@ -2,13 +2,14 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import nullcontext, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 import msgspec
 from sqlalchemy import Connection, delete, func, insert, select, update
+from sqlalchemy.exc import ProgrammingError
 
 from fedrouter.coordinator.store import schema
 from fedrouter.coordinator.store.database import Database, LockMode, StoreUnavailableError
@@ -147,13 +148,15 @@ class Store:
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> ResultT:
         """Return or raise the outcome of `target` once the database has confirmed it. An error changes nothing."""
-        with self.database.begin_transaction(target.lock, target.timeout_seconds) as connection:
+        with ExitStack() as stack, self.database.begin_transaction(target.lock, target.timeout_seconds) as connection:
             # A rejection commits too, without its writes: a deposed primary must not give a final answer.
             try:
                 with nullcontext() if target.lock == "read" else connection.begin_nested():
                     return target(Transaction(connection, self.private_key, self.clock()), *args, **kwargs)
             except FedRouterError as error:
                 rejection = error
+                # A database without a schema has no barrier row for the commit to write.
+                stack.enter_context(suppress(ProgrammingError))
         raise rejection
 
     def run_once(self, request_id: str, target: Procedure[[Any], Any], request: object) -> bytes:
