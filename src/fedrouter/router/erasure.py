@@ -22,11 +22,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import BLEND_FILE_NAME, sync_directory, write_file_atomically
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
 from fedrouter.formats.label_pairs import find_label_pairs
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.policy.table.blend import load_blend
+from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
 from fedrouter.router.audit.records import load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segments, read_header
@@ -291,6 +292,12 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     version 1, and those with over two clients or matters. The erasure of a label takes all of the latter, because
     neither the ledger nor a node need have read such a row.
     """
+    # A damaged blend may hold any row. A file of another name may be no blend at all, and is refused.
+    if path.name == BLEND_FILE_NAME and path.exists() and _is_blend_damaged(path):
+        if not dry_run:
+            path.resolve().unlink()
+            delete_partial_files(path.parent, path.name)
+        return 0
     # Replacing a symbolic link would leave the rows in its target.
     path, blend = path.resolve(), load_blend(path)
     is_kept = ~blend.find_rows(request.hashes)
@@ -312,6 +319,14 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     return int(np.count_nonzero(~is_kept))
 
 
+def _is_blend_damaged(path: Path) -> bool:
+    try:
+        Blend.from_bytes(path.read_bytes())
+    except FedRouterError:
+        return True
+    return False
+
+
 def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: bool) -> int:
     """Empty each stored blend that holds a matching row, and return their count. Its decisions still replay.
 
@@ -322,7 +337,7 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
     elif not dry_run:
         delete_partial_files(data_directory, BLEND_FILE_NAME)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
-    paths = [path for path in paths if erase_blend_rows(path, request, dry_run=True)]
+    paths = [path for path in paths if _is_blend_damaged(path) or erase_blend_rows(path, request, dry_run=True)]
     if not dry_run and (data_directory / "blends").is_dir():
         save_blended_tables(data_directory, {path.stem for path in paths})
         for path in paths:

@@ -246,3 +246,17 @@ def test_node_restarts_without_the_blend_that_it_has_served(open_router, publish
         assert router.table.blend_digest
     path.unlink() if content is None else path.write_bytes(content)
     assert open_router(blend_path=path).route(NEW_EMBEDDINGS[0]).blend_digest is None
+
+
+def test_erasure_discards_the_damaged_blends_of_a_data_directory(erase_client, open_router, publisher, tmp_path):
+    (tmp_path / "data").mkdir(exist_ok=True)
+    save_blend(publisher, own_path := tmp_path / "data/firm.blend")
+    with open_router() as router:
+        router.route(NEW_EMBEDDINGS[0])
+    (stored_path,) = tmp_path.glob("data/blends/*.blend")
+    for path in (own_path, stored_path):
+        os.truncate(path, damaged_size := path.stat().st_size // 2)
+    assert erase_client("--dry-run")["served_blend_count"] == 1
+    assert own_path.stat().st_size == stored_path.stat().st_size == damaged_size
+    assert erase_client()["served_blend_count"] == 1
+    assert (own_path.exists(), stored_path.read_bytes()) == (False, b"")

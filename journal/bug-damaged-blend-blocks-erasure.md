@@ -1,0 +1,14 @@
+# One damaged blend made every erasure fail
+
+**Found by** a fault campaign, in which a power loss cut a node's stored copy of a blend.
+
+**How it showed.** `client erase --data-directory` exited 1 with "blend of 20480 bytes is truncated or damaged", named no file, and erased nothing from the node.
+
+**Cause.** The erasure opened each stored blend to see whether it held a matching row.
+
+**Fix.** A damaged copy may hold any row, so it is emptied like a matching one, and a damaged `firm.blend` is deleted. Skipping the file was rejected, because its
+intact part still holds embeddings. A damaged `--blend` of another name is still refused, since a mistyped path must not delete a file.
+
+**Cost.** Each blend is decoded once more. Decisions that used the damaged copy could not be replayed before, and are now listed as erased.
+
+**Test.** `test_erasure_discards_the_damaged_blends_of_a_data_directory` in `tests/unit/router/test_erasure.py`.
