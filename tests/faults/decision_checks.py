@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 
 from fedrouter.errors import FedRouterError
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import decode_table
 from tests.faults.firms import EXTRA_MODEL
 from tests.faults.history import (
@@ -12,6 +13,7 @@ from tests.faults.history import (
     FAILOVER_CLIENT_PREFIX,
     ORDERED_CLIENT_PREFIX,
     STATUS_NO_REPLY,
+    DiscardedStore,
     Fault,
     LatestVersionRead,
     PermanentChange,
@@ -54,54 +56,74 @@ def check_tables_are_whole_and_immutable(history):
 
 
 def check_tables_form_one_chain(history):
-    """Each table of the surviving store names the table before it as its parent.
+    """In the surviving store and in each discarded one, each table names the table before it as its parent.
 
-    A table that a node returned after a restore may have a lost parent, and may have arrived after its successor.
+    A table that a node returned has its parent in the store that published it, and may arrive after its successor.
     """
-    tables = decode_tables(history)
-    versions = sorted({read.version for read in get_surviving_events(history, TableRead)} & tables.keys())
-    adopted_versions, parent_versions = get_adopted_versions(history), []
-    for version in versions:
-        if version not in adopted_versions:
-            digests = [tables[parent_version][1].digest for parent_version in parent_versions]
-            if digests and tables[version][0].header.parent_digest not in digests:
-                yield f"table version={version} has none of versions={parent_versions} as its parent"
-            parent_versions = []
-        parent_versions.append(version)
+    tables, all_adopted_versions = decode_tables(history), get_adopted_versions(history)
+    stores = [({read.version for read in get_surviving_events(history, TableRead)}, all_adopted_versions)]
+    for store in history.get_events(DiscardedStore):
+        stores.append((set(store.versions), all_adopted_versions.intersection(store.adopted_versions)))
+    for versions, adopted_versions in stores:
+        parent_versions = []
+        for version in sorted(versions & tables.keys()):
+            if version not in adopted_versions:
+                digests = [tables[parent_version][1].digest for parent_version in parent_versions]
+                if digests and tables[version][0].header.parent_digest not in digests:
+                    yield f"table version={version} has none of versions={parent_versions} as its parent"
+                parent_versions = []
+            parent_versions.append(version)
 
 
 def check_only_pool_changes_alter_the_pool(history):
     """Neither a round that was open meanwhile nor a republish undoes a model's addition, retirement or price.
 
-    A recovery publishes a change of EXTRA_MODEL only if the operator has asked for it since the backup or snapshot.
+    A recovery differs from its parent only by values that the operator has asked for since the backup or snapshot.
     """
     tables, reads = decode_tables(history), get_surviving_events(history, TableRead)
-    # `check_retirements_and_prices_last` covers these.
-    changes = history.get_events(PermanentChange)
-    changed_names = {name for change in changes for name in (change.retired_model, change.repriced_model)}
     causes = {read.version: read.cause for read in reads if read.cause}
     versions_by_digest = {proof.digest: version for version, (_, proof) in tables.items()}
     for previous_version, version in itertools.pairwise(sorted(causes.keys() & tables.keys())):
         parent_version = versions_by_digest.get(tables[version][0].header.parent_digest, previous_version)
         pool, parent_pool = (tables[key][0].header.models for key in (version, parent_version))
-        is_retirement = all(model.name != EXTRA_MODEL for model in pool)
-        if causes[version].startswith("recover") and _is_change_requested(history, version, is_retirement):
-            pool, parent_pool = ([m for m in models if m.name != EXTRA_MODEL] for models in (pool, parent_pool))
         if causes[version].startswith("recover"):
-            pool, parent_pool = ([m for m in models if m.name not in changed_names] for models in (pool, parent_pool))
-        if pool != parent_pool and causes[version].startswith(("round", "republish", "recover", "rotate")):
+            if values := _find_unrequested_values(history, version, pool, parent_pool):
+                yield f"table version={version} with cause={causes[version]} has the unrequested values={values}"
+        elif pool != parent_pool and causes[version].startswith(("round", "republish", "rotate", "start")):
             yield f"table version={version} with cause={causes[version]} has another pool than its parent"
 
 
-def _is_change_requested(history, version, is_retirement):
-    """Return whether such a change may have taken effect between the restored copy and the first read."""
+def _list_pool_values(pool):
+    """Return a set of (model name, attribute, value)."""
+    return {
+        (model.name, attribute, getattr(model, attribute))
+        for model in pool
+        for attribute in ("price_factor", "context_tokens")
+    } | {(model.name, "is_in_pool", True) for model in pool}
+
+
+def _find_unrequested_values(history, version, pool, parent_pool):
+    """Return what a recovery changed, except by requests between the restored copy and the table's first read."""
     read_time = min(read.end_time for read in history.get_events(TableRead) if read.version == version)
     restore_times = [restore.start_time for restore in history.get_events(StoreRestore) if restore.end_time < read_time]
-    return any(
-        change.is_retirement == is_retirement and change.end_time > max(restore_times, default=np.inf)
-        for change in history.get_events(PoolChange)
-        if change.start_time < read_time
-    )
+    requests = [(event, (EXTRA_MODEL, event.attribute, event.value)) for event in history.get_events(PoolChange)]
+    for change in history.get_events(PermanentChange):
+        requests.append((change, (change.retired_model, "is_in_pool", False)))
+        requests.append((change, (change.repriced_model, "price_factor", change.price_factor)))
+    names, parent_names = ({model.name for model in models} for models in (pool, parent_pool))
+    # An added model has the defaults, or the values that it had when it was retired.
+    permitted_values = _list_pool_values([ModelSpec(name) for name in names - parent_names])
+    permitted_values = {value for value in permitted_values if value[1] != "is_in_pool"}
+    for event, value in requests:
+        is_retained = value[0] not in parent_names and value[1] != "is_in_pool"
+        if event.start_time < read_time and (is_retained or event.end_time > max(restore_times, default=np.inf)):
+            permitted_values.add(value)
+    values = _list_pool_values(pool) | {(name, "is_in_pool", False) for name in parent_names - names}
+    values -= _list_pool_values(parent_pool)
+    # A model without any request must also keep its list prices and its price history.
+    requested_names = {name for name, _, _ in permitted_values}
+    values |= {(model.name, "spec", model) for model in {*pool} - {*parent_pool} if model.name not in requested_names}
+    return values - permitted_values
 
 
 def check_latest_version_never_falls(history):

@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 from msgspec.structs import replace
 
-from fedrouter.formats.federation import parse_model_pool
+from fedrouter.formats.federation import ModelSpec, PriceChange, parse_model_pool
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key, get_key_chain
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, decode_table
@@ -28,6 +28,7 @@ from tests.faults.history import (
     ClientRun,
     ClientState,
     Completion,
+    DiscardedStore,
     Fault,
     Feedback,
     FeedbackRefusal,
@@ -249,19 +250,38 @@ class ExampleHistory(History):
         sizes = np.array([99, *[100] * 7])
         self.add_upload(3, "large", 32, is_acknowledged=False, sizes=sizes, **arrays)
 
-    def add_recovery_with_extra_model(self, request_time, is_retirement=False):
-        """The store is restored at time 35, and the recovery at time 40 publishes EXTRA_MODEL."""
+    def add_recovery_with_extra_model(self, request_time, is_retirement=False, **fields):
+        """The store is restored at time 35, and the recovery at time 40 publishes EXTRA_MODEL with `fields`."""
         self.events.append(StoreRestore(**during(30, 35)))
-        self.events.append(PoolChange(is_retirement=is_retirement, **during(request_time)))
-        self.add_table(30, 40, 20, cause="recover", pool=(*MODELS, EXTRA_MODEL))
+        self.events.append(PoolChange(attribute="is_in_pool", value=not is_retirement, **during(request_time)))
+        pool = (*parse_model_pool(MODELS), ModelSpec(EXTRA_MODEL, **fields))
+        self.add_table(30, 40, 20, cause="recover", pool=(*MODELS, EXTRA_MODEL), models=pool)
 
-    def add_permanent_change(self, retired_model="x", price_factor=1.0, unconfirmed_seconds=None):
-        """Version 30 follows the change, at time 40. With `unconfirmed_seconds`, the store is restored at time 35."""
+    def add_permanent_change(self, retired_model="x", price_factor=1.0, is_restored=False):
+        """Version 30 follows the change, at time 40. If `is_restored`, the store is restored at time 35."""
         fields = {"retired_model": retired_model, "repriced_model": "a", "price_factor": price_factor}
         self.events.append(PermanentChange(revoked_firm_id="small", table_version=25, **fields, **during(25)))
-        if unconfirmed_seconds is not None:
-            self.events.append(StoreRestore(unconfirmed_seconds=unconfirmed_seconds, **during(24, 35)))
+        if is_restored:
+            self.events.append(StoreRestore(**during(24, 35)))
         self.add_table(30, 40, 20, cause="start")
+
+    def add_recovered_price(self, price_factor):
+        """The restore loses a price factor of 0.5, and the recovery publishes `price_factor`."""
+        fields = {"retired_model": "x", "repriced_model": "a", "price_factor": 0.5}
+        self.events.append(PermanentChange(revoked_firm_id="small", table_version=25, **fields, **during(25)))
+        self.events.append(StoreRestore(**during(24, 35)))
+        repriced_model = ModelSpec("a", price_changes=(PriceChange(0, price_factor),))
+        self.add_table(30, 40, 20, cause="recover", models=(repriced_model, *parse_model_pool(MODELS[1:])))
+
+    def add_discarded_table(self, parent_version=20, cause="republish 20", versions=(10, 20, 30), **fields):
+        """Version 30 is published at time 32, lost by a restore at time 35, and adopted."""
+        self.events += [StoreRestore(**during(30, 35)), DiscardedStore(versions=versions)]
+        self.add_table(30, 32, parent_version, cause=cause, **fields)
+        self.events.append(replace(self.events[-1], cause="adopted", **during(100)))
+
+    def add_discarded_round(self, **fields):
+        self.add_discarded_table(cause="round", **fields)
+        self.add_read(self.add_upload(4, "large", 31), 33, table_version=30, is_discarded=True)
 
     def add_adopted_table(self, first_read_time):
         """Version 30 has a lost parent and a lost round. The store is restored at time 35."""

@@ -129,9 +129,13 @@ class Upload(Event):
 
 
 class PoolChange(Event):
-    """A request to add, retire or modify EXTRA_MODEL, which no coordinator has refused."""
+    """A request to add, retire or modify EXTRA_MODEL, which no coordinator has refused.
 
-    is_retirement: bool
+    `attribute` is "is_in_pool", "price_factor" or "context_tokens".
+    """
+
+    attribute: str
+    value: bool | float
 
 
 class PermanentChange(Event):
@@ -165,8 +169,8 @@ class RoundRead(Event):
     manifest_digest: str = ""
     table_version: int | None = None
     refusal_reason: str | None = None
-    flagged_firm_count: int = 0
     is_final: bool = False
+    is_discarded: bool = False
 
 
 class TableRead(Event):
@@ -312,12 +316,17 @@ class Fault(Event):
 
 
 class StoreRestore(Event):
-    """The store was replaced at `end_time` by a backup taken at `start_time`, which loses the writes between.
+    """The store was replaced at `end_time` by a backup taken at `start_time`, which loses the writes between."""
 
-    If the coordinator rebooted too, it may not know of the loss for `unconfirmed_seconds`, until `admin recover`.
+
+class DiscardedStore(Event):
+    """The table versions of a store that a restore has discarded, and those among them that it had itself adopted.
+
+    Each of these tables has a TableRead, and each published round a RoundRead with `is_discarded`.
     """
 
-    unconfirmed_seconds: float = 0.0
+    versions: tuple[int, ...]
+    adopted_versions: tuple[int, ...] = ()
 
 
 class Anomaly(Event):
@@ -387,6 +396,7 @@ class FirmNodeState(Event):
 
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
 EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState | PoolChange | LedgerErasure | Completion
+EVENT_TYPE |= DiscardedStore
 EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure | PermanentChange | FeedbackRefusal | ToolExchange
 EVENT_TYPE |= TokenProbe | ModelCall | ProviderCall | BudgetChange | LabelErasure | FirmNodeState
 

@@ -108,10 +108,19 @@ class RecordingProxy(ThreadedServer):
         elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
             self._record_table(response, headers, times)
         elif path.startswith(_POOL_CHANGE_PATHS) and (response is None or not response.is_client_error):
-            self._writer.record_event(PoolChange(is_retirement=path.startswith(RETIRE_MODEL.path), **times))
+            self._record_pool_change(path, msgspec.json.decode(body), times)
         if response is not None and response.status_code == 500:
             self._record_anomaly(f"{method} {path} returned http_status=500: {response.text[:200]}")
         return response
+
+    def _record_pool_change(self, path, fields, times):
+        if path.startswith(SET_PRICE.path):
+            attribute, value = "price_factor", fields["factor"]
+        elif path.startswith(SET_CONTEXT_SIZE.path):
+            attribute, value = "context_tokens", fields["context_tokens"]
+        else:
+            attribute, value = "is_in_pool", path.startswith(ADD_MODEL.path)
+        self._writer.record_event(PoolChange(attribute=attribute, value=value, **times))
 
     def _record_table(self, response, headers, times):
         """Record the table that a poll returned. For a delta, that is the table which the coordinator holds."""

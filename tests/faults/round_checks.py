@@ -7,7 +7,7 @@ from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import get_signer_chain
 from tests.faults.closed_loop_traffic import FIRM_NAME
 from tests.faults.decision_checks import decode_tables
-from tests.faults.history import ManifestEntry, PermanentChange, RoundRead, TableRead, Upload
+from tests.faults.history import DiscardedStore, ManifestEntry, PermanentChange, RoundRead, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_adopted_versions, get_surviving_events, group_by
 
 _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
@@ -20,6 +20,19 @@ def compute_credit(history, firm_id, digest):
 
 def get_final_reads(history):
     return {read.round_id: read for read in history.get_events(RoundRead) if read.is_final}
+
+
+def _list_published_reads(history):
+    """Return one read of each round that the surviving store or a discarded one has published."""
+    reads = [read for read in history.get_events(RoundRead) if read.is_final or read.is_discarded]
+    return list({(read.round_id, read.table_version): read for read in reads if read.state == "published"}.values())
+
+
+def _list_stored_tables(history):
+    """Return the reads of the tables in the surviving store and in the discarded ones."""
+    versions = {version for store in history.get_events(DiscardedStore) for version in store.versions}
+    discarded_reads = [read for read in history.get_events(TableRead) if read.version in versions]
+    return get_surviving_events(history, TableRead) + discarded_reads
 
 
 def check_receipts_match_requests(history):
@@ -146,10 +159,13 @@ def check_one_round_is_unfinished(history):
 def check_tables_come_from_published_rounds(history):
     """Each built table belongs to exactly one published round, and counts the evaluations of its manifest once."""
     tables = decode_tables(history)
-    published_reads = [read for read in get_final_reads(history).values() if read.state == "published"]
-    reads_by_version = group_by(published_reads, "table_version")
-    built_versions = {read.version for read in get_surviving_events(history, TableRead)}
+    reads_by_version, table_reads = (
+        group_by(_list_published_reads(history), "table_version"),
+        _list_stored_tables(history),
+    )
+    built_versions = {read.version for read in table_reads}
     built_versions -= {read.version for read in history.get_events(TableRead) if read.is_derived}
+    built_versions |= {read.version for read in table_reads if read.cause == "round"}
     for version in built_versions | reads_by_version.keys():
         reads = reads_by_version.get(version, ())
         if len(reads) != 1 or version not in tables:
@@ -169,8 +185,6 @@ def check_tables_come_from_published_rounds(history):
         is_count_equal = all(
             count == expected_counts[name] for name, count in counts.items() if expected_counts.get(name)
         )
-        if reads[0].flagged_firm_count:  # The builder leaves out the evaluations of a flagged firm.
-            is_count_equal = all(count <= expected_counts.get(name, count) for name, count in counts.items())
         if table.header.firm_count != len(reads[0].manifest) or not is_count_equal:
             yield (
                 f"table version={version} has firm_count={table.header.firm_count} and sample_counts={counts}, "
@@ -181,14 +195,15 @@ def check_tables_come_from_published_rounds(history):
 def check_derived_tables_come_from_published_rounds(history):
     """A republish, a pool change or a recovery repeats the manifest of a round that was published before it."""
     tables = decode_tables(history)
+    built_versions = {read.table_version for read in _list_published_reads(history)}
     adopted_versions = get_adopted_versions(history)
-    built_versions = (
-        {read.table_version for read in get_final_reads(history).values()} | adopted_versions
-    ) & tables.keys()
-    first_versions = {tables[version][0].header.manifest_digest: version for version in sorted(built_versions)[::-1]}
-    for version in {
-        read.version for read in get_surviving_events(history, TableRead) if read.is_derived
-    } - adopted_versions:
+    derived_reads = [read for read in _list_stored_tables(history) if read.is_derived]
+    derived_versions = {r.version for r in derived_reads if r.cause != "adopted" or r.version not in adopted_versions}
+    if not history.get_events(DiscardedStore):  # On separate machines, the lost rounds are unknown.
+        built_versions, derived_versions = built_versions | adopted_versions, derived_versions - adopted_versions
+    built_versions = sorted(built_versions & tables.keys(), reverse=True)
+    first_versions = {tables[version][0].header.manifest_digest: version for version in built_versions}
+    for version in derived_versions:
         if version in tables and first_versions.get(tables[version][0].header.manifest_digest, version) >= version:
             yield f"table version={version} has the manifest_digest of no earlier published round"
 

@@ -16,6 +16,7 @@ from fedrouter.formats.floors import open_second_floor
 from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
 from tests.faults.node_faults import RouterFaults
+from tests.faults.observer import record_discarded_store
 from tests.faults.processes import is_ready, step_clocks
 from tests.faults.recording_proxy import LinkFault
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
@@ -32,6 +33,10 @@ _STEP_PATTERNS = ("", "participants|upload_contents", "rounds|routing_tables", "
 
 class ServiceFaults(FaultInjector):
     """The role `machine` is the coordinator, PostgreSQL server and etcd member of one index together."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._recorded_versions = set()
 
     def list_faults(self):
         faults = [("coordinator", kind) for kind in (*_COORDINATOR_KINDS, *_TRANSACTION_KINDS, *_CLOCK_KINDS)]
@@ -60,6 +65,7 @@ class ServiceFaults(FaultInjector):
         return self.rng.choice([0.1, 1, 2, 4] if role == "coordinator" else [0.5, 3, 14])
 
     def wait_until_recovered(self, names):
+        self.workload.admin.get_status()
         if self.cluster.settings.replicated:
             with self.control.open_store_status() as fetch_status:
                 wait_until(lambda: fetch_status().is_healthy, RECOVERY_TIMEOUT_SECONDS, 0.3)
@@ -227,12 +233,14 @@ class ServiceFaults(FaultInjector):
         time.sleep(seconds)
         self.workload.set_store_restored(True)
         self.control.kill(*coordinator_names)
+        directory = get_coordinator_directory(self.control.directory)
+        record_discarded_store(directory, self.workload.writer, self._recorded_versions)
 
     @contextlib.contextmanager
     def _restore_store(self, seconds, reconnect_members=None):
         """The block replaces the SQLite store by an older one. The operator recovers only some time later.
 
-        With `reconnect_members`, which is called before that, the store may be unable to tell that it was restored.
+        `reconnect_members` is called just before that.
         """
         coordinator_names = [info.name for info in self.cluster.get_processes("coordinator")]
         with self.state_loss_lock:
@@ -246,8 +254,7 @@ class ServiceFaults(FaultInjector):
             if reconnect_members:
                 reconnect_members()
             self.workload.admin.recover()
-            unconfirmed_seconds = time.monotonic() - times["end_time"] if reconnect_members else 0
-            self.workload.writer.record_event(StoreRestore(unconfirmed_seconds=unconfirmed_seconds, **times))
+            self.workload.writer.record_event(StoreRestore(**times))
             self.workload.wait_for_progress()
             self.workload.set_store_restored(False)
 

@@ -115,11 +115,10 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     ),
     "stream closed by a kill": lambda h: (h.add_fault("node-0"), h.add_completion(1, "closed", contents=("b 1 0",))),
     "table that a node returned": lambda h: h.add_adopted_table(first_read_time=32),
+    "table of a discarded store": lambda h: h.add_discarded_table(),
+    "round of a discarded store": lambda h: h.add_discarded_round(),
+    "recovered price": lambda h: h.add_recovered_price(0.5),
     "permanent change": lambda h: h.add_permanent_change(),
-    "old pool and token on a store that has heard from nobody": lambda h: (
-        h.add_permanent_change("c", unconfirmed_seconds=10),
-        h.add_upload(3, "small", 40),
-    ),
     "repeat by a revoked firm": lambda h: (
         h.add_permanent_change(),
         h.add_upload(3, "small", 40, is_acknowledged=False, refusal_code="unauthorized"),
@@ -189,10 +188,14 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.change_event(h.reads[1], table_version=10),
         lambda h: h.replace_second_table(parent_version=10, sample_count=2 * 264),
         lambda h: h.change_event(h.reads[1], manifest_digest="0" * 64),
+        lambda h: h.replace_second_table(parent_version=10, sample_count=263),
+        lambda h: h.add_discarded_table(cause="round"),
+        lambda h: h.add_discarded_round(sample_count=2 * 264),
     ],
     "check_derived_tables_come_from_published_rounds": [
         lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10", manifest_digest="0" * 64),
         lambda h: h.add_adopted_table(first_read_time=40),
+        lambda h: h.add_discarded_table(manifest_digest="0" * 64),
     ],
     "check_tables_are_whole_and_immutable": [
         lambda h: h.add_table(10, 50, seed=1),
@@ -202,17 +205,17 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
     "check_tables_form_one_chain": [
         lambda h: h.add_table(30, 40, parent_version=10, cause="republish 10"),
         lambda h: h.add_adopted_table(first_read_time=40),
+        lambda h: h.add_discarded_table(parent_version=10),
+        lambda h: h.add_discarded_table(parent_version=10, versions=(10, 20)),
     ],
     "check_retirements_and_prices_last": [
         lambda h: h.add_permanent_change("c"),
         lambda h: h.add_permanent_change(price_factor=0.5),
-        lambda h: h.add_permanent_change("c", unconfirmed_seconds=0),
-        lambda h: h.add_permanent_change("c", unconfirmed_seconds=4),
-        lambda h: (h.add_permanent_change("c", unconfirmed_seconds=10), h.add_table(40, 41, 30, cause="recover")),
+        lambda h: h.add_permanent_change("c", is_restored=True),
     ],
     "check_revoked_firms_cannot_upload": [
         lambda h: (h.add_permanent_change(), h.add_upload(3, "small", 27)),
-        lambda h: (h.add_permanent_change(unconfirmed_seconds=10), h.add_upload(3, "small", 46)),
+        lambda h: (h.add_permanent_change(is_restored=True), h.add_upload(3, "small", 36)),
     ],
     "check_superseded_keys_sign_no_table": [
         lambda h: (
@@ -238,6 +241,8 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.add_recovery_with_extra_model(request_time=25),
         lambda h: h.add_recovery_with_extra_model(request_time=45),
         lambda h: h.add_recovery_with_extra_model(request_time=37, is_retirement=True),
+        lambda h: h.add_recovery_with_extra_model(request_time=37, context_tokens=1),
+        lambda h: h.add_recovered_price(0.25),
     ],
     "check_latest_version_never_falls": [
         lambda h: h.events.extend(LatestVersionRead(version=20 - 10 * i, **during(50 + i)) for i in range(2)),

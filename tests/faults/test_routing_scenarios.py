@@ -51,7 +51,7 @@ def record_routing(federation, directory, requests_per_second):
     np.save(directory / "queries.npy", np.random.default_rng(0).normal(size=(1024, DIMENSION)).astype(np.float32))
     with RoutingLoad(RoutingLoadSettings(directory, federation.routers, ALL_MODELS, requests_per_second)):
         yield writer
-    Observer(federation.admin.credentials, writer, retry_seconds=60).read_final_state()
+    Observer(federation.admin, writer).read_final_state()
 
 
 def wait_for_decisions(directory):

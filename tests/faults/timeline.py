@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.faults.history import Fault, StoreRestore, TableRead
+from tests.faults.history import DiscardedStore, Fault, StoreRestore, TableRead
 
 
 def group_by(events, *field_names):
@@ -32,10 +32,15 @@ def get_surviving_events(history, event_type):
 
 
 def get_adopted_versions(history):
-    """Return the versions that were read before a restore, and that a node returned after it. Their rounds are lost."""
+    """Return the versions that a node returned after a restore, and that a discarded store had published.
+
+    On separate machines that store is not read, so there a read of the version before the restore suffices.
+    """
     restore_time = max((restore.end_time for restore in history.get_events(StoreRestore)), default=-np.inf)
     reads = history.get_events(TableRead)
     earlier_versions = {read.version for read in reads if read.start_time < restore_time}
+    if stores := history.get_events(DiscardedStore):
+        earlier_versions = set().union(*({*store.versions} - {*store.adopted_versions} for store in stores))
     return earlier_versions & {read.version for read in reads if read.cause == "adopted"}
 
 

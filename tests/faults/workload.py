@@ -87,7 +87,8 @@ class Workload:
         # Held during each fault of a routing node.
         self.node_fault_lock = threading.Lock()
         self.admin = AdminClient(admin_credentials)
-        # Stacked faults can keep the store down for longer than the default of `retry_seconds`.
+        # Stacked faults can keep the store down for longer than the default of `retry_seconds`. From the end of each
+        # fault, `admin` must get an answer within that default.
         self._progress_admin = AdminClient(admin_credentials, RECOVERY_TIMEOUT_SECONDS)
         self._rng = random.Random(seed)
         self._stop_event = threading.Event()
@@ -216,7 +217,8 @@ class Workload:
         for firm in self.client_firms:
             self._start_loop(lambda firm=firm: self._run_client(firm))
         for url in self.admin.credentials.coordinator_urls:
-            observer = Observer(msgspec.structs.replace(self.admin.credentials, coordinator_urls=(url,)), self.writer)
+            credentials = msgspec.structs.replace(self.admin.credentials, coordinator_urls=(url,))
+            observer = Observer(AdminClient(credentials, retry_seconds=0), self.writer)
             self._start_loop(observer.read_latest_state, interval_seconds=0.2 * self._time_scale)
         for node in self.nodes if self.embedders else ():
             if "blend_path" in node and get_node_kind(node) == "server":
@@ -247,6 +249,7 @@ class Workload:
     def wait_for_recovery(self):
         """After the last fault, rounds, nodes and clients must all make progress without an operator."""
         try:
+            self.admin.get_status()
             self.wait_for_progress()
             wait_for_uploads(self.client_firms, RECOVERY_TIMEOUT_SECONDS)
         except (TimeoutError, RetryLaterError):
@@ -258,7 +261,7 @@ class Workload:
             firm.record_state()
         wait_until(lambda: not any(proxy.pending_upload_count for proxy in self.proxies), RECOVERY_TIMEOUT_SECONDS)
         self.admin.close_round(timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
-        Observer(self.admin.credentials, self.writer, retry_seconds=60).read_final_state()
+        Observer(self.admin, self.writer).read_final_state()
         for credentials in self._invalid_credentials:
             probe_token(credentials, "none", self.writer)
 
