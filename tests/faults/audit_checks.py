@@ -4,22 +4,28 @@ from collections import Counter
 
 import numpy as np
 
-from tests.faults.decision_checks import get_answered_decisions
+from tests.faults.decision_checks import HARMLESS_KINDS, get_answered_decisions
 from tests.faults.decision_file import parse_decision_id
 from tests.faults.history import (
+    DECISION_DTYPE,
     ERASED_QUERY_INDEX,
     GATEWAY_REGION,
     Completion,
+    Fault,
     Feedback,
     FeedbackRefusal,
     NodeErasure,
     NodeState,
 )
-from tests.faults.replay_checks import FULL_DISK_KINDS, compare_decisions, split_by_node
+from tests.faults.node_requests import RAW_BATCH_ROW_COUNT
+from tests.faults.replay_checks import FULL_DISK_KINDS, compare_decisions
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
-# A node flushes its audit log every second. This leaves room for a slow disk and a busy machine.
-_MAX_UNFLUSHED_SECONDS = 10
+# docs/audit.md: a power loss takes one second of records, and those written during one flush.
+_SYNC_INTERVAL_SECONDS, _FLUSH_SECONDS = 1, 0.5
+# Of a full log, these segments may be missing or older than a deleted record: the one deleted last, one for each of two
+# workers, and the size of all headers. A segment has 1/64 of the capacity, and its last batch can exceed that.
+_SLACK_SEGMENT_COUNT, _SEGMENTS_PER_LOG = 4, 64
 # After a failed write, the audit writer drops records for a moment before it tries again.
 _RETRY_SECONDS = 1
 
@@ -73,15 +79,16 @@ def get_erasure_times(history, node_name):
 def check_decisions_are_audited(history):
     """Each decision equals its audit record. Without one, it lies in a listed gap whose cause did occur.
 
-    The record of an erased query lacks only that query. A log in `audit_capacities` may lack its oldest records.
+    The record of an erased query lacks only that query. A full log in `audit_capacities` may lack its oldest records.
     """
     for node_name in group_by(history.get_events(NodeState), "node_name"):
         gaps_by_stream, erasure_end_times = (
             _get_gaps_by_stream(history, node_name),
             get_erasure_times(history, node_name)[1],
         )
-        rotation_time = _get_rotation_time(history, node_name)
-        for stream, recorded, records, missing in join_audit_records(history, node_name):
+        streams = list(join_audit_records(history, node_name))
+        rotation_time = _get_rotation_time(history, node_name, streams)
+        for stream, recorded, records, missing in streams:
             may_be_erased = recorded["start_time"] <= erasure_end_times[recorded["query_index"]]
             is_erased = may_be_erased & (records["query_index"] == ERASED_QUERY_INDEX)
             records["query_index"][is_erased] = recorded["query_index"][is_erased]
@@ -89,9 +96,15 @@ def check_decisions_are_audited(history):
             is_equal = compare_decisions(recorded, {name: records[name] for name in names})
             if not is_equal.all():
                 yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {records[~is_equal][0]}"
-            is_explained = missing["end_time"] < rotation_time
+            last_time = np.concatenate([recorded, missing])["start_time"].max()
+            is_rotated, is_lost = (
+                missing["start_time"] < rotation_time,
+                _is_lost(history, node_name, missing, last_time),
+            )
+            is_explained = np.zeros(len(missing), bool)
             for gap in gaps_by_stream.get(stream, ()):
-                is_explained |= _is_in_gap(missing, gap) & _has_cause(history, node_name, missing, gap.cause)
+                # Rotation also deletes the segments that showed another gap.
+                is_explained |= _is_in_gap(missing, gap) & (is_rotated if gap.cause == "rotated" else is_lost)
             if not is_explained.all():
                 yield (
                     f"{node_name}: {(~is_explained).sum()} decisions have no record, and no gap with a cause: "
@@ -104,18 +117,44 @@ def _is_in_gap(decisions, gap):
     return (decisions["sequence"] >= gap.first_sequence) & (decisions["sequence"] < end_sequence)
 
 
-def _get_rotation_time(history, node_name):
-    """Return the time after which the node made so few decisions that they fill only half of its audit log."""
-    parts = [decisions["end_time"] for _, name, decisions in split_by_node(history) if name == node_name]
-    times, count = np.sort(np.concatenate(parts)), history.setup.audit_capacities.get(node_name, np.inf) / 2
-    return times[-int(count)] if count < len(times) else -np.inf
+def _get_rotation_time(history, node_name, streams):
+    """Return the time after which the node made just enough decisions to fill its audit log, or -inf.
+
+    A record whose decision no caller has recorded gets the time of the next one in its stream.
+    """
+    if not (capacity := history.setup.audit_capacities.get(node_name)):
+        return -np.inf
+    recorded_by_stream = {stream: recorded for stream, recorded, _, _ in streams}
+    parts = [missing["end_time"] for _, _, _, missing in streams]
+    for stream, records in split_streams(history.audit_records[node_name]).items():
+        recorded = recorded_by_stream.get(stream, np.empty(0, DECISION_DTYPE))
+        indices = np.searchsorted(recorded["sequence"], np.unique(records["sequence"]))
+        parts.append(np.append(recorded["end_time"], np.inf)[indices])
+    times = np.sort(np.concatenate(parts))
+    count = max(capacity - _SLACK_SEGMENT_COUNT * capacity // _SEGMENTS_PER_LOG - RAW_BATCH_ROW_COUNT, 1)
+    return times[-count] if count < len(times) else -np.inf
 
 
-def _has_cause(history, node_name, decisions, cause):
-    return (cause != "rotated") & (
-        overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
-        | overlaps_fault(history, node_name, decisions, ("power_loss",), seconds_before=_MAX_UNFLUSHED_SECONDS)
-    )
+def _is_lost(history, node_name, decisions, last_time):
+    """Return whether a full disk or a power loss explains each record of a stream that ran until `last_time`."""
+    is_lost = overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
+    return is_lost | _is_unflushed(history, node_name, decisions, last_time)
+
+
+def _is_unflushed(history, node_name, decisions, last_time=-np.inf):
+    """Return whether a power loss followed each decision within one flush interval. A stopped node flushes nothing."""
+    faults = [fault for fault in history.get_events(Fault) if fault.target == node_name]
+    is_unflushed = np.zeros(len(decisions), bool)
+    for loss in (fault for fault in faults if fault.kind == "power_loss"):
+        # The fault may wait for a lock before it cuts the power.
+        loss_time = max(loss.start_time, last_time) if last_time <= loss.end_time else loss.start_time
+        running_seconds = loss_time - decisions["end_time"]
+        for fault in faults:
+            if fault.kind not in HARMLESS_KINDS and fault.end_time <= loss.start_time:
+                running_seconds -= np.maximum(fault.end_time - np.maximum(fault.start_time, decisions["end_time"]), 0)
+        is_recent = running_seconds <= _SYNC_INTERVAL_SECONDS + _FLUSH_SECONDS
+        is_unflushed |= is_recent & (decisions["start_time"] <= loss.end_time)
+    return is_unflushed
 
 
 def check_feedback_is_stored_once(history):
@@ -142,7 +181,7 @@ def check_feedback_is_accepted(history):
 def check_answers_are_billed_once(history):
     """Each answer of a gateway or the plug-in has a usage record, and counts once toward the budget.
 
-    A stream that a crash has cut may lack it. A power loss, or a kill on a full disk, takes the latest records.
+    Only a stream that a power loss has cut may lack it.
     """
     closed_times = [event.start_time for event in history.get_events(Completion) if event.ending == "closed"]
     answered_by_name = get_answered_decisions(history)
@@ -152,9 +191,7 @@ def check_answers_are_billed_once(history):
         billed_ids = {parse_decision_id(decision_id) for state in states for decision_id in state.billed_ids}
         answers = answered_by_name[node_name][answered_by_name[node_name]["region"] == GATEWAY_REGION]
         is_valid = np.array([key in billed_ids for key in answers[["stream", "sequence"]].tolist()], bool)
-        is_valid |= np.isin(answers["start_time"], closed_times)
-        is_valid |= overlaps_fault(history, node_name, answers, ("full_disk_kill", "full_disk_kill_child"))
-        is_valid |= overlaps_fault(history, node_name, answers, ("power_loss",), _MAX_UNFLUSHED_SECONDS)
+        is_valid |= np.isin(answers["start_time"], closed_times) & _is_unflushed(history, node_name, answers)
         if not is_valid.all():
             yield f"{node_name}: {(~is_valid).sum()} answers have no usage record: {answers[~is_valid][0]}"
 

@@ -12,6 +12,7 @@ import json
 import os
 import random
 import socket
+import ssl
 import sys
 import threading
 import traceback
@@ -24,6 +25,7 @@ from fedrouter.cluster.info import ProcessInfo, load_cluster_info
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.cluster.processes import poll_until
+from fedrouter.cluster.store.certificates import CertificateAuthority
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.checker import find_missing_activity, print_report
@@ -39,7 +41,7 @@ from tests.faults.processes import ProcessControl, create_trigger_environment
 from tests.faults.provider import create_embedding_space, create_provider
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.faults.service_faults import ServiceFaults
-from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
+from tests.faults.workload import RAW_FIRM_COUNT, RECOVERY_TIMEOUT_SECONDS, Workload
 from tests.support.cluster import run_cluster
 from tests.support.embedder import get_test_model_directory, get_test_spec
 
@@ -96,6 +98,35 @@ def configure_nodes(cluster, embedder_spec=None):
     return nodes
 
 
+def enable_tls(cluster, nodes):
+    """Restart the coordinators with TLS, which the servers and the gateway use from their next start.
+
+    Return the changed ClusterInfo, and the `listener` of a RecordingProxy.
+    """
+    directory, authority = Path(cluster.directory), CertificateAuthority()
+    paths = directory / "tls-certificate.pem", directory / "tls-key.pem"
+    for path, content in zip(paths, authority.issue_certificate("test", ["127.0.0.1"], is_client=False), strict=True):
+        path.write_bytes(content)
+    cluster, control = load_cluster_info(directory), ProcessControl(directory)
+    cluster.coordinator_urls = [url.replace("http:", "https:") for url in cluster.coordinator_urls]
+    fields = {"coordinator_urls": tuple(cluster.coordinator_urls), "ca_certificate": authority.certificate.decode()}
+    for path in (cluster.admin_credentials, *(node["credentials"] for node in nodes)):
+        msgspec.structs.replace(load_credentials(path), **fields).save(path)
+    coordinator_names = [info.name for info in cluster.get_processes("coordinator")]
+    tls_nodes = [node for node in nodes if node.get("kind") != "application" and not node.get("is_plugin")]
+    for node in tls_nodes:
+        node["url"] = node["url"].replace("http:", "https:")
+    for name in (*coordinator_names, *(node["name"] for node in tls_nodes)):
+        cluster.get_process(name).argv += [f"--tls-certificate={paths[0]}", f"--tls-key={paths[1]}"]
+    cluster.save()
+    control.kill(*coordinator_names)
+    for name in coordinator_names:
+        control.start(name)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*paths)
+    return cluster, ("127.0.0.1", 0, context)
+
+
 def inject_faults(cluster, workload, arguments):
     """Inject `arguments.faults` faults into the service, and as many into routers and clients as fit beside them."""
     options = (cluster, workload, arguments.seed, threading.Lock(), arguments.packet_filter)
@@ -149,10 +180,11 @@ def run_campaign(arguments):
     settings |= {"router_arguments": ["--floor-directory", floor_directory]}
     with run_cluster(directory / "cluster", LARGE_POOL if embedders else BASE_MODELS, **settings) as cluster:
         nodes, control = configure_nodes(cluster, *embedders[:1]), ProcessControl(cluster.directory)
+        cluster, listener = enable_tls(cluster, nodes) if arguments.tls else (cluster, None)
         admin_credentials = load_credentials(cluster.admin_credentials)
         workload = Workload(
             admin_credentials, nodes, directory / "history", arguments.seed, [FIRM_NAME] * arguments.extended,
-            embedders, is_extended=arguments.extended,
+            embedders, arguments.raw_firms, arguments.extended, lambda: listener,
         )  # fmt: skip
         config_path = control.directory / "gateway.toml"
         options = {"floor_directory": str(floor_directory), "exploration_rate": EXPLORATION_RATE}
@@ -167,9 +199,12 @@ def run_campaign(arguments):
             rate = arguments.requests_per_second
             with contextlib.ExitStack() as stack:
                 for credentials in map(workload.route_through_proxies, workload.remote_credentials):
-                    stack.enter_context(run_closed_loop(credentials, admin_credentials, directory, workload.writer))
-                load_settings = RoutingLoadSettings(directory / "history", nodes, ALL_MODELS, rate, marker=MARKER)
+                    options = credentials, admin_credentials, directory, workload.writer
+                    stack.enter_context(run_closed_loop(*options, simulates_power_loss=True))
+                options = {"ca_certificate": admin_credentials.ca_certificate, "marker": MARKER}
+                load_settings = RoutingLoadSettings(directory / "history", nodes, ALL_MODELS, rate, **options)
                 stack.enter_context(RoutingLoad(load_settings))
+                workload.waits_for_clients = not arguments.short_rounds
                 inject_faults(cluster, workload, arguments)
                 workload.wait_for_recovery()
                 poll_until(lambda: has_enough_activity(workload), RECOVERY_TIMEOUT_SECONDS)
@@ -195,6 +230,9 @@ def main():
     parser.add_argument("--only", nargs="+", default=[], metavar="ROLE:KIND[:NODE]", help="in place of a random choice")
     parser.add_argument("--text", action="store_true", help="texts, 14 models and an embedder that changes")
     parser.add_argument("--extended", action="store_true", help="--text, and a firm with a judge, budgets and erasures")
+    parser.add_argument("--tls", action="store_true", help="on the coordinators, the servers and the gateway")
+    parser.add_argument("--short-rounds", action="store_true", help="from the first fault on, none waits for a client")
+    parser.add_argument("--raw-firms", type=int, default=RAW_FIRM_COUNT)
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--requests-per-second", type=float, default=1000, help="upper limit per routing node")
     parser.add_argument("--packet-filter", action="store_true", help="also partition the store; needs `unshare --net`")

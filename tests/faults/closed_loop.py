@@ -39,6 +39,7 @@ from tests.faults.firms import MARKER, QUALITY_STEP, create_log_rows, create_tex
 from tests.faults.history import Anomaly, BudgetChange, Fault, FirmNodeState, LabelErasure
 from tests.faults.node_requests import send_request
 from tests.faults.observer import probe_token
+from tests.faults.processes import discard_unsynced_writes, erase_conversations
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import wait_until
 
@@ -55,9 +56,10 @@ _FAILING_MODEL = "a"
 
 
 @contextlib.contextmanager
-def run_closed_loop(credentials, admin_credentials, data_directory, writer):
+def run_closed_loop(credentials, admin_credentials, data_directory, writer, simulates_power_loss=False):
     """Run the firm during the block, and afterwards until its schedule has been completed once."""
     firm = _Firm(credentials, admin_credentials, data_directory / traffic.FIRM_NAME, writer)
+    firm.simulates_power_loss = simulates_power_loss
     try:
         firm.start()
         yield
@@ -84,6 +86,9 @@ class _Firm:
         self._admin = AdminClient(admin_credentials, RECOVERY_TIMEOUT_SECONDS)
         self._provider, self._caller = traffic.Provider(writer), traffic.Caller(writer)
         self._stop_event, self._threads, self._processes, self._completed_loops = threading.Event(), [], {}, set()
+        self.simulates_power_loss = False
+        # Each is held during its command, and the first also while `client run` is down. A power loss takes both.
+        self._erasure_lock, self._upload_lock = threading.Lock(), threading.Lock()
         self._accepted_space, self._is_restart = None, directory.exists()
         self._credentials_path, self._config_path = directory / "credentials.json", directory / "log.toml"
         self._state_options = ["--credentials", self._credentials_path, "--state-directory", data_directory / "state"]
@@ -129,7 +134,6 @@ class _Firm:
         self._stop_event.set()
         for thread in self._threads:
             thread.join()
-        time.sleep(1)  # LiteLLM reports a stream's usage after its last chunk.
         for name in list(self._processes):
             self._kill_process(name)
         get_checkpoint_path(self._credentials).unlink(missing_ok=True)
@@ -157,7 +161,7 @@ class _Firm:
             self._record_anomaly(f"{path} contains query text")
 
     def _write_files(self):
-        directory, rows = self._directory, create_log_rows(1000, 2, MARKER, np.random.default_rng(2))
+        directory, rows = self._directory, create_log_rows(traffic.LOG_ROW_COUNT, 2, MARKER, np.random.default_rng(2))
         directory.mkdir()
         self._credentials.save(self._credentials_path)
         (directory / "token").write_text(secrets.token_hex())
@@ -214,10 +218,23 @@ class _Firm:
             self._kill_process(node["name"])
         self._start_nodes("kill", start_time, when_budget_spent)
 
+    def _lose_power(self):
+        with self._erasure_lock, self._upload_lock:
+            start_time = time.monotonic()
+            for name in list(self._processes):
+                self._kill_process(name)
+            discard_unsynced_writes(self._data_directory, random.Random(0))
+            for node in self._nodes:
+                erase_conversations(self._data_directory / node["name"])
+            self._start_client()
+        self._start_nodes("power_loss", start_time)
+
     def _fail_providers_and_spend_budgets(self):
         for step in ("503", "hang", "refuse", "cheapest", None, "429", "disconnect"):
             if self._stop_event.is_set():
                 return
+            if step is None and self.simulates_power_loss:
+                self._lose_power()
             if step in ("refuse", "cheapest", None):
                 self._restart_nodes(step)
                 self._stop_event.wait(_BUDGET_SECONDS if step else 2)
@@ -249,8 +266,9 @@ class _Firm:
         path.unlink()
         self._wait_for_upload()
         time.sleep(random.uniform(0, 3))
-        self._kill_process("client")
-        self._start_client()
+        with self._erasure_lock:
+            self._kill_process("client")
+            self._start_client()
 
     def _wait_for_upload(self):
         def count_uploads():
@@ -301,9 +319,10 @@ class _Firm:
 
     def _run_command(self, *arguments):
         argv = [*FEDROUTER_COMMAND, *map(str, arguments), "--json"]
-        result = subprocess.run(
-            argv, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-        )
+        with self._erasure_lock if "erase" in arguments else self._upload_lock:
+            result = subprocess.run(
+                argv, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            )
         with (self._directory / "commands.log").open("a") as file:
             file.write(f"--- {time.monotonic():.3f} {arguments[:2]} exit_status={result.returncode}\n{result.stdout}")
         return result

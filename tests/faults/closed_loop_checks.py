@@ -23,7 +23,7 @@ from tests.faults.timeline import group_by
 
 SPENT_COST_WEIGHT = 1e12
 # The limits of docs/gateway.md and docs/spend.md. Each gets _MARGIN_SECONDS more, for a busy machine.
-_MAX_PROBE_INTERVAL_SECONDS, _MAX_STALL_SECONDS, _BUDGET_DELAY_SECONDS, _MAX_UNSYNCED_SECONDS = 8, 30, 2, 1
+_MAX_PROBE_INTERVAL_SECONDS, _MAX_STALL_SECONDS, _BUDGET_DELAY_SECONDS = 8, 30, 2
 _MARGIN_SECONDS = 3
 _FAILURE_THRESHOLD = 3
 
@@ -32,12 +32,12 @@ def _list_answers(history):
     return [call for call in history.get_events(ModelCall) if call.decision]
 
 
-def _overlaps_fault(faults, call, kinds=("kill", "power_loss"), seconds_before=0.0, seconds_after=0.0):
-    """The seconds extend the call."""
+def _overlaps_fault(faults, call, kinds=("kill", "power_loss"), seconds_before=0.0):
+    """`seconds_before` extends the call."""
     return any(
         (fault.target, fault.kind in kinds) == (call.node_name, True)
         and call.start_time - seconds_before <= fault.end_time
-        and fault.start_time <= call.end_time + seconds_after
+        and fault.start_time <= call.end_time
         for fault in faults
     )
 
@@ -158,9 +158,9 @@ def compute_cost(input_price, output_price):
 def check_usage_has_the_tokens_prices_and_labels(history):
     """The list prices are those of the deciding table, or of one that the node took up before the answer ended.
 
-    An interrupted stream has an estimate. LiteLLM reports a stream after its end, so a kill can take that record.
+    An interrupted stream has an estimate. No kill or power loss takes the record of an answer that has ended.
     """
-    states, faults = history.get_events(FirmNodeState), history.get_events(Fault)
+    states = history.get_events(FirmNodeState)
     erased_clients = {erasure.client for erasure in history.get_events(LabelErasure)}
     prices = {
         (version, model.name): traffic.OWN_PRICES.get(model.name, model.get_list_prices(*model.price_changes[-1:]))
@@ -173,9 +173,7 @@ def check_usage_has_the_tokens_prices_and_labels(history):
         for call in calls:
             decision, labels = call.decision, (call.options.get("client", ""), call.options.get("matter", ""))
             if (record := records.get(decision.decision_id)) is None:
-                kinds = ["power_loss", *["kill"] * (call.is_stream and call.node_name == traffic.PLUGIN_NAME)]
-                if not _overlaps_fault(faults, call, kinds, seconds_after=_MAX_UNSYNCED_SECONDS + _MARGIN_SECONDS):
-                    yield f"{call} has no usage record"
+                yield f"{call} has no usage record"
                 continue
             is_valid = (record.model, record.is_estimate) == (decision.model, not call.is_complete)
             is_valid &= (record.client, record.matter) in (labels, ("", "") if labels[0] in erased_clients else None)

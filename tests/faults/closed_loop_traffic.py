@@ -17,6 +17,8 @@ from tests.faults.json_server import create_json_server
 from tests.faults.node_requests import send_request
 
 FIRM_NAME = "closed-loop"
+# Of the log that the firm has before any feedback.
+LOG_ROW_COUNT = 1000
 GATEWAY_NAME, PLUGIN_NAME = "firm-gateway", "firm-plugin"
 JUDGE_MODEL, JUDGE_SCORE = "judge", 0.75
 # In USD per million input and output tokens. An answer then costs about as much as in the raw firms' uploads.

@@ -5,9 +5,11 @@ import math
 from tests.faults.completions import get_contents, is_interrupted, is_refused
 from tests.faults.decision_checks import HARMLESS_KINDS
 from tests.faults.history import Completion, Fault, ToolExchange
+from tests.faults.replay_checks import FULL_DISK_KINDS
 
 # A gateway finishes the answers in progress after SIGTERM, and continues them after a pause.
 _STREAM_PRESERVING_KINDS = {*HARMLESS_KINDS, "restart", "pause", "pause_child"}
+_OLD_DISK_KINDS = ("old_disk", "old_disk_while_running")
 
 
 def check_completions_come_from_the_named_model(history):
@@ -39,11 +41,20 @@ def check_incomplete_streams_are_reported(history):
 
 
 def check_tool_exchanges_keep_their_model(history):
-    """This holds across workers, tables and restarts. A failure of the model, a reboot or a lost disk ends it."""
-    faults = [fault for fault in history.get_events(Fault) if fault.kind in ("reboot", "power_loss", "empty_disk")]
+    """Only a failure of the model ends this, or the loss of every copy.
+
+    An empty disk is a new node. A reboot takes the copy in memory, which is the only one if the ID is a counter or the
+    disk is old or full.
+    """
+
+    def has_fault(exchange, *kinds):
+        return _overlaps_any(exchange, [fault for fault in history.get_events(Fault) if fault.kind in kinds])
+
     for exchange in history.get_events(ToolExchange):
-        is_valid = exchange.first_model in (exchange.model, *exchange.unavailable_models)
-        if not (is_valid or _overlaps_any(exchange, faults)):
+        if exchange.first_model in (exchange.model, *exchange.unavailable_models) or has_fault(exchange, "empty_disk"):
+            continue
+        is_on_disk = exchange.has_unique_id and not has_fault(exchange, *_OLD_DISK_KINDS, *FULL_DISK_KINDS)
+        if is_on_disk or not has_fault(exchange, "reboot", "power_loss"):
             yield f"{exchange} changed its model"
 
 

@@ -74,14 +74,20 @@ def get_contents(model, query_index):
     return tuple(f"{model} {query_index} {chunk_index}" for chunk_index in range(chunk_count))
 
 
-def create_answer(model, query_index, is_stream):
+def create_tool_call(system_prompt):
+    """Return the tool call that answers a request with `system_prompt`, whose first word is the call's ID."""
+    return {"id": system_prompt.split()[0], "type": "function", "function": {"name": "search", "arguments": "{}"}}
+
+
+def create_answer(model, query_index, is_stream, tool_calls=()):
     """Return the status and the reply of a model, for `create_json_server`."""
     if is_refused(model, query_index):
         time.sleep(get_delay_seconds(query_index))
         return 503, {"error": {"message": "overloaded"}}
     if is_stream:
         return 200, _generate_events(model, query_index)
-    return 200, {"model": model, "choices": [{"message": {"content": get_contents(model, query_index)[0]}}]}
+    message = {"content": get_contents(model, query_index)[0]} | ({"tool_calls": tool_calls} if tool_calls else {})
+    return 200, {"model": model, "choices": [{"message": message}]}
 
 
 def _generate_events(model, query_index):

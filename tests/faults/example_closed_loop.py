@@ -60,6 +60,17 @@ def add_marked_upload(history, time):
     history.add_upload(3, traffic.FIRM_NAME, time, is_acknowledged=False, quality_sums=quality_sums)
 
 
+def add_feedback_uploads(history, added_count, time=75):
+    """The firm uploads at time 72, and at `time` with `added_count` more evaluations. It erases from time 79 to 80."""
+    add_erased_call(history)
+    history.events.append(LabelErasure(client=_ERASED_CLIENT, is_complete=False, **during(79)))
+    for round_id, upload_time, count in ((3, 72, 0), (4, time, added_count)):
+        counts, quality_sums = np.full((8, 3), 33), np.full((8, 3), 2.0)
+        counts[0, 0] += count
+        arrays = {"counts": counts, "quality_sums": quality_sums}
+        history.add_upload(round_id, traffic.FIRM_NAME, upload_time, is_acknowledged=False, **arrays)
+
+
 def add_skip(history, failure_time):
     add_provider_calls(history, "a", "503", [(failure_time, failure_time)], decision={"skipped_models": ("a",)})
 
@@ -72,12 +83,12 @@ VALID_CHANGES = {
     "answer with its records": add_call,
     "judged answer": partial(add_provider_calls, model=JUDGE_MODEL),
     "request during a kill": partial(add_call, call={"status": 0, "decision": None}, fault_kind="kill"),
-    "usage lost with the power": partial(add_call, state={"usage_records": ()}, fault_kind="power_loss"),
     "recently failed model": partial(add_skip, failure_time=63),
     "hedged call": partial(add_stall, answer_time=100),
     "held turn": partial(add_call, call={"previous_model": "b"}, decision={"reasons": ("held_for_cache",)}),
     "answer just after the budget": partial(add_call, time=72, budget={"monthly_budget": _COST}),
     "refusal": partial(add_call, call={"status": 402, "decision": None}, budget={"monthly_budget": _COST}),
+    "one more cell of feedback": partial(add_feedback_uploads, added_count=5),
     "erased client": add_erased_call,
     "upload before its erasure": partial(add_marked_upload, time=75),
 }
@@ -110,6 +121,7 @@ VIOLATIONS = {
     ],
     "check_usage_has_the_tokens_prices_and_labels": [
         partial(add_call, state={"usage_records": ()}, fault_kind="kill"),
+        partial(add_call, state={"usage_records": ()}, fault_kind="power_loss"),
         partial(add_call, usage={"cost": 1.01 * _COST}),
         partial(add_call, usage={"cached_tokens": 0}),
         partial(add_call, usage={"client": "", "matter": ""}),

@@ -190,6 +190,20 @@ class ExampleHistory(History):
         self.add_fault("node-0", fault_kind)
         self.change_event(self.node_state, gaps=(AuditGap(STREAM, self.next_sequence, count, cause),))
 
+    def rotate_audit_record(self, capacity, later_count=0, is_listed=True):
+        """Add a decision without a record before all others, and `later_count` decisions after them."""
+        self.change_event(self.events[0], audit_capacities={"node-0": capacity})
+        self.add_decision("node-0", 10, 5, is_audited=False, sequence=0)
+        self.change_event(self.node_state, gaps=(AuditGap(STREAM, 0, 1, "rotated"),) * is_listed)
+        for _ in range(later_count):
+            self.add_decision("node-0", 20, 50)
+
+    def lose_usage_record(self, fault_kind, is_cut=False):
+        self.add_fault("node-0", fault_kind)
+        self.add_decision("node-0", 20, 31, is_billed=False, region=GATEWAY_REGION)
+        if is_cut:
+            self.add_completion(1, "closed", contents=("b 1 0",))
+
     def add_exploration(self, sequence, **changes):
         """Version 30 has no evidence on one model that is not the usual choice, so an exploration takes it."""
         if 30 not in self.tables:

@@ -6,7 +6,7 @@ import secrets
 import time
 
 from fedrouter.formats.identifiers import get_short_decision_id
-from tests.faults.completions import STABLE_MODELS
+from tests.faults.completions import STABLE_MODELS, create_tool_call
 from tests.faults.history import STATUS_NO_REPLY, Feedback, FeedbackRefusal, HistoryWriter, ToolExchange
 from tests.faults.node_requests import create_query, fetch_decision, send_request
 
@@ -14,11 +14,7 @@ _INTERVAL_SECONDS = 0.25
 # Below 1, so that the backlog grows, and with it the age of late feedback.
 _LATE_FEEDBACK_PROBABILITY = 0.7
 _OPEN_EXCHANGE_COUNT = 8
-_TOOL_CALL = {"id": "call-1", "type": "function", "function": {"name": "search", "arguments": "{}"}}
-_TOOL_MESSAGES = [
-    {"role": "assistant", "content": None, "tool_calls": [_TOOL_CALL]},
-    {"role": "tool", "tool_call_id": "call-1", "content": "No match."},
-]
+_COUNTER_ID = "call-1"
 
 
 def send_feedback(settings, node, decision_file, stop_event):
@@ -54,12 +50,17 @@ def send_tool_exchanges(settings, node, queries, stop_event):
         if len(exchanges) < _OPEN_EXCHANGE_COUNT:
             options, start_time = {"allowed_models": random.choices(STABLE_MODELS)}, time.monotonic()
             path, fields = create_query(node, queries, random.randrange(0, len(queries), 2), options)
-            fields["messages"].insert(0, {"role": "system", "content": secrets.token_hex()})
+            call_id = random.choice([_COUNTER_ID, f"call_{secrets.token_urlsafe(18)}"])
+            fields["messages"].insert(0, {"role": "system", "content": (prompt := f"{call_id} {secrets.token_hex()}")})
             if reply := fetch_decision(node, path, fields, settings.ca_certificate):
-                fields |= {"messages": fields["messages"] + _TOOL_MESSAGES}
-                exchanges.append((fields | {"fedrouter": {"allowed_models": STABLE_MODELS}}, reply.model, start_time))
+                fields["messages"].append(
+                    {"role": "assistant", "content": None, "tool_calls": [create_tool_call(prompt)]}
+                )
+                fields["messages"].append({"role": "tool", "tool_call_id": call_id, "content": "No match."})
+                fields |= {"fedrouter": {"allowed_models": STABLE_MODELS}}
+                exchanges.append((fields, reply.model, start_time, call_id != _COUNTER_ID))
         elif reply := fetch_decision(node, path, exchanges[0][0], settings.ca_certificate):
-            _, first_model, start_time = exchanges.popleft()
+            _, first_model, start_time, has_unique_id = exchanges.popleft()
             values = {"model": reply.model, "unavailable_models": reply.failed_models + reply.skipped_models}
-            values |= {"start_time": start_time, "end_time": time.monotonic()}
+            values |= {"has_unique_id": has_unique_id, "start_time": start_time, "end_time": time.monotonic()}
             writer.record_event(ToolExchange(node_name=node["name"], first_model=first_model, **values))

@@ -234,12 +234,16 @@ class FeedbackRefusal(Event):
 
 
 class ToolExchange(Event):
-    """`first_model` answered a request, and `model` the tool result that followed it."""
+    """`first_model` answered a request, and `model` the tool result that followed it.
+
+    Without `has_unique_id`, the provider numbered its tool call with a counter that other conversations share.
+    """
 
     node_name: str
     first_model: str
     model: str
     unavailable_models: tuple[str, ...] = ()
+    has_unique_id: bool = True
 
 
 class Completion(Event):

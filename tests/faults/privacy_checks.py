@@ -12,9 +12,18 @@ from collections import Counter
 import numpy as np
 import safetensors.numpy
 
-from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE
-from tests.faults.closed_loop_traffic import FIRM_NAME
-from tests.faults.history import ClientRun, ClientState, LedgerErasure, LedgerReset, TableRead, Upload
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, is_in_totals
+from tests.faults.closed_loop_traffic import FIRM_NAME, LOG_ROW_COUNT
+from tests.faults.history import (
+    ClientRun,
+    ClientState,
+    LabelErasure,
+    LedgerErasure,
+    LedgerReset,
+    ModelCall,
+    TableRead,
+    Upload,
+)
 from tests.faults.timeline import group_by
 
 _CONTAINER_PREFIX_SIZE = 10
@@ -50,32 +59,51 @@ def check_uploads_meet_the_floors(history):
 def check_upload_differences_meet_the_floors(history):
     """Subtracting two uploads of one ledger isolates no small set, and a reset ledger releases no row again.
 
-    Across an erasure, some groups leave and others arrive, so the totals may differ by any number.
+    Where whole groups leave while others arrive, the totals may differ by any number and prove nothing. So they are
+    compared within each period, and test_traced_uploads.py checks the sums' members across such changes.
     """
-    erasures_by_firm = group_by(history.get_events(LedgerErasure), "firm_id")
     resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
     runs_by_firm = group_by(history.get_events(ClientRun), "firm_id")
     for firm_id, uploads in get_client_uploads(history).items():
-        if firm_id == FIRM_NAME:  # Each change of the embedder retires its feedback rows, as an erasure would.
-            continue
         reset_times = sorted(reset.end_time for reset in resets_by_firm.get(firm_id, ()))
-        erasure_times = sorted(erasure.start_time for erasure in erasures_by_firm.get(firm_id, ()))
         max_sizes_by_ledger, sizes_by_period, counts_by_period = {}, {}, {}
-        for upload, arrays in uploads:
+        for (upload, arrays), period in zip(uploads, _list_periods(history, firm_id, uploads), strict=True):
             ledger_index, size = bisect.bisect(reset_times, upload.send_time), int(arrays["sizes"].sum())
-            period = ledger_index, bisect.bisect(erasure_times, upload.send_time)
             max_sizes_by_ledger[ledger_index] = max(size, max_sizes_by_ledger.get(ledger_index, 0))
-            sizes_by_period.setdefault(period, set()).add(size)
+            sizes_by_period.setdefault((ledger_index, period), set()).add(size)
+            entries = np.frombuffer(bytes(arrays.get("period_sums", b"")), PERIOD_SUM_DTYPE)
+            entries = entries[~is_in_totals(entries)]
             for model_index, count in enumerate(arrays["counts"].sum(axis=0)[:_BASE_MODEL_COUNT].tolist()):
-                counts_by_period.setdefault((period, model_index), set()).add(count)
+                total = count + int(entries["count"][entries["model"] == model_index].sum())
+                for kind, value in (("totals", count), ("all sums", total)):
+                    counts_by_period.setdefault((ledger_index, period, model_index, kind), set()).add(value)
         for name, totals_by_period, floor in (("queries", sizes_by_period, 20), ("evaluations", counts_by_period, 5)):
             for totals in totals_by_period.values():
                 if len(totals) > 1 and (difference := np.diff(sorted(totals)).min()) < floor:
                     yield f"two uploads of firm_id={firm_id} differ by {difference} {name}"
         released_count = sum(max_sizes_by_ledger.values())
-        query_count = max(run.query_count for run in runs_by_firm[firm_id])
+        if firm_id == FIRM_NAME:
+            query_count = LOG_ROW_COUNT + sum(bool(call.decision) for call in history.get_events(ModelCall))
+        else:
+            query_count = max(run.query_count for run in runs_by_firm[firm_id])
         if released_count > query_count:
             yield f"the ledgers of firm_id={firm_id} released {released_count} queries of a log with {query_count}"
+
+
+def _list_periods(history, firm_id, uploads):
+    """Yield for each upload a key that changes wherever groups and cells may have left."""
+    if firm_id != FIRM_NAME:
+        times = sorted(event.start_time for event in history.get_events(LedgerErasure) if event.firm_id == firm_id)
+        yield from (bisect.bisect(times, upload.send_time) for upload, _ in uploads)
+        return
+    # Feedback rows have no text, so they leave with their embedding space. This firm erases while it uploads.
+    erasures = history.get_events(LabelErasure)
+    spaces = itertools.groupby(uploads, lambda pair: history.decode_summary(pair[0].digest).embedding_space)
+    for space_index, (_, pairs) in enumerate(spaces):
+        for upload, _ in pairs:
+            started_count = sum(not event.is_complete and event.start_time < upload.send_time for event in erasures)
+            ended_count = sum(event.is_complete and event.end_time < upload.send_time for event in erasures)
+            yield space_index, ended_count, upload.digest if started_count > ended_count else None
 
 
 def check_ledger_sequence_has_one_content(history):

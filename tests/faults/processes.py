@@ -19,6 +19,7 @@ from fedrouter.cluster.processes import find_group_members, is_alive, send_signa
 from fedrouter.cluster.store.configuration import load_node_configuration
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.status import open_status_reader
+from fedrouter.integrations.shared_memory import find_volatile_path
 from tests.support.cluster import wait_until
 
 _WRITEBACK_SECONDS = 30
@@ -58,6 +59,12 @@ def discard_unsynced_writes(directory, rng):
             os.truncate(path, rng.choice([synced_size, max(synced_size, page_size), status.st_size]))
 
 
+def erase_conversations(data_directory):
+    """Delete what a gateway or a plug-in remembers only until a reboot."""
+    if path := find_volatile_path(Path(data_directory), "conversations"):
+        path.unlink(missing_ok=True)
+
+
 def mark_written_back(directory):
     """Exempt a copy that the harness has made from `discard_unsynced_writes`."""
     for path in Path(directory).rglob("*"):
@@ -82,7 +89,7 @@ def _get_trigger_directory():
 
 
 def is_ready(url, path="/readyz"):
-    """`url` is plain HTTP on loopback; `verify=False` only skips loading the CA bundle for each call."""
+    """`url` is on loopback, and the request holds no secret, so its certificate is not verified."""
     try:
         return httpx.get(f"{url}{path}", trust_env=False, verify=False).is_success
     except httpx.RequestError:

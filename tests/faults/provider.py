@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from fedrouter.embedders import EmbedderSettings, create_embedder
-from tests.faults.completions import MONTHLY_BUDGET, create_answer, get_delay_seconds
+from tests.faults.completions import MONTHLY_BUDGET, create_answer, create_tool_call, get_delay_seconds
 from tests.faults.firms import ALL_MODELS
 from tests.faults.history import has_texts
 from tests.faults.json_server import create_json_server
@@ -36,7 +36,9 @@ def create_provider(queries, port, config_path, **node_options):
             embeddings = (base64.b64encode(queries[index]).decode() for index in query_indices)
             return 200, {"data": [{"index": index, "embedding": text} for index, text in enumerate(embeddings)]}
         text = next(message["content"] for message in fields["messages"] if message["role"] == "user")
-        return create_answer(fields["model"], int(text.split()[-1]), fields.get("stream"))
+        roles = [message["role"] for message in fields["messages"]]
+        tool_calls = [create_tool_call(fields["messages"][0]["content"])] if roles == ["system", "user"] else ()
+        return create_answer(fields["model"], int(text.split()[-1]), fields.get("stream"), tool_calls)
 
     server = create_json_server("127.0.0.1", port, handle_request)
     base_url = f'base_url = "http://127.0.0.1:{server.server_port}/v1"'

@@ -18,6 +18,7 @@ from tests.faults.history import (
     GATEWAY_REGION,
     ORDERED_CLIENT_PREFIX,
     Anomaly,
+    Fault,
     LatestVersionRead,
     LedgerReset,
     NodeState,
@@ -73,7 +74,7 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "refusal of an old version": lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX),
     "retirement on a full disk": lambda h: omit_retired_model(h, "full_disk"),
     "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
-    "record lost with the power": lambda h: h.lose_audit_record("power_loss", "crash", time=25),
+    "record lost with the power": lambda h: h.lose_audit_record("power_loss", "crash", time=28.5),
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
     "retired model": lambda h: h.add_table(30, 40, 20, cause="retire c", models=parse_model_pool(("a", "b", "d"))),
     "republished table": lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10"),
@@ -124,13 +125,20 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
         h.add_upload(3, "small", 40, is_acknowledged=False, refusal_code="unauthorized"),
     ),
     "rotated key": lambda h: h.add_table(30, 40, 20, cause="rotate-key", private_key=SUCCESSOR_KEY),
-    "rotated audit log": lambda h: (
-        h.change_event(h.events[0], audit_capacities={"node-0": 4}),
-        h.add_decision("node-0", 10, 5, is_audited=False, sequence=0),
+    "rotated audit log": lambda h: h.rotate_audit_record(capacity=4),
+    "record lost after a pause": lambda h: (
+        h.events.append(Fault(kind="pause", role="router", target="node-0", **during(26, 29.5))),
+        h.lose_audit_record("power_loss", "crash", time=25),
     ),
-    "usage lost with the power": lambda h: (
-        h.add_fault("node-0", "power_loss"),
-        h.add_decision("node-0", 20, 29, is_billed=False, region=GATEWAY_REGION),
+    "usage of a stream that a power loss has cut": lambda h: h.lose_usage_record("power_loss", is_cut=True),
+    "counter ID after a reboot": lambda h: (
+        h.add_fault("node-0", "reboot"),
+        h.add_tool_exchange("c", has_unique_id=False),
+    ),
+    "tool exchange after a reboot on an old disk": lambda h: (
+        h.add_fault("node-0", "reboot"),
+        h.add_fault("node-0", "old_disk"),
+        h.add_tool_exchange("c"),
     ),
     "tool exchanges": lambda h: (h.add_tool_exchange("b"), h.add_tool_exchange("c", unavailable_models=("b",))),
     "feedback on an erased query": lambda h: (h.erase_node_query(40), h.refuse_feedback("erased")),
@@ -225,6 +233,10 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
     ],
     "check_tool_exchanges_keep_their_model": [
         lambda h: h.add_tool_exchange("c"),
+        lambda h: (h.add_fault("node-0"), h.add_tool_exchange("c", has_unique_id=False)),
+        lambda h: (h.add_fault("node-0", "power_loss"), h.add_tool_exchange("c")),
+        lambda h: (h.add_fault("node-0", "reboot"), h.add_tool_exchange("c")),
+        lambda h: (h.add_fault("node-0", "old_disk"), h.add_tool_exchange("c")),
         lambda h: (h.add_fault("node-0"), h.add_tool_exchange("c")),
     ],
     "check_feedback_is_accepted": [
@@ -234,6 +246,9 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
     "check_answers_are_billed_once": [
         lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 29.9, is_billed=False, region=GATEWAY_REGION)),
         lambda h: h.change_event(h.node_state, billed_ids=("s-1",), billed_count=2),
+        lambda h: h.lose_usage_record("power_loss"),
+        lambda h: h.lose_usage_record("full_disk_kill"),
+        lambda h: h.lose_usage_record("kill", is_cut=True),
     ],
     "check_only_pool_changes_alter_the_pool": [
         lambda h: h.add_table(30, 40, 20, cause="republish 10", models=parse_model_pool(("a", "b", "d"))),
@@ -335,6 +350,9 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.erase_node_query(10),
         lambda h: h.add_decision("node-0", 10, 5, is_audited=False, sequence=0),
         lambda h: (h.change_event(h.events[0], audit_capacities={"node-0": 4}), h.lose_audit_record("kill", "rotated")),
+        lambda h: h.rotate_audit_record(capacity=4, is_listed=False),
+        lambda h: h.rotate_audit_record(capacity=1200, later_count=800),
+        lambda h: h.lose_audit_record("power_loss", "crash", time=27.5),
         lambda h: h.lose_audit_record("kill", "crash"),
         lambda h: h.lose_audit_record("power_loss", "rotated"),
         lambda h: h.lose_audit_record("power_loss", "crash", time=50),
@@ -355,6 +373,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.add_unanswered_upload(sizes=add_to_first_entry(np.full(8, 100), 19)),
         lambda h: h.add_unanswered_upload(counts=add_to_first_entry(np.full((8, 3), 33), 4)),
         lambda h: h.add_unanswered_upload(counts=add_to_first_entry(np.full((8, 3), 33), 4)[:, ::-1].copy()),
+        lambda h: example_closed_loop.add_feedback_uploads(h, added_count=4),
         lambda h: h.events.append(LedgerReset(firm_id="large", **during(8))),
     ],
     "check_ledger_sequence_has_one_content": [lambda h: h.add_unanswered_upload(ledger_sequence=2)],

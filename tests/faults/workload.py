@@ -73,15 +73,19 @@ class Workload:
         embedders=(),
         raw_firm_count=RAW_FIRM_COUNT,
         is_extended=False,
+        create_listener=lambda: None,
     ):
         """`remote_credentials` gets one entry for each of `remote_firm_names`, whose clients run elsewhere.
 
         With `embedders`, queries and logs are texts, and the operator takes these specs in turn. The federation must
-        have the first. `is_extended` adds list prices, removals of firms and replacements of tokens.
+        have the first. `is_extended` adds list prices, removals of firms and replacements of tokens. `create_listener`
+        returns the `listener` of each RecordingProxy.
         """
         self.writer = HistoryWriter(directory)
         self.nodes = nodes
-        self.proxies = []
+        self.proxies, self._create_listener = [], create_listener
+        # Whether a round stays open for a client that has missed the last two.
+        self.waits_for_clients = True
         # True from a restore of the store until `admin recover`.
         self.is_store_restored = False
         # Held during each fault of a routing node.
@@ -199,8 +203,9 @@ class Workload:
         admin.replace_token(admin.create_credentials("node", credentials[1].name), grace_seconds=0)
         self._invalid_credentials += credentials
 
-    def route_through_proxies(self, credentials, create_listener=lambda: None):
+    def route_through_proxies(self, credentials, create_listener=None):
         """Return credentials whose every link to a coordinator is recorded and can fail."""
+        create_listener = create_listener or self._create_listener
         proxies = [
             RecordingProxy(credentials.name, url, self.writer, MARKER, credentials.ca_certificate, create_listener())
             for url in credentials.coordinator_urls
@@ -316,6 +321,7 @@ class Workload:
         self._stop_event.wait(duration_seconds - (RACE_SECONDS if has_short_deadline else 0))
         if not has_short_deadline:
             wait(early_uploads, timeout=5 * self._time_scale)
+        if self.waits_for_clients and not has_short_deadline:
             # On a slow machine an attempt outlasts every round, so a round stays open for a client that keeps missing.
             poll_until(lambda: all(firm.postponed_count < 2 for firm in self.client_firms), timeout_seconds=20)
         self._submit_uploads(firms[:LATE_FIRM_COUNT], report, space, RACE_SECONDS)

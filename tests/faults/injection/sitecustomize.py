@@ -24,6 +24,7 @@ from pathlib import Path
 
 # The launcher marks each process with the path of its log.
 _PROCESS_NAME = Path(os.environ.get("FEDROUTER_CLUSTER_PROCESS", "")).stem
+_AUDIT_PATH = re.compile(r"/audit(/[^/]+)?$")
 _WRITE_STATEMENT = re.compile(r"\s*(INSERT INTO|UPDATE|DELETE FROM) (?!commit_barriers)(\w+)")
 
 
@@ -84,7 +85,12 @@ def install_sync_recorder(directory):
     def record_sync(sync_file, file):
         descriptor = file if isinstance(file, int) else file.fileno()
         status, path = os.fstat(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")
-        sync_file(descriptor)
+        # The check of a power loss permits a fixed time for a flush of the audit log, which a shared disk can exceed.
+        if not _AUDIT_PATH.search(path):
+            sync_file(descriptor)
+        with contextlib.suppress(FileNotFoundError):  # A concurrent call may have synced more.
+            if int(os.readlink(directory / f"{status.st_ino}.synced").split()[1]) > status.st_mtime_ns:
+                return
         temporary_path = directory / f"{threading.get_native_id()}.tmp"
         temporary_path.unlink(missing_ok=True)
         temporary_path.symlink_to(f"{status.st_size} {status.st_mtime_ns} {path}")
