@@ -131,7 +131,7 @@ def _get_rotation_time(history, node_name, streams):
         indices = np.searchsorted(recorded["sequence"], np.unique(records["sequence"]))
         parts.append(np.append(recorded["end_time"], np.inf)[indices])
     times = np.sort(np.concatenate(parts))
-    count = max(capacity - _SLACK_SEGMENT_COUNT * capacity // _SEGMENTS_PER_LOG - RAW_BATCH_ROW_COUNT, 1)
+    count = max(capacity - _SLACK_SEGMENT_COUNT * capacity // _SEGMENTS_PER_LOG - RAW_BATCH_ROW_COUNT, capacity // 2)
     return times[-count] if count < len(times) else -np.inf
 
 

@@ -140,6 +140,20 @@ def test_rebooted_store_waits_for_a_slow_node_that_holds_a_revocation(federation
     download_table(other, version, retry_seconds=0)
 
 
+@pytest.mark.xfail(strict=True, reason="a rebooted coordinator cannot tell an unreachable node from one that is gone")
+def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
+    admin, control, leaked = federation.admin, federation.control, federation.firms[0]
+    version, node_directory = admin.list_tables()[0].version, Path(control.get_info("router-0").data_directory)
+    wait_until(admin.list_nodes)
+    control.copy_disk("coordinator-0")
+    admin.revoke_member(leaked.name)
+    wait_until(lambda: (node_directory / "changes.json").exists())
+    control.kill("router-0")
+    reboot_coordinator_on_old_disk(federation)
+    with pytest.raises((AuthenticationError, RetryLaterError)):
+        download_table(leaked, version, retry_seconds=120)
+
+
 def test_restarted_coordinator_returns_a_revocation_that_no_member_holds(federation):
     control, leaked = federation.control, federation.firms[0]
     version = federation.admin.list_tables()[0].version

@@ -4,9 +4,11 @@ import contextlib
 import http.client
 import itertools
 import json
+import os
 import re
 import select
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -113,8 +115,7 @@ def test_crash_at_each_step_from_accept_to_publish(create_cluster, monkeypatch, 
         return federation.send_upload(firm, report), admin.close_round(report.round_id)
 
     steps, versions = [], []
-    # Seal, claim and publication have 10 steps on `rounds`. A slow build adds any number of equal lease renewals.
-    for step_index in range(10):
+    for step_index in itertools.count():
         report = admin.open_round()
         control.arm_trigger(name, step_index, signal.SIGKILL, pattern)
         with ThreadPoolExecutor() as executor:
@@ -140,6 +141,63 @@ def test_crash_at_each_step_from_accept_to_publish(create_cluster, monkeypatch, 
             break
     for statement, moment in itertools.product(pattern.split("|"), ("before", "before commit", "after commit")):
         assert any(step.startswith(moment) and statement in step for step in steps), steps
+
+
+@pytest.mark.parametrize("step_index", range(3))
+def test_crash_at_each_step_of_a_lease_renewal(create_cluster, monkeypatch, tmp_path, step_index):
+    """The build is paused, because only a slow one renews its lease."""
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(router_count=0, dimension=DIMENSION), [600, 400])
+    admin, control, firm, name = federation.admin, federation.control, federation.firms[0], "coordinator-0"
+    report = admin.open_round()
+    receipt = federation.send_upload(firm, report)
+    # The claim of the build is the only transaction with two writes to `rounds`.
+    control.arm_trigger(name, 0, signal.SIGSTOP, "after commit of update rounds, update rounds$")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(admin.close_round, report.round_id)
+        wait_until(lambda: control.get_fired_step(name))
+        control.arm_trigger(name, step_index, signal.SIGKILL, "update rounds")
+        # Only the coordinator resumes, so the build process that it has started in advance stays paused.
+        assert len(control.pause(name)) > 1
+        os.kill(control.get_info(name).pid, signal.SIGCONT)
+        step = wait_until(lambda: control.get_fired_step(name))
+        assert step == f"{('before', 'before commit of', 'after commit of')[step_index]} update rounds"
+        control.kill(name)
+        control.start(name)
+        outcome = future.result()
+    assert (outcome.state, outcome.upload_count, outcome.credited_weight) == ("published", 1, 600)
+    assert get_manifest_digests(federation, report) == {firm.name: receipt.upload_digest}
+    assert [record.version for record in admin.list_tables()] == [outcome.table_version]
+
+
+@pytest.mark.parametrize("replicated", STORES)
+def test_96_senders_upload_for_400_firms_while_coordinators_fail(create_cluster, replicated):
+    """Each upload is sent twice. One coordinator is killed, and uploads that wait for a paused one are hedged."""
+    cluster = create_cluster(router_count=0, coordinator_count=3, dimension=256, replicated=replicated)
+    federation = Federation(cluster, [500] * 400)
+    report, control = federation.admin.open_round(), federation.control
+    contents = [federation.encode_summary(firm, report, centroid_count=32) for firm in federation.firms]
+    with ThreadPoolExecutor(96) as executor:
+        futures = [
+            executor.submit(federation.send_upload, firm, report, content)
+            for firm, content in zip(federation.firms, contents, strict=True)
+            for _ in range(2)
+        ]
+        futures[50].result()
+        control.kill("coordinator-0")
+        futures[200].result()
+        control.pause("coordinator-1")
+        time.sleep(3)
+        control.resume("coordinator-1")
+    receipts = [future.result() for future in futures]
+    assert receipts[::2] == receipts[1::2]
+    outcome = federation.admin.wait_for_round(report.round_id)
+    assert (outcome.state, outcome.upload_count, outcome.credited_weight) == ("published", 400, 400 * 500)
+    expected_digests = {receipt.firm_id: compute_digest(c) for receipt, c in zip(receipts[::2], contents, strict=True)}
+    assert get_manifest_digests(federation, report) == expected_digests
+    table = decode_table(federation.admin.download_table(outcome.table_version))[0]
+    assert table.arrays.sample_counts[-1].tolist() == [400 * 32 * 33] * 3
 
 
 @pytest.mark.parametrize("replicated", STORES)
