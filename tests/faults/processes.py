@@ -42,18 +42,23 @@ def limit_file_size(processes, limit):
             subprocess.run(["prlimit", f"--pid={process.pid}", f"--fsize={limit}:"], capture_output=True, **owner)
 
 
+def get_synced_size(path):
+    """Return the size of a file at its last fsync, or 0."""
+    status = path.stat()
+    with contextlib.suppress(FileNotFoundError):
+        size, change_time, synced_path = os.readlink(_get_trigger_directory() / f"{status.st_ino}.synced").split(" ", 2)
+        # The inode may have belonged to another file, and a synced file may have been renamed.
+        if int(change_time) == status.st_mtime_ns or synced_path == str(path):
+            return int(size)
+    return 0
+
+
 def discard_unsynced_writes(directory, rng):
     """Cut each recently written file below `directory` as a power loss may: at or after the end of its last fsync."""
     for path in filter(Path.is_file, Path(directory).rglob("*")):
         if ".sqlite" in path.name:  # SQLite does not sync through `os.fsync`, so its syncs are not recorded.
             continue
-        status, synced_size = path.stat(), 0
-        with contextlib.suppress(FileNotFoundError):
-            size, change_time, synced_path = os.readlink(_get_trigger_directory() / f"{status.st_ino}.synced").split(
-                " ", 2
-            )
-            # The inode may have belonged to another file, and a synced file may have been renamed.
-            synced_size = int(size) if int(change_time) == status.st_mtime_ns or synced_path == str(path) else 0
+        status, synced_size = path.stat(), get_synced_size(path)
         if status.st_mtime > time.time() - _WRITEBACK_SECONDS and synced_size < status.st_size:
             page_size = rng.randint(synced_size, status.st_size) // 4096 * 4096
             os.truncate(path, rng.choice([synced_size, max(synced_size, page_size), status.st_size]))

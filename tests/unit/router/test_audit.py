@@ -236,6 +236,16 @@ def test_stream_is_durable_before_its_first_decision_returns(synced_sizes, open_
     assert path.parent.stat().st_ino in synced_sizes
 
 
+def test_records_of_a_killed_process_are_flushed_at_the_next_start(synced_sizes, open_router, directory, monkeypatch):
+    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 3600)
+    with open_router() as router:
+        router.route_batch(create_embeddings(10))
+    status = list_segments(directory)[0].get_path(directory).stat()
+    synced_sizes.clear()
+    open_router()
+    wait_until(lambda: synced_sizes.get(status.st_ino) == status.st_size, timeout_seconds=20)
+
+
 def test_open_and_rotated_segments_are_flushed(synced_sizes, open_router, directory, monkeypatch):
     monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 0.05)
     router = open_router(audit_size_mib=4)

@@ -26,8 +26,9 @@ class SegmentFlusher:
         self._flushed_label_lists_size = 0
 
     def run(self, stop_event: threading.Event) -> None:
+        """The first flush is immediate, because a killed process may have left records in the page cache."""
         has_failed = False
-        while not stop_event.wait(SYNC_INTERVAL_SECONDS):
+        while not stop_event.is_set():
             try:
                 self.flush_segments()
                 has_failed = False
@@ -35,6 +36,7 @@ class SegmentFlusher:
                 if not has_failed:
                     _logger.error("audit log cannot be flushed", extra={"error": str(error)})
                 has_failed = True
+            stop_event.wait(SYNC_INTERVAL_SECONDS)
 
     def flush_segments(self) -> None:
         """Make every record durable that was written before this call."""
