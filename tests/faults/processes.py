@@ -47,8 +47,9 @@ def get_synced_size(path):
     status = path.stat()
     with contextlib.suppress(FileNotFoundError):
         size, change_time, synced_path = os.readlink(_get_trigger_directory() / f"{status.st_ino}.synced").split(" ", 2)
-        # The inode may have belonged to another file, and a synced file may have been renamed.
-        if int(change_time) == status.st_mtime_ns or synced_path == str(path):
+        # The inode may have belonged to another file, and a synced file may have been renamed and then touched.
+        is_renamed = synced_path.startswith(f"{path.parent}/.{path.name}.")
+        if int(change_time) == status.st_mtime_ns or synced_path == str(path) or is_renamed:
             return int(size)
     return 0
 

@@ -22,7 +22,11 @@ TEXT_FAULTS = ["coordinator:rotate_key", "coordinator:old_disk_with_nodes"]
     ],
 )
 def test_history_under_seeded_faults_keeps_every_promise(tmp_path, arguments):
-    command = [sys.executable, "-m", "tests.faults.campaign", "--directory", tmp_path, "--requests-per-second", "200"]
+    run_campaign_process(tmp_path, arguments)
+
+
+def run_campaign_process(directory, arguments):
+    command = [sys.executable, "-m", "tests.faults.campaign", "--directory", directory, "--requests-per-second", "200"]
     # In its own session, because the kernel sends SIGHUP to an orphaned process group that has a paused member.
     result = subprocess.run(
         [*command, *arguments], cwd=Path(__file__).parents[2], capture_output=True, text=True, start_new_session=True
