@@ -1,5 +1,7 @@
 """The callers and the providers of the closed loop's firm. Both sides record each request under its ID."""
 
+import contextlib
+import multiprocessing
 import random
 import re
 import secrets
@@ -12,9 +14,10 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.messages import DecisionReport
 from tests.faults.completions import encode_event
 from tests.faults.firms import MARKER, QUALITY_STEP, create_texts
-from tests.faults.history import STATUS_NO_REPLY, Anomaly, ModelCall, ProviderCall
+from tests.faults.history import STATUS_NO_REPLY, Anomaly, HistoryWriter, ModelCall, ProviderCall
 from tests.faults.json_server import create_json_server
 from tests.faults.node_requests import send_request
+from tests.faults.routing_load import PROCESS_TABLE_LOCK
 
 FIRM_NAME = "closed-loop"
 # Of the log that the firm has before any feedback.
@@ -85,25 +88,47 @@ def _generate_events(path, events, is_interrupted):
 
 
 class Provider:
-    """All models in all three APIs, and the judge."""
+    """All models in all three APIs, and the judge.
+
+    They have their own process, because a gateway takes a reply that waits for the harness's threads for a stall.
+    """
 
     def __init__(self, writer):
-        self._writer, self._outages = writer, {}
-        server = create_json_server("127.0.0.1", 0, self._handle_request)
-        self.url = f"http://127.0.0.1:{server.server_port}/v1"
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+        context = multiprocessing.get_context("spawn")
+        self._connection, child_connection = context.Pipe()
+        process = context.Process(target=_serve_models, args=(writer.directory, child_connection), daemon=True)
+        with PROCESS_TABLE_LOCK:
+            process.start()
+        child_connection.close()
+        self.url = f"http://127.0.0.1:{self._connection.recv()}/v1"
 
     def fail_model(self, model, kind, seconds):
         """`kind` is an HTTP status, "disconnect", or "hang", which holds each connection and closes it at the end."""
-        self._outages[model] = kind, time.monotonic() + seconds
+        self._connection.send({model: (kind, time.monotonic() + seconds)})
         time.sleep(seconds)
-        del self._outages[model]
+        self._connection.send({})
 
-    def _handle_request(self, path, fields):
+
+def _serve_models(history_directory, connection):
+    """Send the port, and then receive the outages in force until the parent ends."""
+    handler = _ModelHandler(HistoryWriter(history_directory))
+    server = create_json_server("127.0.0.1", 0, handler.handle_request)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    connection.send(server.server_port)
+    with contextlib.suppress(EOFError):
+        while True:
+            handler.outages = connection.recv()
+
+
+class _ModelHandler:
+    def __init__(self, writer):
+        self._writer, self.outages = writer, {}
+
+    def handle_request(self, path, fields):
         model, content, now = fields["model"], msgspec.json.encode(fields).decode(), time.monotonic()
         request_id = _REQUEST_ID_PATTERN.findall(content)[-1]
         default_outcome = "interrupt" if request_id.endswith("interrupted") else "answer"
-        outcome, end_time = self._outages.get(model, (default_outcome, now))
+        outcome, end_time = self.outages.get(model, (default_outcome, now))
         values = {"has_routing_options": "label-" in content or "allowed_models" in content}
         values |= {"start_time": now, "end_time": end_time if outcome == "hang" else now}
         self._writer.record_event(ProviderCall(request_id=request_id, model=model, outcome=outcome, **values))

@@ -50,7 +50,7 @@ class _StoreReader:
 
 
 def record_discarded_store(directory, writer, recorded_versions):
-    """Record what the SQLite store of stopped coordinators has published. `recorded_versions` is read and extended."""
+    """Record what the store of stopped coordinators has published. `recorded_versions` is read and extended."""
     with tempfile.TemporaryDirectory(dir=writer.directory.parent) as copy_directory:
         shutil.copytree(directory, copy_directory, dirs_exist_ok=True)
         with contextlib.closing(open_store(Path(copy_directory))) as store:

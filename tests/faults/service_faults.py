@@ -188,10 +188,7 @@ class ServiceFaults(FaultInjector):
             with routers.block_model(last_name):
                 outages, partition = contextlib.ExitStack(), contextlib.ExitStack()
                 with outages, self._restore_store(seconds, partition.close) as coordinator_names:
-                    self.control.copy_disk(names[0], *coordinator_names)
-                    self.workload.wait_for_progress()
-                    self._lose_recent_writes(coordinator_names, seconds)
-                    self.control.restore_disk(names[0])
+                    self._restore_all_store_disks(coordinator_names, seconds)
                     for path in (floor.path, get_change_copy_path(floor)):
                         path.unlink(missing_ok=True)
                     if self.rng.random() < 0.5:
@@ -202,6 +199,17 @@ class ServiceFaults(FaultInjector):
                 with routers.record_fault("router", "old_disk", [last_name]):
                     routers.inject_kill([last_name], seconds, lambda: routers.restore_machine(last_name))
                 self.workload.wait_for_progress()
+
+    def _restore_all_store_disks(self, coordinator_names, seconds):
+        """A replicated store loses all three machines' recent writes, and runs again afterwards."""
+        server_names = [info.name for info in self.cluster.get_processes("postgres", "etcd")]
+        for name in server_names:
+            self.control.pause(name)
+        for name in (disk_names := server_names or coordinator_names[:1]):
+            self.control.copy_disk(name, *coordinator_names)
+        self.workload.wait_for_progress()
+        self._lose_recent_writes(coordinator_names, seconds)
+        self.inject_kill(server_names, 0, lambda: list(map(self.control.restore_disk, disk_names)))
 
     def inject_rotate_key(self, names, seconds):
         run_command("coordinator", "rotate-key", "--directory", get_coordinator_directory(self.control.directory))
