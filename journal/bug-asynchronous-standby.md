@@ -12,4 +12,6 @@
 
 **Cost.** A server whose disk is replicated synchronously, and which also has a read replica, is refused although it is safe. A standby that is disconnected, and replication below PostgreSQL, cannot be seen: such a server looks like a single one, which is supported.
 
+**Review.** A second tester (a model) showed that a WAL archiver under another name stopped all writes. A role without privileges sees only a sender's name, so Barman's names are now known too. For any other, the error asks for `pg_read_all_stats`, with which the check goes by the replay position.
+
 **Test.** `test_write_is_refused_beside_a_standby_that_no_commit_waits_for`, in `tests/integration/test_postgres_transactions.py`.

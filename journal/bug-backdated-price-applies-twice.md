@@ -10,4 +10,6 @@
 
 **Cost.** Nodes download that table whole, not as a delta. Without list prices and without an earlier table, nothing shows the share: logs wholly at an old price of 1 and logs wholly at a new price of 1 give the same uploads. The table assumes the first until the next round.
 
+**Review.** A second tester (a model) showed that the first fix also took an ordinary change in an open round for a backdated one, and so undid it for a new model with long answers. For a round's own table, only a change dated before the opening counts now. The estimate from list prices can still be wrong for such a model, by at most the change's factor, until the next round.
+
 **Test.** `test_backdated_price_applies_once`, in `tests/unit/coordinator/test_published_costs.py`.

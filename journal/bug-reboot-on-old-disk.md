@@ -17,4 +17,6 @@
 
 The same holds for versions. If every copy of the latest version is lost and the clock is behind it too, the process sees exactly what it would if that version had never been published, and must issue a number.
 
+**Review.** A second tester (a model) showed that on PostgreSQL the copy can be outdated, because other coordinators make changes while this one is down. Every start on PostgreSQL now waits. On SQLite the first fix also required the floor, which is absent until the next table, so each restart after one reboot waited again. `tests/unit/coordinator/test_catch_up.py` covers both.
+
 **Tests.** The last three in `tests/faults/test_restores.py`.

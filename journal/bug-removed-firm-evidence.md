@@ -13,4 +13,6 @@
 
 **Cost.** A removal during a build repeats the build. The first table after a removal cannot be rolled back, other than by another round.
 
-**Tests.** The last three in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.
+**Review.** A second tester (a model) found three gaps in the first fix. The republish check used one mark for all firms, so a second removal allowed a barred table and barred a clean one; it now uses each firm's own entry in the change log. A removal after `recover` set no mark if the restore had lost the firm's uploads. And an adopted removal revoked a node that had moved to another firm; it now takes only the nodes that were added on the restored store. Each has a test in the same two files.
+
+**Tests.** Those on removed firms in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.

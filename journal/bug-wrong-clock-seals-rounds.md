@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Review.** A second tester (a model) showed that a clock which was behind at the start, and corrected a second later, delayed the seal by a whole duration. The timer now takes the first plausible reading.
+
 **Tests.** `test_round_lasts_its_duration_whatever_the_wall_clock_says` in `tests/unit/coordinator/test_round_logic.py`, and `test_forward_clock_step_does_not_seal_the_round` in `tests/faults/test_round_scenarios.py`, whose last test shows the open case.

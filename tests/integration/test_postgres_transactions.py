@@ -224,6 +224,7 @@ def test_transactions_work_behind_a_pooler_in_transaction_mode(url, tmp_path):
     [
         ("replication=true&application_name=walreceiver", True),
         ("replication=true&application_name=pg_basebackup", False),
+        ("replication=true&application_name=barman_receive_wal", False),
         ("replication=database&application_name=subscriber", False),
     ],
 )
@@ -240,3 +241,13 @@ def test_write_is_refused_beside_a_standby_that_no_commit_waits_for(server, data
         assert run_statement(database, "SELECT count(*) FROM records") == [0 if is_refused else 1]
     wait_until(lambda: not server.execute_statement("SELECT 1 FROM pg_stat_replication"))
     run_statement(database, "INSERT INTO records VALUES (2)", "shared")
+
+
+def test_role_that_reads_statistics_takes_no_archiver_for_a_standby(server, url):
+    with (
+        psycopg.connect(f"postgresql://postgres@127.0.0.1:{server.port}/?replication=true&application_name=other"),
+        contextlib.closing(PostgresDatabase(url.replace("fedrouter@", "postgres@"))) as database,
+    ):
+        wait_until(lambda: server.execute_statement("SELECT 1 FROM pg_stat_replication"))
+        assert run_statement(database, "INSERT INTO records VALUES (1) RETURNING record_id", "shared") == [1]
+    wait_until(lambda: not server.execute_statement("SELECT 1 FROM pg_stat_replication"))

@@ -1,7 +1,8 @@
 """What a starting coordinator does before it trusts its store, which may be on an old disk.
 
 After a restart, its copy of the change log in memory-backed storage returns what the store has lost. After a reboot
-that copy is gone, so it waits for the routing nodes that were polling. See journal/bug-reboot-on-old-disk.md.
+that copy is gone, and on PostgreSQL it may be outdated, so it waits for the routing nodes that were polling.
+See journal/bug-reboot-on-old-disk.md.
 """
 
 import math
@@ -31,9 +32,9 @@ def get_change_copy_path(floor: VersionFloor) -> Path:
 class CatchUp:
     """Only the thread that reads the store may call the methods."""
 
-    def __init__(self, store: Store, floor: VersionFloor) -> None:
+    def __init__(self, store: Store, floor: VersionFloor, *, is_local: bool) -> None:
         self._store, self._path = store, get_change_copy_path(floor)
-        self._has_floor = floor.path.exists()
+        self._is_local = is_local
         self._saved_log: ChangeLog | None = None
         self._awaited_polls: set[tuple[str, str, int]] = set()
         self._min_end_time = self._max_end_time = -math.inf
@@ -45,8 +46,8 @@ class CatchUp:
         if lost_changes := set(load_change_log(self._path).changes).difference(snapshot.change_log.changes):
             self._store.run(adopt_changes, sorted(lost_changes))
             snapshot = self._store.run(read_snapshot, snapshot)
-        is_restart = self._path.exists() and (self._has_floor or snapshot.latest_table is None)
-        if snapshot.progress is not None and not is_restart:
+        # Coordinators on other machines may have changed a shared store while this one was down.
+        if snapshot.progress is not None and not (self._is_local and self._path.exists()):
             self._awaited_polls = self._store.run(list_recent_polls, _RECENT_POLL_AGE_MS)
             self._min_end_time = time.monotonic() + CATCH_UP_SECONDS
             self._max_end_time = time.monotonic() + MAX_NODE_WAIT_SECONDS

@@ -53,7 +53,7 @@ class StoreFollower:
         self._floor = open_second_floor(create_volatile_directory(), directory, public_key)
         self._latest_proof = self._floor.read_proof()
         self._catch_up_time = math.inf
-        self._catch_up = CatchUp(self.store, self._floor)
+        self._catch_up = CatchUp(self.store, self._floor, is_local=settings.database_url is None)
         self._is_caught_up = False
         self.snapshot: Snapshot | None = None
         self.read_count = 0
@@ -114,7 +114,7 @@ class StoreFollower:
         if not self._is_caught_up:
             self._require_snapshot().state.check_alarm()
             raise RetryLaterError(
-                "the coordinator's machine has started, and routing nodes have yet to confirm its store", "catching_up"
+                "the coordinator has just started, and routing nodes have yet to confirm its store", "catching_up"
             )
 
     def request_read(self) -> None:

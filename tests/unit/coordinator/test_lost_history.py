@@ -215,3 +215,29 @@ def test_price_on_the_restored_store_keeps_a_lost_price_change_that_returns_late
     restored.run(tables.set_price, api.NewPrice("a", 3))
     return_copy(driver, restored, "node")
     assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [2, 3]
+
+
+def test_removal_after_the_recovery_ends_the_carry_over_of_lost_uploads(driver, restore_store):
+    driver.add_firms(z=100)
+    version = driver.publish_round(seed=1).version
+    restored = restore_store()
+    return_copy(driver, restored, "admin")
+    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    restored.run(recover_store, api.Request())
+    restored.run(members.remove_member, api.MemberName("firm", "z"))
+    assert restored.run(builds.read_build_input, restored.seal_full_round()).previous is None
+
+
+def test_lost_removal_spares_a_node_that_had_moved_and_takes_one_added_since(driver, restore_store):
+    def add_node(target, name, digest, firm):
+        target.run(members.add_members, api.NewMembers((api.NewMember("node", name, digest, firm=firm),)))
+
+    add_node(driver, "moved", NEW_DIGEST, "y")
+    restored = restore_store()
+    return_copy(driver, restored, "admin")
+    add_node(driver, "moved", NEW_DIGEST, "x")
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    add_node(restored, "late", THIRD_DIGEST, "y")
+    for holder in ("node", "admin"):
+        return_copy(driver, restored, holder)
+    assert read_snapshot(restored).callers == read_snapshot(driver).callers

@@ -122,3 +122,14 @@ def test_backdated_price_applies_once(
     # The next uploads are restated by the clients, so a difference from the earlier table is real.
     publish_costs(driver, 1.5 * old_cost)
     assert read_cost(driver) == pytest.approx(1.5 * factor * old_cost, rel=1e-3)
+
+
+def test_ordinary_price_change_in_an_open_round_applies_to_a_model_with_long_answers(driver):
+    set_prices(driver, "a", (2.5, 10))
+    round_id = driver.open_round()
+    driver.now_ms += 1000
+    set_prices(driver, "a", (7.5, 30))
+    driver.upload("x", round_id)
+    driver.seal_round()
+    publish_costs(driver, 0.0275, round_id)
+    assert read_cost(driver) == pytest.approx(3 * 0.0275, rel=1e-3)

@@ -92,3 +92,10 @@ def test_size_coverage_separates_small_from_large_firms():
         SizeCoverage(5, 6, 2, 2, 1.0),
         SizeCoverage(7, 8, 2, 2, 1.0),
     )
+
+
+def test_round_seals_at_its_deadline_once_a_clock_that_was_behind_is_corrected():
+    timer, progress = round_logic.RoundTimer(), RoundProgress(1, "open", 0, 5000, 0, True)
+    ages = [timer.measure_age(progress, *times) for times in ((-3_600_000, 0), (4500, 0.5), (5000, 1))]
+    actions = [round_logic.decide_round_action(progress, None, 0, age) for age in ages]
+    assert actions == [RoundAction.WAIT, RoundAction.WAIT, RoundAction.SEAL]

@@ -108,3 +108,17 @@ def test_build_worker_forgets_the_uploads_of_a_refused_round(driver):
         finally:
             stop_event.set()
     assert list(summaries) == [digest]
+
+
+def test_each_removal_bars_only_the_tables_of_its_own_firm(driver):
+    driver.add_firms(a=100, x=100)
+    with_x = api.TableSelector(driver.publish_round().version)
+    remove_firm(driver, "x")
+    with_neither = api.TableSelector(driver.publish_round().version)
+    driver.add_firms(y=100)
+    driver.publish_round()
+    remove_firm(driver, "y")
+    with pytest.raises(ConflictError, match="removed firm='x'"):
+        driver.run(tables.republish_table, with_x)
+    driver.publish_round()
+    driver.run(tables.republish_table, with_neither)

@@ -62,14 +62,19 @@ class RoundTimer:
 
     def __init__(self) -> None:
         self._round_id, self._opening_time, self._previous_time = 0, 0.0, -math.inf
+        self._was_clock_behind = False
 
     def measure_age(self, progress: RoundProgress | None, now_ms: int, monotonic_time: float) -> RoundAge | None:
         """Call this for each read of the store. Only for a round that precedes the first read does `now_ms` count."""
         previous_time, self._previous_time = self._previous_time, monotonic_time
         if progress is None:
             return None
+        age_ms = now_ms - progress.opened_ms
+        if progress.round_id == self._round_id and self._was_clock_behind and age_ms >= 0:
+            # The clock has been corrected since the first read, which could not tell the round's age.
+            self._opening_time, self._was_clock_behind = min(self._opening_time, monotonic_time - age_ms / 1000), False
         if progress.round_id != self._round_id:
-            self._round_id, age_ms = progress.round_id, now_ms - progress.opened_ms
+            self._round_id, self._was_clock_behind = progress.round_id, previous_time == -math.inf and age_ms < 0
             # Whatever the clocks say, the round opened between the previous read and this one.
             self._opening_time = min(max(monotonic_time - age_ms / 1000, previous_time), monotonic_time)
             if previous_time == -math.inf and progress.state != "open" and age_ms < -MAX_CLOCK_SKEW_MS:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import msgspec
-from sqlalchemy import ColumnElement, Row, delete, func, insert, select, update
+from sqlalchemy import ColumnElement, Row, and_, delete, func, insert, select, update
 
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
@@ -171,7 +171,12 @@ def remove_member(transaction: Transaction, request: MemberName) -> Member:
                 f"round_id={member.latest_round_id}; "
                 "run `round close` to count it or `round cancel` to discard it, then remove the firm"
             )
-        if member.latest_round_id is not None:
+        # A restore may have lost the firm's uploads, and not the table that holds them.
+        if (
+            member.latest_round_id is not None
+            or transaction.state.restore_alarm
+            or transaction.state.recovered_identifier
+        ):
             _record_removal(transaction)
         transaction.execute(delete(upload_contents).where(upload_contents.c.firm_id == request.name))
         _remove_nodes(transaction, request.name)
@@ -187,8 +192,8 @@ def _record_removal(transaction: Transaction) -> None:
         transaction.update_state(removal_round_id=latest.round_id - has_no_table)
 
 
-def _remove_nodes(transaction: Transaction, firm: str) -> None:
-    for node in _select_members(transaction, (members.c.firm == firm) & (members.c.state != "removed")):
+def _remove_nodes(transaction: Transaction, firm: str, *conditions: ColumnElement[bool]) -> None:
+    for node in _select_members(transaction, and_(members.c.firm == firm, members.c.state != "removed", *conditions)):
         remove_member(transaction, MemberName("node", node.name))
 
 
@@ -258,7 +263,10 @@ def adopt_revocation(transaction: Transaction, change: Change) -> None:
         if is_current:
             if _has_unfinished_upload(transaction, name):
                 refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
-            _remove_nodes(transaction, name)
+            # The nodes that the firm had at its removal have their own changes. These were added on the restored store.
+            is_later = (change_rows.c.version > change.version) & change_rows.c.adopted_ms.is_(None)
+            node_key = f"{MEMBER_KEY_PREFIX}node " + members.c.name
+            _remove_nodes(transaction, name, node_key.in_(select(change_rows.c.key).where(is_later)))
         else:
             is_finished = upload_contents.c.round_id.in_(select(rounds.c.round_id).where(rounds.c.finished_ms > 0))
             is_deleted &= is_finished & (upload_contents.c.round_id < change.version)

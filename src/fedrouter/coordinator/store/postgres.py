@@ -28,11 +28,13 @@ _LOCK_STATEMENTS = {
     "exclusive": f"SELECT pg_advisory_xact_lock({_ROUND_LOCK_KEY})",
 }
 _BARRIER_STATEMENT = "UPDATE commit_barriers SET counter = counter + 1 WHERE slot = %s"
-# Any role can read these columns. A sender with a database is a logical one, and the two programs only copy files.
+# Only a standby replays. A role without pg_read_all_stats sees no `state` and no position, and must go by the
+# sender's name, and by its database, which only a logical sender has.
 _ASYNCHRONOUS_STANDBY_CLAUSE = """
 RETURNING CASE WHEN current_setting('synchronous_standby_names') = '' THEN EXISTS (
-  SELECT FROM pg_stat_replication JOIN pg_stat_activity AS sender USING (pid)
-  WHERE datid IS NULL AND sender.application_name NOT IN ('pg_basebackup', 'pg_receivewal')
+  SELECT FROM pg_stat_replication AS sender JOIN pg_stat_activity USING (pid)
+  WHERE datid IS NULL AND CASE WHEN sender.state IS NOT NULL THEN replay_lsn IS NOT NULL
+    ELSE sender.application_name !~ '^(pg_basebackup|pg_receivewal|barman_)' END
 ) END
 """
 # The idle timeout misses a client that is paused in the middle of a large parameter or result.
@@ -82,7 +84,8 @@ def _write_barrier(connection: sqlalchemy.Connection, lock: LockMode) -> None:
     if is_write and result.scalar():
         raise StoreUnavailableError(
             "PostgreSQL has a standby, but synchronous_standby_names is empty, so a failover could lose an "
-            "acknowledged upload; name a standby in that setting, or run the server without standbys"
+            "acknowledged upload; name a standby in that setting, or run the server without standbys. If it is only "
+            "a WAL archiver, grant pg_read_all_stats to the coordinator's role, which can then tell the difference"
         )
 
 

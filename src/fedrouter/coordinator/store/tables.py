@@ -4,6 +4,7 @@ import msgspec
 from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.prices import change_price, list_price_corrections
+from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
@@ -80,9 +81,11 @@ def _restate_backdated_costs(transaction: Transaction, source: TableData, round_
         return source
     # A round's early uploads know only the prices at its opening. A published table is restated for its own prices.
     known_models = _read_models_before(transaction, round_id) if is_new else source.header.models
+    # A change that takes effect while the round is open is an ordinary one, which the logged rows precede.
+    end_time_ms = row.opened_ms if is_new else row.sealed_ms or row.opened_ms
     old_models, names = {model.name: model for model in known_models}, {model.name for model in source.header.models}
     for model in transaction.state.models:
-        corrections = list_price_corrections(old_models.get(model.name, model), model, row.sealed_ms or row.opened_ms)
+        corrections = list_price_corrections(old_models.get(model.name, model), model, end_time_ms)
         if corrections and model.name in names:
             query = select(func.max(rounds.c.table_version)).where(rounds.c.sealed_ms <= min(corrections))
             version = transaction.execute(query).scalar()
@@ -141,17 +144,26 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
 
 def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
-    latest_round_id = transaction.execute(select(func.max(routing_tables.c.round_id))).scalar_one()
-    if source.round_id <= transaction.state.removal_round_id < latest_round_id:
-        has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
-        removed_firms = select(members.c.name).filter_by(role="firm", state="removed")
-        query = removed_firms.where(members.c.name.in_(select(participants.c.firm_id).where(has_uploaded)))
-        if (name := transaction.execute(query.limit(1)).scalar()) is not None:
-            raise ConflictError(
-                f"table version={source.version} may hold evidence of the removed firm={name!r}; republish a table "
-                "that was built after the removal, or run another round",
-                "firm_removed",
-            )
+    row = find_round(transaction, source.round_id)
+    built_version = (row and row.table_version) or source.round_id
+    latest_built_version = transaction.execute(select(func.max(rounds.c.table_version))).scalar() or 0
+    has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
+    # A removed firm keeps its last token, whose latest change is the removal.
+    removal_version = func.max(changes.c.version)
+    query = (
+        select(members.c.name)
+        .join(changes, changes.c.key == TOKEN_KEY_PREFIX + members.c.token_digest)
+        .where(members.c.role == "firm", members.c.state == "removed")
+        .where(members.c.name.in_(select(participants.c.firm_id).where(has_uploaded)))
+        .group_by(members.c.name)
+        .having(removal_version > built_version, removal_version < latest_built_version)
+    )
+    if (name := transaction.execute(query.limit(1)).scalar()) is not None:
+        raise ConflictError(
+            f"table version={source.version} may hold evidence of the removed firm={name!r}; republish a table "
+            "that was built after the removal, or run another round",
+            "firm_removed",
+        )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
