@@ -207,7 +207,7 @@ def run_campaign(arguments):
                 workload.waits_for_clients = not arguments.short_rounds
                 inject_faults(cluster, workload, arguments)
                 workload.wait_for_recovery()
-                poll_until(lambda: has_enough_activity(workload), RECOVERY_TIMEOUT_SECONDS)
+                poll_until(lambda: has_enough_activity(workload), RECOVERY_TIMEOUT_SECONDS, interval_seconds=2)
             workload.finish()
         finally:
             workload.stop()

@@ -27,6 +27,8 @@ from tests.faults.timeline import find_decreases, get_adopted_versions, get_surv
 HARMLESS_KINDS = {"partition", "full_disk", "clock_step", "erase_queries", "block_model"}
 # A client asks a lagging node again within half of this time.
 _CLIENT_RETRY_SECONDS = 1.0
+# A client waits for a lagging node until its `timeout_seconds` of 10.
+_MIN_CLIENT_WAIT_SECONDS = 9.9
 
 
 def get_answered_decisions(history):
@@ -165,7 +167,7 @@ def check_routing_continues(history):
     """A node fails a request only during a fault that stops it.
 
     A failover client fails only if a node is stopped, and each other node is stopped too, or was below the version that
-    the client had returned.
+    the client had returned until the call timed out.
     """
     kinds = {fault.kind for fault in history.get_events(Fault)} - HARMLESS_KINDS
     for name, records in history.decisions.items():
@@ -175,6 +177,7 @@ def check_routing_continues(history):
         is_stopped = np.array([overlaps_fault(history, node_name, failures, kinds) for node_name in node_names])
         node_versions = [_find_highest_versions(history, node, times - _CLIENT_RETRY_SECONDS) for node in node_names]
         is_lagging = np.array(node_versions) < _find_highest_versions(history, name, times)
+        is_lagging &= times - failures["start_time"] >= _MIN_CLIENT_WAIT_SECONDS
         is_excused = is_stopped.any(axis=0) & (is_stopped | is_lagging).all(axis=0)
         is_excused &= np.isin(failures["status"], (STATUS_NO_REPLY, 503))
         if not is_excused.all():

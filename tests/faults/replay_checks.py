@@ -20,7 +20,9 @@ from tests.faults.history import (
     ROUTE_OPTIONS,
     TEXT_INPUT_TOKENS,
     BlendChange,
+    LatestVersionRead,
     ModelBlock,
+    TableRead,
     get_blend_id,
     has_texts,
 )
@@ -137,20 +139,32 @@ def _get_blocked_masks(history, blocks, decisions):
     return required_masks, possible_masks
 
 
+def _find_publication_bounds(history):
+    """Return {version: the last time at which that table was seen to be unpublished, or else its first read}."""
+    reads, bounds = history.get_events(LatestVersionRead), {}
+    times, versions = np.array([read.start_time for read in reads]), np.array([read.version for read in reads])
+    for version, table_reads in group_by(history.get_events(TableRead), "version").items():
+        read_time = min(read.start_time for read in table_reads)
+        bounds[version] = max(times[(versions < version) & (times < read_time)], default=read_time)
+    return bounds
+
+
 def _list_retired_masks(history, tables, node_name, decisions):
-    """Yield, for each later table that the node may have failed to take, the bits of the models that it lacks."""
+    """Yield, for each later table that the node may have failed to take by then, the bits of the models it lacks."""
+    if not len(decisions):
+        return
     is_disk_full = overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_SYNC_SECONDS)
+    publication_bounds = _find_publication_bounds(history)
     for version in set(decisions["table_version"].tolist()) & tables.keys():
-        header = tables[version][0].header
-        later_headers = [table.header for table, _ in tables.values() if table.header.version > version]
-        for names, is_new_embedder in {
-            (frozenset(model.name for model in later.models), later.embedder != header.embedder)
-            for later in later_headers
-        }:
-            if mask := sum(
-                1 << history.setup.models.index(model.name) for model in header.models if model.name not in names
-            ):
-                yield np.uint16(mask) * ((decisions["table_version"] == version) & (is_disk_full | is_new_embedder))
+        header, min_times = tables[version][0].header, {}
+        for later in (table.header for table, _ in tables.values() if table.header.version > version):
+            names = {model.name for model in header.models} - {model.name for model in later.models}
+            key = sum(1 << history.setup.models.index(name) for name in names), later.embedder != header.embedder
+            min_times[key] = min(min_times.get(key, np.inf), publication_bounds[later.version])
+        for (mask, is_new_embedder), min_time in min_times.items():
+            is_affected = (decisions["table_version"] == version) & (decisions["end_time"] > min_time)
+            if mask:
+                yield np.uint16(mask) * (is_affected & (is_disk_full | is_new_embedder))
 
 
 def draw_explored_models(table, queries, options, input_tokens):

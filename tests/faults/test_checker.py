@@ -40,20 +40,25 @@ def sign_with_successor_key(history, upload):
     history.change_event(upload, receipt=upload.receipt.sign(SUCCESSOR_KEY))
 
 
-def refuse_after_new_table(history, *names):
+def refuse_after_new_table(history, *names, end_time=41):
     """The nodes or clients in `names` return a new table. Then node-0 stops, and a call of the client fails."""
     history.add_table(30, 25, parent_version=20, cause="republish 10")
     for name in names:
         history.add_decision(name, 30, 26)
     history.add_fault("node-0")
-    history.add_decision(FAILOVER_CLIENT_PREFIX, 20, 31, status=503)
+    history.add_decision(FAILOVER_CLIENT_PREFIX, 20, 31, end_time, status=503)
 
 
-def omit_retired_model(history, fault_kind):
+def omit_retired_model(history, fault_kind, publication_time=25):
     """Table 30 lacks the best model, and node-0 omits it from a decision of table 20 during a fault."""
     history.add_table(
-        30, 25, parent_version=20, cause="retire", models=parse_model_pool([*history.get_ranking()[1:], "d"])
+        30,
+        publication_time,
+        parent_version=20,
+        cause="retire",
+        models=parse_model_pool([*history.get_ranking()[1:], "d"]),
     )
+    history.events.append(LatestVersionRead(version=20, **during(publication_time - 1)))
     history.add_fault("node-0", fault_kind)
     history.add_decision_without_best_model(31)
 
@@ -284,6 +289,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: (h.block_best_model(), h.add_decision_without_best_model(61)),
         lambda h: h.add_decision_without_best_model(50),
         lambda h: omit_retired_model(h, "partition"),
+        lambda h: omit_retired_model(h, "full_disk", publication_time=90),
         lambda h: (h.add_fault("node-0", "full_disk"), h.add_decision_without_best_model(31)),
         lambda h: (
             h.shrink_best_context(),
@@ -337,6 +343,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503),
         lambda h: (h.add_fault("node-0"), h.add_decision(ORDERED_CLIENT_PREFIX, 20, 31, status=503)),
         lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX, "node-1"),
+        lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX, end_time=31.5),
     ],
     "check_decision_ids_are_unique": [lambda h: h.add_decision("node-1", 20, 50, sequence=1, is_audited=False)],
     "check_audit_logs_replay": [lambda h: h.change_event(h.node_state, replay_errors=("damaged header",))],

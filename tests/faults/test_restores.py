@@ -140,7 +140,9 @@ def test_rebooted_store_waits_for_a_slow_node_that_holds_a_revocation(federation
     download_table(other, version, retry_seconds=0)
 
 
-@pytest.mark.xfail(strict=True, reason="a rebooted coordinator cannot tell an unreachable node from one that is gone")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a rebooted coordinator cannot tell that a node will return"
+)
 def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
     admin, control, leaked = federation.admin, federation.control, federation.firms[0]
     version, node_directory = admin.list_tables()[0].version, Path(control.get_info("router-0").data_directory)

@@ -16,7 +16,7 @@ import msgspec
 import pytest
 
 from fedrouter.cluster.processes import poll_until
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
 from tests.faults.federation import DIMENSION, Federation
@@ -244,7 +244,9 @@ def test_forward_clock_step_does_not_seal_the_round(create_cluster, monkeypatch,
         assert federation.admin.wait_for_round(report.round_id).state == "published"
 
 
-@pytest.mark.xfail(strict=True, reason="SQLite cannot take its write lock from a paused process")
+@pytest.mark.xfail(
+    strict=True, raises=RetryLaterError, reason="SQLite cannot take its write lock from a paused process"
+)
 def test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store(create_cluster, monkeypatch, tmp_path):
     for name, value in create_trigger_environment(tmp_path / "triggers").items():
         monkeypatch.setenv(name, value)
@@ -265,7 +267,9 @@ def test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store(create_clus
             control.resume("coordinator-0")
 
 
-@pytest.mark.xfail(strict=True, reason="a starting coordinator has only its wall clock to tell a round's age")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a starting coordinator has only its wall clock to tell a round's age"
+)
 def test_coordinator_that_starts_with_its_clock_ahead_does_not_seal_the_round(create_cluster, monkeypatch, tmp_path):
     for name, value in create_trigger_environment(tmp_path / "triggers").items():
         monkeypatch.setenv(name, value)

@@ -346,11 +346,15 @@ class Workload:
     def _change_table(self, status):
         """Publish without a round, at a time when a build may be running."""
         if self._round_count % 9 == 0:
-            records = self._operator.list_tables(5)
+            record = self._rng.choice(self._operator.list_tables(5))
             try:
-                self._operator.republish_table(self._rng.choice(records).version)
+                self._operator.republish_table(record.version)
             except ConflictError as error:
-                if error.code != "firm_removed":
+                # Only a table from before a removal is refused, once a later round has been published.
+                may_be_removed = self.is_extended and any(firm.may_be_revoked for firm in self._revocable_firms)
+                if error.code != "firm_removed" or not may_be_removed:
+                    raise
+                if record.round_id >= max(entry.round_id for entry in self._operator.list_tables(50)):
                     raise
         elif any(model.name == EXTRA_MODEL for model in status.models):
             self._operator.retire_model(EXTRA_MODEL)
