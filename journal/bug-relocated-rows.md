@@ -18,7 +18,8 @@ the log after rounding and is zero for a near copy.
 | Reused IDs or timestamps agree in score or cost far more often than neighboring rows of the same model do | The same, in a shuffled log |
 
 The last two also search the rows that are still in the log. The first attempt left one or two rounded rows at the ends of a log
-unmatched, so short gaps beside a run are withheld too. Withholding every reused ID was rejected: row numbers are reused at each
+unmatched, so short gaps beside a run are withheld too. An ID that several queries already share, such as a question's number in a
+checklist, is ignored: a tester pointed out that it can have a typical cost. Withholding every reused ID was rejected: row numbers are reused at each
 rotation.
 
 **What no rule can fix.** Take a log with binary scores and one cost, and no IDs or timestamps. Redacting and shuffling it gives the

@@ -133,6 +133,18 @@ def test_rows_of_an_earlier_format_are_recognized_by_their_divided_costs():
     assert (ledger.queries.count, count_released_queries(ledger, 300)) == (400, 0)
 
 
+def test_new_queries_whose_id_is_a_question_number_with_a_typical_cost_are_released():
+    rows, numbers = create_rows(900, models=["small"], dimension=64), np.arange(900) % 30
+    cost = 1e-4 * 1.3**numbers * np.random.default_rng(1).uniform(1, 1.05, 900)
+    rows = rows.replace_columns(
+        query_id=numbers.astype(str), cost=cost, embedding=np.random.default_rng(2).normal(size=(900, 64))
+    )
+    rows = rows[np.random.default_rng(3).permutation(900)]
+    summarize_rows(rows[:600], ledger := Ledger())
+    summarize_rows(rows, ledger)
+    assert count_released_queries(ledger, 600) == 300
+
+
 @pytest.mark.xfail(strict=True, reason="such a log is indistinguishable from one that was rotated")
 def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_withheld():
     rows = round_values(ROWS).replace_columns(query_id="")

@@ -55,8 +55,14 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
     for column in (quality.view(np.uint32), cost.view(np.uint32), extend_keys(coarse_quality, coarse_cost)):
         is_relocated |= _match_edited_runs(column[is_new], column[~is_new])
+    # A barred query may be an earlier return of the same row.
+    is_original = ~is_new & (ledger.queries.values["is_barred"][queries] == 0)
     for labels in label_columns:
-        is_relocated |= _match_edited_labels(labels, (coarse_quality, coarse_cost), models, is_new)
+        # A label of several queries, such as a date or a question's number, identifies none.
+        own_labels = np.where(
+            np.isin(labels, _list_shared_labels(labels[is_original], queries[is_original])), 0, labels
+        )
+        is_relocated |= _match_edited_labels(own_labels, (coarse_quality, coarse_cost), models, is_new)
     return np.unique(queries[is_new][is_relocated])
 
 
@@ -78,10 +84,16 @@ def _match_unedited_rows(
 
 def _list_own_timestamps(absent: Array, old: Array) -> Array:
     """Return the times of the `absent` evaluations that only one query of the `old` ones has, unlike a date."""
-    times_ms, positions, indices = np.unique(old["time_ms"], return_index=True, return_inverse=True)
-    is_shared = np.bincount(indices, old["query"] != old["query"][positions][indices]) > 0
+    shared_times_ms = _list_shared_labels(old["time_ms"], old["query"])
     # If most rows share their time, the other times are rare dates.
-    return np.intersect1d(absent["time_ms"], times_ms[~is_shared & (is_shared[indices].mean() < 0.5)])
+    is_mostly_shared = np.isin(old["time_ms"], shared_times_ms).mean() >= 0.5
+    return shared_times_ms[:0] if is_mostly_shared else np.setdiff1d(absent["time_ms"], shared_times_ms)
+
+
+def _list_shared_labels(labels: Array, queries: Array) -> Array:
+    """Return the `labels` that belong to more than one of `queries`."""
+    values, positions, indices = np.unique(labels, return_index=True, return_inverse=True)
+    return np.asarray(values[np.bincount(indices, queries != queries[positions][indices]) > 0])
 
 
 def _match_edited_runs(new_keys: Array, old_keys: Array) -> Array:
