@@ -233,3 +233,14 @@ def test_constant_scores_keep_the_choices_of_a_table_of_format_version_2(blend_t
         for table in (blend_table(rows.assign(quality=quality), data), RoutingTable(data))
     )
     assert blended == shared
+
+
+@pytest.mark.xfail(strict=True, reason="no row shows that an untried model is far worse for this firm than for others")
+def test_firm_is_not_behind_its_best_tried_models_if_an_untried_one_fails_only_for_this_firm(blend_table):
+    scores, rows = TABLE.arrays.quality_scores + np.float32([0, 0, 0, 1.5]), create_rows()
+    data = change_table(TABLE, quality_scores=scores, firm_covariance=0.25 * np.eye(4), quality_margins=0)
+    embeddings = np.stack(create_rows(row_count=2000, seed=1).embedding)
+    quality = expit(logit(compute_estimates(data, embeddings).quality) - [0, 0, 0, 2.5])
+    table = blend_table(rows, data)
+    choices = list(map(table.models.index, table.route_batch(embeddings, 0).models))
+    assert quality[np.arange(2000), choices].mean() > quality[:, :3].max(axis=1).mean() - 0.005

@@ -64,3 +64,17 @@ def test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_e
     cooperative.centers[0], cooperative.quality[0, 2] = cooperative.centers[:2].mean(axis=0), np.mean(subject_qualities)
     table = build_table(cooperative.create_summaries(8, topics=[0, *range(2, 60)]), MODELS)
     assert table.estimate_models(hard_subject)["dear"].cautious_quality <= subject_qualities[0]
+
+
+@pytest.mark.xfail(strict=True, reason="a centroid far from every region counts as evidence in the nearest one")
+def test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model():
+    cooperative, summaries = create_varied_cooperative(topic_count=61), []
+    cooperative.quality[[0, 60]] = [[0.45, 0.5, 0.62], [0.8, 0.5, 0.62]]
+    # Only two firms ask about topic 60, so it gets no region. Its cosine to topic 0 is 0.3.
+    cooperative.centers[60] = 0.3 * cooperative.centers[0] + 0.95 * cooperative.centers[60]
+    for index, sample_count in enumerate([7, 8, 0, 0, 0, 0]):
+        counts = np.full((61, 3), 100)
+        counts[0, 0], topic_count = sample_count, 60 + (index in (2, 3))
+        summaries.append(cooperative.create_summary(index, counts[:topic_count], range(topic_count)))
+        summaries[-1].quality_sums[0, 0] = 0.9 * sample_count
+    assert build_table(summaries, MODELS).route(cooperative.centers[0]).model == "dear"
