@@ -66,7 +66,6 @@ def test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_e
     assert table.estimate_models(hard_subject)["dear"].cautious_quality <= subject_qualities[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a centroid far from every region counts as evidence in the nearest one")
 def test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model():
     cooperative, summaries = create_varied_cooperative(topic_count=61), []
     cooperative.quality[[0, 60]] = [[0.45, 0.5, 0.62], [0.8, 0.5, 0.62]]

@@ -214,7 +214,7 @@ def _compute_routed_shares(design: Design) -> Floats:
 
 def _measure_evidence(design: Design, is_excluded: NDArray[np.bool_]) -> tuple[Floats, float]:
     """Return the strengths [K, M] of the evidence, and the threshold below which it is thin."""
-    counts, firm_counts = design.count_evidence(is_excluded)
+    counts, firm_counts = design.count_evidence(is_excluded, design.contribution_topic_shares)
     strengths = compute_evidence_strengths(counts, firm_counts)
     quantile = np.quantile(strengths, _MAX_THIN_SHARE, weights=counts, method="inverted_cdf")
     return strengths, min(float(quantile), MIN_EVIDENCE_STRENGTH)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
@@ -16,6 +16,9 @@ from fedrouter.policy.builder.settings import PolicySettings
 
 MIN_COST = 1e-9
 _REGIONS_PER_GROUP = 10
+# A centroid is of another topic, which has no region, if its projection on its region's center is less than this share
+# of that center. Both are measured from the mean region.
+_MIN_PROJECTION_SHARE = 0.4
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,6 +52,7 @@ class Design:
     contribution_firm_models: NDArray[np.intp]  # The firm and model of each contribution.
     contribution_region_models: NDArray[np.intp]
     contribution_counts: NDArray[np.float64]
+    contribution_topic_shares: NDArray[np.float64]  # Of the samples, those whose centroid is of the region's topic.
     sample_counts: NDArray[np.float64]  # [K + 1, M]; the cooperative's totals are last.
     firm_counts: NDArray[np.float64]  # [K + 1, M]
     source_counts: NDArray[np.float64]  # [firm_count, M]; samples.
@@ -60,12 +64,15 @@ class Design:
     costs: NDArray[np.float32]  # [C]
     input_tokens: NDArray[np.float32]  # [C]; NaN if unknown.
 
-    def count_evidence(self, is_excluded: NDArray[np.bool_]) -> list[NDArray[np.float64]]:
-        """Return the samples and the firms [K, M] that remain without the sources `is_excluded` [firm_count, M]."""
-        is_included = ~is_excluded.ravel()[self.contribution_firm_models]
+    def count_evidence(self, is_excluded: NDArray[np.bool_], shares: ArrayLike = 1.0) -> list[NDArray[np.float64]]:
+        """Return the samples and the firms [K, M] that remain without the sources `is_excluded` [firm_count, M].
+
+        Only `shares` of each contribution's samples count.
+        """
+        is_included = ~is_excluded.ravel()[self.contribution_firm_models] & np.greater(shares, 0)
         return [
             sum_cells(self.contribution_region_models, is_included * values, self.region_count, self.model_count)
-            for values in (self.contribution_counts, 1.0)
+            for values in (np.multiply(self.contribution_counts, shares), 1.0)
         ]
 
     def sum_by_source(self, values: NDArray[Any] | None) -> NDArray[np.float64]:
@@ -88,9 +95,13 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
 
     spreads, (directions, deviations, gains) = compute_spreads(evidence.centroids), regions.features
     features, distances = np.empty((len(spreads), len(directions)), np.float32), np.empty_like(spreads)
+    offsets, is_in_topic = regions.centers - regions.centers.mean(axis=0), np.empty(len(spreads), bool)
+    min_products = (_MIN_PROJECTION_SHARE - 1) * compute_squared_norms(offsets)
 
     def project_centroids(rows: slice) -> None:
-        residuals = evidence.centroids[rows] - regions.centers[regions.labels[rows]]
+        labels = regions.labels[rows]
+        residuals = evidence.centroids[rows] - regions.centers[labels]
+        is_in_topic[rows] = np.einsum("ij,ij->i", residuals, offsets[labels]) >= min_products[labels]
         features[rows] = residuals @ directions.T
         distances[rows] = compute_squared_norms(residuals) - compute_squared_norms(features[rows])
 
@@ -120,7 +131,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
-        region_features=(regions.centers - regions.centers.mean(axis=0)) @ directions.T / deviations,
+        region_features=offsets @ directions.T / deviations,
         centroid_firms=evidence.firms,
         centroid_regions=regions.labels,
         centroid_firm_regions=firm_regions,
@@ -140,6 +151,8 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         contribution_firm_models=contribution_firm_models,
         contribution_region_models=contribution_region_models,
         contribution_counts=np.bincount(contributions, counts).astype(np.float64),
+        contribution_topic_shares=np.bincount(contributions, counts * is_in_topic[centroids])
+        / np.bincount(contributions, counts),
         sample_counts=np.vstack([sample_counts, sample_counts.sum(axis=0)]),
         firm_counts=np.vstack([firm_counts, np.count_nonzero(source_counts, axis=0)]),
         source_counts=source_counts,
