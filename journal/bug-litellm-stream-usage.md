@@ -16,3 +16,7 @@ read in every API.
 
 **Test.** `test_stream_has_the_providers_usage_before_it_ends`, `test_stream_without_the_providers_usage_is_an_estimate`
 and `test_cache_writes_are_priced_in_every_api`.
+
+**Found in the fix.** An independent tester (a model) showed that one error which quoted the request turned the
+parameter off for good. It is now dropped only after the repeat succeeds, and for 10 minutes
+(`test_error_that_quotes_stream_options_does_not_end_their_use`).

@@ -27,3 +27,10 @@ streamed call returns at its first content instead of its first chunk.
 `test_text_completion_is_routed_by_its_prompt_and_recorded`, `test_unsupported_messages_api_excludes_a_model` and
 `test_tool_loop_can_append_the_replys_message_object`. For the proxy,
 `test_caller_never_gets_the_status_that_marks_a_retry`.
+
+**Found in the fix.** An independent tester (a model) showed three faults of the wrapper. A cancellation discarded a
+call that had already stalled, so a hanging model kept the traffic of a caller with a timeout; it now counts
+(`test_calls_that_are_cancelled_after_they_stall_are_failures`). A cached Messages reply in the proxy was billed; now
+only a reply for which LiteLLM ran its deployment hook is (`test_cached_reply_comes_from_the_model_of_its_decision`). A
+stream that its caller left was recorded late, or as exact; only a last event that the reader has seen now gives an
+exact record (`test_closed_stream_is_recorded_at_once`, `test_stream_that_its_caller_leaves_is_an_estimate`).

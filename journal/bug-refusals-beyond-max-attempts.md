@@ -6,15 +6,13 @@
 
 **Cause.** No refusal counted, because the next model may have a feature that this one lacks.
 
-**Fix.** Refusals count once a content filter, or a model that has answered this kind of request, has refused. Three
-such refusals in a row end that model's standing, so a provider that starts to refuse everything cannot block the search
-for good. Counting every refusal was rejected: a feature that only the fourth best model has would never be found. For a
-kind that no model has answered, no fix exists. A malformed request and one that only the last model supports get the
-same replies until that model is asked.
+**Fix.** A content filter's refusal counts. For a malformed request no fix exists that keeps valid requests answered:
+`temperature=7`, which no model accepts, and `temperature=1.5`, which only the last accepts, get the same replies until
+the last model is asked. The first attempt counted all refusals once a model that had answered that kind of request
+refused. An independent tester (a model) showed that 10 of 10 valid requests with `temperature=1.5` then failed, so it
+was undone.
 
-**Cost.** One more write to the shared map for each answer. A valid request can fail up to three times if its usual
-model starts to refuse and the next two lack a feature.
+**Cost.** A request that three content filters refuse no longer reaches a fourth model.
 
-**Test.** `test_content_filter_counts_toward_max_attempts`,
-`test_malformed_request_of_a_known_kind_stops_at_max_attempts` and
-`test_content_filter_ends_after_three_models_with_its_own_status`.
+**Test.** `test_content_filter_counts_toward_max_attempts`, `test_value_that_only_the_last_model_accepts_is_answered`
+and `test_content_filter_ends_after_three_models_with_its_own_status`.

@@ -21,3 +21,7 @@ without a record; [fault-harness.md](fault-harness.md) traces it to a stray TLS 
 
 **Test.** `test_calls_that_may_be_billed_are_recorded`, `test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies`,
 `test_open_call_outlasts_the_rotation_of_its_spool_file` and `test_answer_ends_only_after_its_record_is_flushed`.
+
+**Found in the fix.** An independent tester (a model) showed that the gateway billed calls that were cancelled while
+they connected. It now asks the connection (`test_call_that_is_cancelled_before_it_connects_costs_nothing`). LiteLLM
+does not expose that state.

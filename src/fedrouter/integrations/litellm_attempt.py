@@ -1,19 +1,22 @@
 """The outcome of one of LiteLLM's attempts. Several hooks and a stream's reader may report it, and the first counts."""
 
 import contextlib
+import math
 import time
+import weakref
 from collections.abc import Iterator
 from typing import Any
 
 import httpx
 import litellm
+from litellm.litellm_core_utils.core_helpers import UPSTREAM_USAGE_COST
 
 from fedrouter.embedders.service import parse_retry_after
 from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, COMPLETIONS_API, Api
-from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, is_refusal
 from fedrouter.integrations.text_router import TextRouter
 
 # LiteLLM retries this status, and starts no cooldown for it.
@@ -26,15 +29,26 @@ class PendingAttempt:
 
     # The exception, and its real status.
     retried_refusal: tuple[Any, int] | None = None
-    is_sent = has_content = has_ended = has_failed = is_cached = is_closed = hides_usage = False
+    is_sent = has_content = has_ended = has_failed = is_cached = hides_usage = False
+    may_refuse_stream_options = omits_stream_options = False
+    # That of the innermost call, if LiteLLM translates the request.
+    call_type: object = None
+    # What the success hook got for a stream whose reader has not seen the end.
+    logged_answer: Answer | None = None
+    call_log: "weakref.ref[Any] | None" = None
 
     def __init__(
         self, owner: TextRouter, api: Api, routing: RoutedRequest, attempt: Attempt, litellm_model: str,
-        models_without_stream_options: set[str],
+        stream_options_times: dict[str, float],
     ) -> None:  # fmt: skip
         self.owner, self.routing, self.attempt, self.litellm_model = owner, routing, attempt, litellm_model
         self.answer, self._recorded_count = Answer(api), 0
-        self._models_without_stream_options = models_without_stream_options
+        self._stream_options_times = stream_options_times
+
+    def check_cache(self) -> None:
+        """Call this while LiteLLM's stream is open."""
+        call_log = None if self.call_log is None else self.call_log()
+        self.is_cached |= bool((getattr(call_log, "caching_details", None) or {}).get("cache_hit"))
 
     def read_event(self, data: bytes) -> EventKind:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:
@@ -45,8 +59,8 @@ class PendingAttempt:
             self._recorded_count += len(identifiers)
         return kind
 
-    def record_answer(self, answer: Answer) -> None:
-        """A reply from LiteLLM's cache costs nothing."""
+    def record_answer(self, answer: Answer, is_complete: bool = True) -> None:
+        """A reply from LiteLLM's cache costs nothing. `is_complete` says that `answer` has the provider's usage."""
         self.routing.record_turn(self.attempt, answer.identifiers)
         if self.has_ended:
             return
@@ -54,9 +68,14 @@ class PendingAttempt:
         if self.is_cached:
             self.routing.end_attempt(self.attempt, may_be_billed=False)
             return
-        if self.is_closed:  # LiteLLM may have filled in the counts.
+        if not is_complete:  # LiteLLM may have filled in the counts.
             answer.is_estimate, answer.text_parts = True, self.answer.text_parts
             answer.output_tokens = None if (answer.output_tokens or 0) <= 1 else answer.output_tokens
+        # A translation between APIs keeps LiteLLM's own cost, but drops the provider's.
+        if answer.cost is not None and math.isclose(answer.cost, _find_listed_cost(self.litellm_model, answer) or 0):
+            answer.cost = None
+        if self.omits_stream_options:
+            self._stream_options_times[self.attempt.decision.model] = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
         if answer.cost is None and self.attempt.decision.model not in self.owner.usage.prices:
             answer.cost = _find_listed_cost(self.litellm_model, answer)
         if not self.has_content:
@@ -77,7 +96,7 @@ class PendingAttempt:
             errors="replace"
         )
         if self.hides_usage and is_refusal(status) and (b"stream_options" in body or b"include_usage" in body):
-            self._models_without_stream_options.add(self.attempt.decision.model)
+            self.may_refuse_stream_options = True  # The error may merely quote the request.
             del self.routing.refusals_by_model[self.attempt.decision.model]
         else:
             retry_after = (getattr(error, "litellm_response_headers", None) or {}).get("retry-after", "")
@@ -91,7 +110,11 @@ class PendingAttempt:
             error.status_code, error.num_retries = _RETRIED_STATUS, self.routing.get_capable_count() + 1
 
     def record_cancellation(self) -> None:
+        if self.logged_answer is not None and not self.has_ended:
+            self.record_answer(self.logged_answer, is_complete=False)
         if not self.has_ended:
+            if self.is_sent and not self.has_content:
+                self.routing.record_overdue_call(self.attempt)
             self._end_call(may_be_billed=self.is_sent)
 
     def restore_status(self) -> Any:
@@ -105,7 +128,8 @@ class PendingAttempt:
     def _end_call(self, may_be_billed: bool) -> None:
         self.has_ended = True
         if self.has_content and not self.is_cached:
-            self.answer.is_estimate = True
+            # A stream that LiteLLM translates announces 0 input tokens.
+            self.answer.is_estimate, self.answer.input_tokens = True, self.answer.input_tokens or None
             self.routing.record_usage(self.attempt, self.answer)
         self.routing.end_attempt(self.attempt, may_be_billed and not self.is_cached)
 
@@ -115,9 +139,25 @@ def convert_model_object(value: Any) -> Any:
     return value.model_dump(exclude_none=True, warnings=False) if hasattr(value, "model_dump") else value
 
 
+def convert_response(response: Any) -> Any:
+    """Return a reply or a chunk as a dictionary, with the provider's `usage.cost` where LiteLLM has put its own."""
+    document = convert_model_object(response)
+    if isinstance(document, dict):
+        for source, fields in ((response, document), (getattr(response, "response", None), document.get("response"))):
+            hidden_fields = getattr(source, "_hidden_params", None)
+            if (
+                isinstance(hidden_fields, dict)
+                and UPSTREAM_USAGE_COST in hidden_fields
+                and fields
+                and fields.get("usage")
+            ):
+                fields["usage"] = {**fields["usage"], "cost": hidden_fields[UPSTREAM_USAGE_COST]}
+    return document
+
+
 def read_response(response: object) -> Answer | None:
     """LiteLLM translates between the APIs, so a hook can get a reply in another API than the caller's."""
-    document = convert_model_object(response)
+    document = convert_response(response)
     return next((answer for answer in map(Answer, (*APIS, COMPLETIONS_API)) if answer.read_reply(document)), None)
 
 

@@ -4,8 +4,10 @@ LiteLLM's hooks do not show a call's API, its cancellation or a stream's events,
 that fails after its first chunk but before any content. See journal/bug-litellm-streams.md.
 """
 
+import asyncio
 import contextlib
 import functools
+import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextvars import ContextVar
@@ -13,10 +15,9 @@ from typing import Any
 
 import litellm
 import msgspec
-from litellm.litellm_core_utils.hidden_params import served_from_cache
 
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
-from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, read_response
+from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 
@@ -96,19 +97,20 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
                     reply = await method(*arguments, **keywords)
                 if (attempt := call.get_attempt()) is None:
                     return reply
-                attempt.is_cached |= served_from_cache(reply)
                 if not hasattr(reply, "__aiter__"):
                     if (answer := read_response(reply)) is not None:
+                        attempt.is_cached |= not attempt.has_ended  # A hook has recorded any other reply.
                         attempt.record_answer(answer)
                     await attempt.owner.flush_records()
                     return reply
-                stream = _ObservedStream(reply, reader := _StreamReader(reply, call))
-                await reader.read_start()
-                last_attempt = call.attempts[-1]
-                if not (reader.has_failed_early and last_attempt.routing.has_untried_model()):
-                    return stream
-                if last_attempt.routing.count_attempts() > retry_count:
-                    return stream
+                attempt.check_cache()
+                await (reader := _StreamReader(reply, call)).read_start()
+                routing = call.attempts[-1].routing
+                if (
+                    not (reader.has_failed_early and routing.has_untried_model())
+                    or routing.count_attempts() > retry_count
+                ):
+                    return _ObservedStream(reply, reader)
                 await reader.close_stream()
         except BaseException:
             for attempt in call.attempts:
@@ -116,6 +118,12 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
             raise
 
     return call_method
+
+
+def schedule_call(loop: asyncio.AbstractEventLoop, callback: Callable[..., None], *arguments: object) -> None:
+    """A finalizer can run on any thread, also while that holds the lock of the usage record."""
+    with contextlib.suppress(RuntimeError):  # The loop is closed.
+        loop.call_soon_threadsafe(callback, *arguments)
 
 
 def _convert_messages(value: object) -> object:
@@ -151,11 +159,17 @@ class _StreamReader:
         return self._chunks.popleft()
 
     async def close_stream(self) -> None:
-        """LiteLLM's proxy may still drain the stream for its usage, so a hook ends the attempt."""
-        self._call.attempts[-1].is_closed = True
         self._chunks.clear()
-        if hasattr(self._stream, "aclose"):
-            await self._stream.aclose()
+        try:
+            if hasattr(self._stream, "aclose"):
+                await self._stream.aclose()
+        finally:
+            self.end_attempt()
+
+    def end_attempt(self) -> None:
+        """If LiteLLM's proxy drains the stream for its usage, a hook ends the attempt instead."""
+        if not getattr(self._stream, "drains_upstream_on_disconnect", False):
+            self._call.attempts[-1].record_cancellation()
 
     async def _read_chunk(self) -> None:
         chunk = None
@@ -182,16 +196,14 @@ class _StreamReader:
             provider_chunks = getattr(self._stream, "chunks", None) if self._call.api is CHAT_API else None
             if provider_chunks and not any(getattr(entry, "usage", None) for entry in provider_chunks):
                 attempt.answer.is_estimate = True
-            # Otherwise the success hook gets LiteLLM's count.
-            if attempt.answer.output_tokens is not None or attempt.is_cached:
-                attempt.record_answer(attempt.answer)
+            attempt.record_answer(attempt.answer)
             await attempt.owner.flush_records()
 
     def _list_event_data(self, chunk: object) -> list[bytes]:
         if isinstance(chunk, bytes | str):
             events = self._buffer.take_events(chunk.encode() if isinstance(chunk, str) else chunk)
             return list(map(get_event_data, events))
-        return [msgspec.json.encode(convert_model_object(chunk), enc_hook=str)]
+        return [msgspec.json.encode(convert_response(chunk), enc_hook=str)]
 
 
 class _ObservedStream:
@@ -199,6 +211,7 @@ class _ObservedStream:
 
     def __init__(self, stream: object, reader: _StreamReader) -> None:
         vars(self).update(_observed_stream=stream, _stream_reader=reader)
+        weakref.finalize(self, schedule_call, asyncio.get_running_loop(), reader.end_attempt)
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:

@@ -7,10 +7,11 @@ that needed a decision and got none. `litellm_calls` observes what the hooks do 
 
 import asyncio
 import contextlib
+import math
 import time
 import uuid
 import weakref
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
 
@@ -23,7 +24,7 @@ from litellm.types.router import RoutingContext
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError
 from fedrouter.integrations.litellm_attempt import PendingAttempt, read_response
-from fedrouter.integrations.litellm_calls import current_call, wrap_routers
+from fedrouter.integrations.litellm_calls import current_call, schedule_call, wrap_routers
 from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
@@ -53,6 +54,7 @@ _LABEL_HEADERS = ("x-fedrouter-client", "x-fedrouter-matter")
 _MAX_PENDING_COUNT = 10_000
 # LiteLLM reports a stream's usage in the background, shortly after its last chunk.
 _USAGE_TIMEOUT_SECONDS = 5.0
+_LAST_EVENT_TIMEOUT_SECONDS = 2.0
 
 
 class RoutingPlugin(CustomLogger):
@@ -98,8 +100,9 @@ class RoutingPlugin(CustomLogger):
         self._text_router = TextRouter(router, embedder, *settings)
         self._models, self._model_groups = dict(models), set(model_groups)
         self._pending_attempts: dict[str, PendingAttempt] = {}
-        self._models_without_stream_options = {
-            name for name, entry in settings[0].items() if "stream_options" in entry.unsupported
+        # Each of these models gets `stream_options` from its time on.
+        self._stream_options_times = {
+            name: math.inf for name, entry in settings[0].items() if "stream_options" in entry.unsupported
         }
         wrap_routers(RoutingPlugin)
         # LiteLLM registers only one of two callbacks whose public attributes are equal.
@@ -178,7 +181,10 @@ class RoutingPlugin(CustomLogger):
                     raise NoEligibleModelError(
                         f"the table did not choose model={model}, so restrictions such as allowed_models cannot hold"
                     )
+                if call.get("is_routed"):  # LiteLLM also falls back after a refusal for the budget.
+                    await self._text_router.wait_for_budget()
         else:
+            pending.call_type = call_type
             changes = self._prepare_call(pending, kwargs)
         metadata_field = _get_metadata_field(kwargs)
         return remove_options(kwargs) | changes | ({metadata_field: kwargs[metadata_field]} if call else {})
@@ -186,11 +192,26 @@ class RoutingPlugin(CustomLogger):
     async def async_post_call_success_deployment_hook(
         self, request_data: dict[str, Any], response: object, call_type: object
     ) -> None:
-        self._record_answer(request_data, response)
+        """LiteLLM skips this hook for a reply from its cache, but not for the call that translates that reply."""
+        if (pending := self._find_attempt(request_data)) and (answer := read_response(response)):
+            pending.is_cached |= call_type != pending.call_type and not pending.has_ended
+            pending.record_answer(answer)
 
     async def async_log_success_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
-        """Only this hook gets the answer of a stream that the proxy has drained."""
-        self._record_answer(kwargs.get("litellm_params") or {}, response_obj, bool(kwargs.get("cache_hit")))
+        """LiteLLM also calls this for a stream that its caller has left."""
+        fields = kwargs.get("litellm_params") or {}
+        if (pending := self._find_attempt(fields)) is not None:
+            pending.is_cached |= bool(kwargs.get("cache_hit"))
+            if pending.has_content and not pending.has_ended:
+                pending.logged_answer = read_response(response_obj)
+                # The stream's reader may be about to get the last event, which has the provider's usage.
+                loop = asyncio.get_running_loop()
+                loop.call_later(
+                    _LAST_EVENT_TIMEOUT_SECONDS, self._release_attempt, pending.attempt.decision.decision_id
+                )
+            elif (answer := read_response(response_obj)) is not None:
+                pending.record_answer(answer)
+                self._release_attempt(pending.attempt.decision.decision_id)
 
     async def async_log_failure_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
         """LiteLLM awaits this before it decides on a retry, which it does by the attributes of the exception."""
@@ -240,7 +261,7 @@ class RoutingPlugin(CustomLogger):
         routing.record_turn(attempt, [])
         pending = self._pending_attempts[attempt.decision.decision_id] = PendingAttempt(
             self._text_router, api, routing, attempt, self._models[attempt.decision.model],
-            self._models_without_stream_options,
+            self._stream_options_times,
         )  # fmt: skip
         if router_call is not None:
             router_call.attempts.append(pending)
@@ -256,15 +277,21 @@ class RoutingPlugin(CustomLogger):
         if pending.is_sent:
             return changes
         pending.is_sent, call_log, decision = True, fields["litellm_logging_obj"], pending.attempt.decision
+        pending.call_log = weakref.ref(call_log)
         # Nothing reports a stream that its caller drops, but LiteLLM then releases this object.
         loop = asyncio.get_running_loop()
-        weakref.finalize(call_log, _schedule_call, loop, self._release_attempt, decision.decision_id)
+        weakref.finalize(call_log, schedule_call, loop, self._release_attempt, decision.decision_id)
         stream_options = fields.get("stream_options") or {}
         # Only the wrapper of the Router's call can hide the extra chunk.
         if fields.get("stream") and (router_call := current_call.get()) and not stream_options.get("include_usage"):
+            pending.omits_stream_options = any(
+                earlier.may_refuse_stream_options and earlier.litellm_model == pending.litellm_model
+                for earlier in router_call.attempts
+            )
             pending.hides_usage = (
                 router_call.api in (CHAT_API, COMPLETIONS_API)
-                and decision.model not in self._models_without_stream_options
+                and not pending.omits_stream_options
+                and self._stream_options_times.get(decision.model, -math.inf) <= time.monotonic()
             )
         if pending.hides_usage:
             changes["stream_options"] = call_log.stream_options = {**stream_options, "include_usage": True}
@@ -281,12 +308,6 @@ class RoutingPlugin(CustomLogger):
     def _release_attempt(self, decision_id: str) -> None:
         if (pending := self._pending_attempts.pop(decision_id, None)) is not None:
             pending.record_cancellation()
-
-    def _record_answer(self, fields: Mapping[str, Any], response: object, is_cached: bool = False) -> None:
-        if (pending := self._find_attempt(fields)) is not None and (answer := read_response(response)) is not None:
-            pending.is_cached |= is_cached
-            pending.record_answer(answer)
-            self._release_attempt(pending.attempt.decision.decision_id)
 
 
 def get_decision(metadata: Mapping[str, Any]) -> DecisionReport | None:
@@ -308,12 +329,6 @@ def _refuse_head_parameters(fields: Mapping[str, Any]) -> None:
     for headers in (request.get("headers"), fields.get("headers"), fields.get("extra_headers")):
         names += [name for name in headers or () if str(name).lower() not in _LABEL_HEADERS]
     refuse_misplaced_parameters(names)
-
-
-def _schedule_call(loop: asyncio.AbstractEventLoop, callback: Callable[[str], None], decision_id: str) -> None:
-    """A finalizer can run on any thread, also while that holds the lock of the usage record."""
-    with contextlib.suppress(RuntimeError):  # The loop is closed.
-        loop.call_soon_threadsafe(callback, decision_id)
 
 
 def _get_metadata_field(fields: Mapping[str, Any]) -> str:

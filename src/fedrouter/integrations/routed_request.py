@@ -9,10 +9,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedrouter.embedders.length_errors import is_length_error
 from fedrouter.errors import (
     EmbeddingSpaceError,
-    FedRouterError,
     InvalidInputError,
     NoEligibleModelError,
 )
@@ -22,7 +20,6 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import Api
 from fedrouter.integrations.rules.capabilities import (
-    MISSING_ENDPOINT_STATUSES,
     ModelSettings,
     get_refusal_scope,
     is_content_filter_error,
@@ -37,7 +34,7 @@ from fedrouter.integrations.rules.conversations import (
 )
 from fedrouter.integrations.rules.request_profile import compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
-from fedrouter.integrations.text_router import TextRouter
+from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
 from fedrouter.integrations.usage.costs import compute_usage
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.policy.decision import MAX_COST_WEIGHT, MAX_INPUT_TOKENS, Decision, check_parameters
@@ -45,13 +42,6 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 
 _NO_REASON = DecisionReason(0)
-
-
-class BudgetExhaustedError(FedRouterError):
-    """The month's budget is spent, and `when_budget_spent` is `refuse`."""
-
-    code = "budget_spent"
-    http_status = 402
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -84,9 +74,7 @@ class RoutedRequest:
         self._embedding: NDArray[np.float32] | None = None
         # The model of each earlier attempt, and whether it refused the request.
         self.refusals_by_model: dict[str, bool] = {}
-        # Whether the request has caused a refusal, and not a model's lack of a feature.
-        self._has_request_fault = False
-        self._missing_endpoint_count = 0
+        self._filter_refusal_count = 0
         self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
         if self._previous_turn is not None and profile.has_stored_turns:
             profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
@@ -103,19 +91,16 @@ class RoutedRequest:
         if (budget_weight := owner.usage.budget_cost_weight) > self._cost_weight:
             self._cost_weight, self._reasons = budget_weight, DecisionReason.BUDGET
         if budget_weight == MAX_COST_WEIGHT and owner.settings.when_budget_spent == "refuse":
-            raise self._create_budget_error()
+            raise BudgetExhaustedError(f"monthly_budget={owner.settings.monthly_budget} is spent")
 
     def continue_request(self, earlier: "RoutedRequest") -> None:
         """Take over the attempts of `earlier`, of which this request is a retry."""
         self.refusals_by_model, self._refusal_scope = earlier.refusals_by_model, earlier._refusal_scope
-        self._has_request_fault = earlier._has_request_fault
-        self._missing_endpoint_count = earlier._missing_endpoint_count
+        self._filter_refusal_count = earlier._filter_refusal_count
 
     def count_attempts(self) -> int:
-        """Refusals count only once one has shown that the request is at fault, since another model may be capable."""
-        if self._has_request_fault:
-            return len(self.refusals_by_model) - self._missing_endpoint_count
-        return list(self.refusals_by_model.values()).count(False)
+        """Only a content filter's refusal counts. After any other, the next model may be capable of the request."""
+        return list(self.refusals_by_model.values()).count(False) + self._filter_refusal_count
 
     def get_capable_count(self) -> int:
         return len(self._capable_models)
@@ -132,9 +117,8 @@ class RoutedRequest:
             if table.embedding_space != self._space:
                 embedder = owner.get_embedder(table)
                 self._embedding, self._space = await owner.embed_messages(embedder, messages), embedder.embedding_space
-            needs_admission = owner.settings.when_budget_spent == "refuse" and not self.refusals_by_model
-            if needs_admission and not await owner.usage.wait_for_budget():
-                raise self._create_budget_error()
+            if not self.refusals_by_model:
+                await owner.wait_for_budget()
             result = self._decide(now := time.monotonic())
         decision, preference = result
         model, reasons = decision.model, preference.reasons
@@ -168,18 +152,17 @@ class RoutedRequest:
             circuits.record_failure(PROVIDER_SCOPE, model, now, retry_after_seconds)
             return
         self.refusals_by_model[model] = True
-        if status in MISSING_ENDPOINT_STATUSES:
-            self._missing_endpoint_count += 1
-        elif is_content_filter_error(body) or (
-            not is_length_error(status, body) and circuits.contradict_capability(self._refusal_scope, model, now)
-        ):
-            self._has_request_fault = True
+        self._filter_refusal_count += is_content_filter_error(body)
+
+    def record_overdue_call(self, attempt: Attempt) -> None:
+        """Count a call that ends without content as a failure, if it had stalled and no check has noticed."""
+        if not attempt.call.has_stalled and attempt.call.is_overdue(now := time.monotonic()):
+            self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.decision.model, now)
 
     def record_success(self, attempt: Attempt) -> None:
         circuits, now = self._owner.circuits, time.monotonic()
         for scope in (PROVIDER_SCOPE, self._refusal_scope):
             circuits.record_success(scope, attempt.decision.model, now, scope in attempt.probed_scopes)
-        circuits.record_capability(self._refusal_scope, attempt.decision.model, now)
         # Only an answer shows that the request was valid, and that the refusals were the models' fault.
         for model, has_refused in self.refusals_by_model.items():
             if has_refused:
@@ -198,9 +181,6 @@ class RoutedRequest:
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
         self._owner.usage.append_record(record := self._create_record(attempt.decision, answer))
         return record
-
-    def _create_budget_error(self) -> BudgetExhaustedError:
-        return BudgetExhaustedError(f"monthly_budget={self._owner.settings.monthly_budget} is spent")
 
     def _create_record(self, decision: DecisionReport, answer: Answer) -> UsageRecord:
         client, matter = self._options.client or "", self._options.matter or ""

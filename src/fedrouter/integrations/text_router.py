@@ -48,6 +48,13 @@ _EMBEDDER_NAME = "embedder"
 _logger = logging.getLogger(__name__)
 
 
+class BudgetExhaustedError(FedRouterError):
+    """The month's budget is spent, and `when_budget_spent` is `refuse`."""
+
+    code = "budget_spent"
+    http_status = 402
+
+
 class _TextBatch(msgspec.Struct):
     texts: list[str] = []
     embeddings: NDArray[np.float32] | None = None
@@ -107,6 +114,11 @@ class TextRouter:
             ):
                 return turn
         return None
+
+    async def wait_for_budget(self) -> None:
+        """Return once the budget admits a request, or raise BudgetExhaustedError."""
+        if self.settings.when_budget_spent == "refuse" and not await self.usage.wait_for_budget():
+            raise BudgetExhaustedError(f"monthly_budget={self.settings.monthly_budget} is spent")
 
     async def flush_records(self) -> None:
         """Call this before an answer ends, so that its usage and its IDs survive a power loss."""

@@ -1,6 +1,7 @@
 """The plug-in in LiteLLM's real proxy. docs/litellm.md shows how to install it and set LITELLM_PROGRAM."""
 
 import os
+import threading
 
 import httpx
 import openai
@@ -9,6 +10,7 @@ import pytest
 from fedrouter import Router
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.usage.store import find_usage_record
+from tests.support.cluster import wait_until
 from tests.support.gateway import (
     clear_shared_memory,
     create_completion,
@@ -17,7 +19,7 @@ from tests.support.gateway import (
     write_litellm_config,
 )
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import reply_with_error, reply_with_events
+from tests.support.mock_upstream import encode_chunk, reply_with_error, reply_with_events
 
 pytestmark = pytest.mark.skipif("LITELLM_PROGRAM" not in os.environ, reason="LITELLM_PROGRAM is not set")
 MESSAGES = [{"role": "user", "content": MARKER}]
@@ -156,3 +158,13 @@ def test_stream_is_complete_and_recorded(proxy, upstream, services, path):
     decision_id = get_short_decision_id(reply.headers["x-fedrouter-decision-id"])
     record = find_usage_record(proxy.log_path.parent / "data", decision_id)
     assert (record.model, record.input_tokens, record.output_tokens) == (services.models[0], 3, 2)
+
+
+def test_stream_that_its_caller_leaves_is_an_estimate(proxy, upstream, services):
+    end_event = threading.Event()
+    upstream.handlers[services.models[0]] = reply_with_events(encode_chunk("mock", "one"), end_event)
+    with create_completion(proxy, stream=True) as stream:
+        next(stream)
+        decision_id = get_short_decision_id(stream.response.headers["x-fedrouter-decision-id"])
+    end_event.set()
+    assert wait_until(lambda: find_usage_record(proxy.log_path.parent / "data", decision_id)).is_estimate

@@ -27,6 +27,7 @@ from tests.support.gateway import clear_shared_memory, create_model_list, read_f
 from tests.support.logs import MARKER
 from tests.support.mock_upstream import (
     DONE_EVENT,
+    USAGE,
     create_messages_answer,
     create_responses_answer,
     encode_chunk,
@@ -63,11 +64,13 @@ def create_router(services, upstream, node, runner):
     embedder = create_embedder(EmbedderSettings(**services.embedder))
     models = {model: f"openai/{model}" for model in services.models}
 
-    def create_function(node=node, models=models, provider="openai", model_settings=None, **settings):
+    def create_function(
+        node=node, models=models, provider="openai", model_settings=None, monthly_budget=None, **settings
+    ):
         context_tokens = {services.models[0]: 16_000}
         models = {name: model.replace("openai", provider) for name, model in models.items()}
         keywords = {"cost_weight": 1e6, "context_tokens": context_tokens, "model_settings": model_settings}
-        plugin = RoutingPlugin(node, embedder, models, **keywords)
+        plugin = RoutingPlugin(node, embedder, models, monthly_budget=monthly_budget, **keywords)
         base_url = upstream.url.removesuffix("/v1" if provider == "anthropic" else "")
         model_list = create_model_list(services.models, base_url, provider)
         return litellm.Router(model_list=model_list, plugins=[plugin], **{"num_retries": 2} | settings), plugin
@@ -487,7 +490,8 @@ def test_tool_loop_can_append_the_replys_message_object(create_router, send_call
     assert send_call(router, messages=[*MESSAGES, reply.choices[0].message, result])[1].model == services.models[3]
 
 
-@for_each_stream
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+@pytest.mark.parametrize("provider", ["openai", "anthropic"])
 @pytest.mark.parametrize("is_stream", [False, True])
 def test_cached_reply_comes_from_the_model_of_its_decision(
     create_router, send_call, runner, upstream, services, monkeypatch, method, provider, is_stream
@@ -496,7 +500,8 @@ def test_cached_reply_comes_from_the_model_of_its_decision(
     router, records = create_router(provider=provider, cache_responses=True)[0], []
     for model in (*services.models[:2], services.models[0]):
         records.append(send_call(router, method, stream=is_stream, fedrouter={"allowed_models": [model]})[2])
-        runner.run(asyncio.wait_for(wait_for_cache_entries(len(upstream.requests)), 20))
+        if len(records) == 1:
+            runner.run(asyncio.wait_for(wait_for_cache_entries(1), 20))
     assert upstream.requested_models == list(services.models[:2]) and records[2] is None
 
 
@@ -524,3 +529,75 @@ def test_content_filter_ends_after_three_models_with_its_own_status(create_calle
     with pytest.raises(litellm.BadRequestError) as caught:
         create_caller()()
     assert caught.value.status_code == 400 and upstream.requested_models == list(services.models[:3])
+
+
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+@pytest.mark.parametrize("provider", ["openai", "anthropic"])
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_firms_prices_override_litellms(create_router, send_call, services, monkeypatch, method, provider, is_stream):
+    entry = {"input_cost_per_token": 1.0, "output_cost_per_token": 1.0, "litellm_provider": provider, "mode": "chat"}
+    monkeypatch.setattr(litellm, "model_cost", dict(litellm.model_cost))
+    litellm.register_model({f"{provider}/{services.models[2]}": entry})
+    router, _ = create_router(provider=provider, model_settings={services.models[2]: PRICES})
+    record = send_call(router, method, stream=is_stream, fedrouter={"allowed_models": services.models[2:3]})[2]
+    assert (record.cost, record.is_estimate) == (pytest.approx((2 + 0.1 + 2) / 100), False)
+
+
+def test_stream_has_the_providers_own_cost(create_router, send_call, upstream, services):
+    events = encode_chunk("mock", "one", "stop"), encode_chunk("mock", usage=USAGE | {"cost": 0.5}), DONE_EVENT
+    upstream.handlers[services.models[0]] = reply_with_events(*events)
+    assert send_call(create_router(model_settings={services.models[0]: PRICES})[0], stream=True)[2].cost == 0.5
+
+
+def test_error_that_quotes_stream_options_does_not_end_their_use(create_router, send_call, upstream, services):
+    router, _ = create_router()
+    upstream.handlers[services.models[0]] = reply_with_error(400, "stream_options")
+    assert send_call(router, stream=True)[1].model == services.models[1]
+    upstream.reset()
+    send_call(router, stream=True)
+    assert json.loads(upstream.requests[0][1])["stream_options"] == {"include_usage": True}
+
+
+def test_spent_budget_stops_the_fallback_to_another_group(create_router, send_call, runner, upstream, services):
+    send_call(create_router()[0])
+    router, _ = create_router(monthly_budget=1e-9, fallbacks=[{"auto": ["backup"]}])
+    with pytest.raises(litellm.BadRequestError, match="budget_spent"):
+        runner.run(router.acompletion(model="auto", messages=MESSAGES))
+    assert upstream.requested_models == [services.models[0]]
+
+
+def test_calls_that_are_cancelled_after_they_stall_are_failures(create_router, runner, upstream, services, monkeypatch):
+    async def cancel_call():
+        task, request_count = asyncio.create_task(router.acompletion("auto", MESSAGES)), len(upstream.requests)
+        while len(upstream.requests) == request_count:
+            await asyncio.sleep(0.01)
+        clock.now += 2 * INITIAL_STALL_SECONDS
+        task.cancel()
+        await asyncio.wait([task])
+
+    clock = SimpleNamespace(now=time.monotonic(), time=time.time, monotonic=lambda: clock.now)
+    monkeypatch.setattr("fedrouter.integrations.routed_request.time", clock)
+    router, upstream.handlers[services.models[0]] = create_router()[0], reply_with_events(threading.Event())
+    for _ in range(3):
+        runner.run(asyncio.wait_for(cancel_call(), 60))
+    runner.run(asyncio.wait_for(router.acompletion("auto", MESSAGES), 60))
+    assert upstream.requested_models == [*[services.models[0]] * 3, services.models[1]]
+
+
+@for_each_stream
+def test_closed_stream_is_recorded_at_once(create_router, runner, node, upstream, services, method, provider):
+    async def close_stream():
+        keywords = {"metadata" if method == "acompletion" else "litellm_metadata": metadata}
+        stream = await getattr(router, method)(model="auto", stream=True, **CALL_ARGUMENTS[method], **keywords)
+        await stream.aclose()
+        return find_usage_record(node.data_directory, get_short_decision_id(get_decision(metadata).decision_id))
+
+    router, metadata = create_router(provider=provider)[0], {}
+    upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start(method), threading.Event())
+    assert runner.run(close_stream()).is_estimate
+
+
+def test_translated_stream_that_breaks_off_counts_its_prompt(create_router, send_call, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start("aresponses"), 1.0, "abort")
+    chunks, _, record = send_call(create_router()[0], "aanthropic_messages", stream=True)
+    assert (record.input_tokens, record.is_estimate) == (3, True) and "error" in str(chunks[-1])

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import socket
 import sqlite3
 import threading
 import time
@@ -112,3 +113,18 @@ def test_feedback_with_a_cost_needs_no_usage_record(gateway, upstream):
     wait_until(delete_usage)
     assert "cost is needed" in gateway.http.post("/v1/feedback", json=feedback).text
     assert gateway.http.post("/v1/feedback", json=feedback | {"cost": 0.01}).status_code == 200
+
+
+def test_call_that_is_cancelled_before_it_connects_costs_nothing(start_gateway, services):
+    # A full backlog makes the kernel drop further connection attempts.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as listener,
+        socket.create_connection(listener.getsockname()),
+        start_gateway(
+            {services.models[0]: {"base_url": f"http://127.0.0.1:{listener.getsockname()[1]}/v1"}}
+        ) as gateway,
+    ):
+        with pytest.raises(openai.APITimeoutError):
+            create_completion(gateway, timeout=2)
+        wait_until(lambda: re.search(r'outcome="(cancelled|failure)"} 1', gateway.http.get("/metrics").text))
+        assert list_model_rows(gateway) == {}

@@ -71,16 +71,11 @@ def test_content_filter_counts_toward_max_attempts(gateway, upstream, services):
     assert upstream.requested_models == list(services.models[:3])
 
 
-def test_malformed_request_of_a_known_kind_stops_at_max_attempts(gateway, upstream, services):
-    create_completion(gateway, temperature=1)
-    upstream.reset()
+def test_value_that_only_the_last_model_accepts_is_answered(gateway, upstream, services):
+    for model in services.models[:3]:
+        create_completion(gateway, model=model, temperature=1)
     upstream.handlers = dict.fromkeys(services.models[:3], reply_with_error(400))
-    for _ in range(3):
-        with pytest.raises(openai.BadRequestError):
-            create_completion(gateway, temperature=7)
-    assert upstream.requested_models == [*services.models[:3]] * 3
-    # By now the models are as likely at fault as the requests.
-    assert create_completion(gateway, temperature=7).model == services.models[3]
+    assert create_completion(gateway, temperature=1.5).model == services.models[3]
 
 
 def test_new_workers_know_circuits_and_conversations_and_all_decisions_replay(

@@ -93,6 +93,9 @@ class ClientConnection(asyncio.Protocol):
         if not self._transport.is_closing():  # Otherwise `connection_lost` follows, and fails the replies.
             self._transport.writelines(parts)
 
+    def has_connected(self) -> bool:
+        return self._transport is not None
+
     def has_unsent_data(self) -> bool:
         return self._transport is not None and self._transport.get_write_buffer_size() > 0
 

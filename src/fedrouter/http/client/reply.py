@@ -12,12 +12,12 @@ _MAX_BUFFERED_SIZE = 1 << 20
 class HttpReply(PendingReply):
     """Its coroutines raise TransferError. `timeout_seconds` limits each wait for data."""
 
-    __slots__ = ("_connection", "_error", "_timeout_seconds", "_waiter")
+    __slots__ = ("_connection", "_error", "_timeout_seconds", "_waiter", "has_connected")
 
     def __init__(self, connection: ClientConnection, timeout_seconds: float) -> None:
         super().__init__()
         self._connection: ClientConnection | None = connection  # None once the reply has ended.
-        self._timeout_seconds = timeout_seconds
+        self._timeout_seconds, self.has_connected = timeout_seconds, connection.has_connected
         self._error: TransferError | None = None
         self._waiter: asyncio.Future[None] | None = None
 

@@ -234,7 +234,7 @@ class CompletionService:
 
     def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
         self._calls.pop(call, None)
-        call.exchange.routing.end_attempt(call.attempt, may_be_billed)
+        call.exchange.routing.end_attempt(call.attempt, may_be_billed and call.upstream.has_connected())
         call.upstream.close()
         duration_seconds = time.monotonic() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)

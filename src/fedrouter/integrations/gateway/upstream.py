@@ -18,7 +18,7 @@ from fedrouter.integrations.gateway.requests import ModelRequest, format_header_
 from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API
-from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, is_refusal
 
 # A failed connection opens the circuit at once and for this long, so that few requests wait for its timeout.
 _RECONNECT_SECONDS = 5.0
@@ -26,8 +26,6 @@ _RECONNECT_SECONDS = 5.0
 _MAX_ANNOUNCEMENT_COUNT = 16
 # After the last event, the connection is reused if the reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
-# An upstream that has refused `stream_options` gets it again after this time.
-_STREAM_OPTIONS_RETRY_SECONDS = 600.0
 _NO_RETRY_LINE = b"x-should-retry: false\r\n"
 _JSON_TYPE = b"application/json"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
@@ -148,6 +146,9 @@ class UpstreamCall:
                 continue
             self.events.append(event)
 
+    def has_connected(self) -> bool:
+        return self._reply.has_connected()
+
     def enforce_deadline(self, now: float) -> None:
         if now > self._deadline:
             self._has_expired = True
@@ -174,7 +175,7 @@ class UpstreamCall:
         if self._reply.status == 200 and self._hides_usage:
             self._upstream.has_accepted_stream_options, self._upstream.stream_options_time = True, -math.inf
         elif self._reply.status == 200 and not self._upstream.has_accepted_stream_options:
-            self._upstream.stream_options_time = time.monotonic() + _STREAM_OPTIONS_RETRY_SECONDS
+            self._upstream.stream_options_time = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
 
     async def _read_error(self) -> UpstreamError:
         status, headers = self._reply.status, self._reply.headers
@@ -207,7 +208,9 @@ class UpstreamCall:
 
     def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
         """The provider may have billed the call, so the caller's client must not repeat it."""
-        return UpstreamError(cause, status, self._encode_error(status, code, cause), _NO_RETRY_LINE, may_be_billed=True)
+        return UpstreamError(
+            cause, status, self._encode_error(status, code, cause), _NO_RETRY_LINE, may_be_billed=self.has_connected()
+        )
 
     def _encode_error(self, status: int, code: str, cause: str) -> bytes:
         return encode_error(status, code, f"upstream of model={self._upstream.name} failed: {cause}")

@@ -23,6 +23,8 @@ _PROVIDER_FAULT_STATUSES = frozenset((401, 402, 408, 409, 429, 498, 499))
 
 # These say that an upstream lacks the API or the model, and nothing about the request.
 MISSING_ENDPOINT_STATUSES = frozenset((404, 405, 501))
+# A model that has refused `stream_options` gets it again after this time.
+STREAM_OPTIONS_RETRY_SECONDS = 600.0
 _CONTENT_FILTER_PATTERN = re.compile(rb"content[ _]?(filter|policy|management|moderation)", re.IGNORECASE)
 
 

@@ -64,17 +64,6 @@ class Circuits:
         if count and (is_probe or count < FAILURE_THRESHOLD):
             self._set_state(scope, model, 0, 0.0, now)
 
-    def record_capability(self, scope: Scope, model: str, now: float) -> None:
-        """Note that `model` has answered the kind of request of `scope`."""
-        self._entries.set_value(compute_key(f"{model} capable", scope.key), FAILURE_THRESHOLD, now)
-
-    def contradict_capability(self, scope: Scope, model: str, now: float) -> bool:
-        """Return whether `model` was known to answer this kind. FAILURE_THRESHOLD calls in a row end that."""
-        entry = self._entries.get_entry(key := compute_key(f"{model} capable", scope.key))
-        if count := entry[0] if entry else 0:
-            self._entries.set_value(key, count - 1, now)
-        return count > 0
-
     def _read_open_circuits(self, scope: Scope, marker: object) -> Mapping[str, float]:
         """`marker` serves only as part of the cache key."""
         states = ((name, self._get_state(scope, name)) for name in self._names)
