@@ -18,6 +18,8 @@ budget. A reboot on a full disk still loses records, since no medium can hold th
 without a record; [fault-harness.md](fault-harness.md) traces it to a stray TLS alert.
 
 **Cost.** One more write for each attempt, and one shared `fsync` before each reply ends.
+In three alternating runs on a heavily loaded machine, one core answered 1,657 (1,420 to 1,959) requests of 1 KB a second
+against 3,162 (2,696 to 3,271) for release 0.3.0, and added 5.4 ms against 1.9.
 
 **Test.** `test_calls_that_may_be_billed_are_recorded`, `test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies`,
 `test_open_call_outlasts_the_rotation_of_its_spool_file` and `test_answer_ends_only_after_its_record_is_flushed`.
