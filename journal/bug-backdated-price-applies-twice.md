@@ -12,4 +12,6 @@
 
 **Review.** A second tester (a model) showed that the first fix also took an ordinary change in an open round for a backdated one, and so undid it for a new model with long answers. For a round's own table, only a change dated before the opening counts now. The estimate from list prices can still be wrong for such a model, by at most the change's factor, until the next round.
 
+A third tester (a model) showed that this estimate cancelled a threefold increase for a model with long answers, so that `max_cost=0.05` admitted a request of 0.12 USD. It may now only raise a cost (`test_backdated_increase_without_an_earlier_table_applies_to_a_model_with_long_answers`). **Open:** without an earlier table, the cost can be wrong by the change's factor until the next round. The table holds no times of rows, so it cannot tell long answers from a higher price. That case of the test below is a strict `xfail`.
+
 **Test.** `test_backdated_price_applies_once`, in `tests/unit/coordinator/test_published_costs.py`.

@@ -10,6 +10,8 @@
 
 **Options not built.** Pricing at decision time would change the replay of old decisions and miss older nodes. Dropping the free rows' costs at the client would change frozen sums, whose differences the ledger must not release.
 
-**Cost.** Such a model is overpriced if its answers are shorter than the median.
+**Review.** An independent tester (a model) set a price of 0 for one second. The model, whose answers were short, then cost 5.5 times too much in every later table. Clients skip a cost of 0 by default, so a model that had a price before its free period now keeps the cost that its uploads show.
 
-**Tests.** The first three in `tests/unit/coordinator/test_published_costs.py`.
+**Open.** A model that was added at a price of 0 stays overpriced if its answers are shorter than the median. A later free period lowers the cost if firms upload its rows through `[default_costs]`. Both need uploads that say which costs were 0, and both have a strict `xfail` case.
+
+**Tests.** The first five in `tests/unit/coordinator/test_published_costs.py`.

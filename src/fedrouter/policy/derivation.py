@@ -83,9 +83,10 @@ def _raise_free_costs(table: TableData) -> TableData:
     """Give a model that was free for a time at least the costs that its list prices imply.
 
     No factor restates a logged cost of 0 at another price, so those rows lower the estimate while they are uploaded.
+    A model that had a price before its free period keeps any cost that its uploads show: clients skip a cost of 0.
     """
     for index, model in enumerate(table.header.models):
-        if _was_free(model):
+        if _was_free(model) and (_was_free_at_first(model) or not table.arrays.costs[-1, index]):
             costs, token_costs = table.arrays.costs.copy(), table.arrays.input_token_costs.copy()
             token_cost, output_costs = _compute_list_costs(table, model)
             costs[:, index], token_costs[index] = np.maximum(costs[:, index], output_costs), token_cost
@@ -97,6 +98,11 @@ def _was_free(model: ModelSpec) -> bool:
     """Return whether the input or the output price is above 0 now, and was 0 earlier."""
     *earlier_prices, prices = (model.get_list_prices(change) for change in (None, *model.price_changes))
     return any(old == 0 and new for entry in earlier_prices for old, new in zip(entry, prices, strict=True))
+
+
+def _was_free_at_first(model: ModelSpec) -> bool:
+    first_change = next((change for change in model.price_changes if change.effective_time_ms == 0), None)
+    return 0 in model.get_list_prices(first_change)
 
 
 def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDArray[np.float64]]:
@@ -137,7 +143,8 @@ def restate_costs(source: TableData, name: str, factors: Sequence[float], earlie
         level = old_levels[name] * (np.median(drifts) if drifts else 1)
     elif model.output_price:
         token_cost, output_costs = _compute_list_costs(source, model)
-        level = output_costs[-1] + arrays.typical_input_tokens[-1] * token_cost
+        # Long answers look like a price increase that the uploads already hold, so this guess lowers no cost.
+        level = max(output_costs[-1] + arrays.typical_input_tokens[-1] * token_cost, levels[name])
     else:
         return source
     scale = np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors))

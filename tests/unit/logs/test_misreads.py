@@ -14,6 +14,7 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
 from tests.support.logs import MODELS, create_frame, read_log, write_config, write_json_lines
@@ -196,3 +197,11 @@ def test_model_column_that_names_the_judges_is_ignored(tmp_path):
     rows = [ROW | {"id": key, "model": model} for key, model in ((1, "a"), (2, "b"), (3, "a"), (3, "b"))]
     rows, problems = read_log(write_json_lines(tmp_path / "log.jsonl", rows), SCORE_JOIN)
     assert (rows.quality.tolist(), problems) == ([0.5, 0.75], {"ambiguous_score": 2})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a cost of 0 always means unknown")
+def test_model_with_list_prices_of_0_needs_no_default_cost(tmp_path):
+    create_frame(200, 64, models="ab").assign(cost=[0.01, 0] * 100).to_parquet(path := tmp_path / "log.parquet")
+    models = [ModelSpec("a"), ModelSpec("b", input_price=0, output_price=0)]
+    summary = fedrouter.summarize_log(path, firm_id="f", models=models, state_directory=tmp_path / "state")
+    assert summary.counts[:, 1].sum() > 0
