@@ -235,9 +235,13 @@ class _Firm:
                 return
             if step is None and self.simulates_power_loss:
                 self._lose_power()
-            if step in ("refuse", "cheapest", None):
+                self._stop_event.wait(2)
+            elif step in ("refuse", "cheapest", None):
                 self._restart_nodes(step)
+                self._caller.spent_budget_event.clear()
                 self._stop_event.wait(_BUDGET_SECONDS if step else 2)
+                if step:  # On a slow machine, the callers need longer to spend the budget.
+                    self._caller.spent_budget_event.wait(RECOVERY_TIMEOUT_SECONDS)
             else:
                 self._provider.fail_model(_FAILING_MODEL, step, _HANG_SECONDS if step == "hang" else _OUTAGE_SECONDS)
                 self._stop_event.wait(_OUTAGE_INTERVAL_SECONDS)

@@ -6,6 +6,7 @@ from collections import Counter
 import numpy as np
 
 from tests.faults import closed_loop_traffic as traffic
+from tests.faults.closed_loop_traffic import SPENT_COST_WEIGHT
 from tests.faults.decision_checks import decode_tables
 from tests.faults.firms import QUALITY_STEP
 from tests.faults.history import (
@@ -21,7 +22,6 @@ from tests.faults.history import (
 )
 from tests.faults.timeline import group_by
 
-SPENT_COST_WEIGHT = 1e12
 # The limits of docs/gateway.md and docs/spend.md. Each gets _MARGIN_SECONDS more, for a busy machine.
 _MAX_PROBE_INTERVAL_SECONDS, _MAX_STALL_SECONDS, _BUDGET_DELAY_SECONDS = 8, 30, 2
 _MARGIN_SECONDS = 3

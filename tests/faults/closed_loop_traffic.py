@@ -28,6 +28,7 @@ JUDGE_MODEL, JUDGE_SCORE = "judge", 0.75
 LIST_PRICES = {"a": (1.0, 4.0), "b": (9.0, 36.0), "c": (60.0, 240.0), "e": (2.5, 10.0), "f": (3.5, 14.0)}
 # The firm's own prices of CACHED_MODEL make its prompt cache outweigh any difference in quality.
 CACHED_MODEL, OWN_PRICES = "f", {"f": (30.0, 5.0), JUDGE_MODEL: (1.0, 1.0)}
+SPENT_COST_WEIGHT = 1e12
 INTERRUPTED_MODEL = "c"
 INPUT_TOKENS, CACHED_TOKENS, OUTPUT_TOKENS = 60, 20, 100
 KEPT_CLIENT, EXCLUDED_CLIENT = "label-kept", "label-excluded"
@@ -147,6 +148,8 @@ class Caller:
 
     def __init__(self, writer):
         self.marked_client = self.erased_client = None
+        # Set by each reply that shows a spent budget.
+        self.spent_budget_event = threading.Event()
         self._writer = writer
 
     def send_requests(self, node):
@@ -193,6 +196,8 @@ class Caller:
             values["decision"] = msgspec.structs.replace(decision, decision_id=short_id)
             turns.append({"role": "assistant", "content": values["text"]})
         self._writer.record_event(call := ModelCall(node_name=node["name"], request_id=request_id, **values))
+        if call.status in (400, 402) or (call.decision and call.decision.cost_weight == SPENT_COST_WEIGHT):
+            self.spent_budget_event.set()
         return call
 
     def _send_grade(self, node, decision, client):

@@ -9,8 +9,7 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.usage.spool import UsageRecord
 from tests.faults import closed_loop_traffic as traffic
-from tests.faults.closed_loop_checks import SPENT_COST_WEIGHT
-from tests.faults.closed_loop_traffic import GATEWAY_NAME, JUDGE_MODEL, KEPT_CLIENT
+from tests.faults.closed_loop_traffic import GATEWAY_NAME, JUDGE_MODEL, KEPT_CLIENT, SPENT_COST_WEIGHT
 from tests.faults.example_history import MODELS, during
 from tests.faults.history import BudgetChange, Fault, FirmNodeState, LabelErasure, ModelCall, ProviderCall, TokenProbe
 
