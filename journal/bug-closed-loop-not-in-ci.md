@@ -11,12 +11,13 @@ alert that had destroyed a usage record ([fault-harness.md](fault-harness.md)) c
 separate machines had now run on one: a power loss of the closed loop's firm, a restore of all three disks of the replicated store
 (`--replicated --text --only coordinator:old_disk_with_nodes`), and any number of firms (`--raw-firms`).
 
-**Three errors of the harness that this showed.**
+**Four errors of the harness that this showed.**
 
 - The simulated power loss cut a blend that had been synced, renamed and then touched, because it no longer recognized the file.
 - With five times as many runnable threads as cores, the gateway skipped models that had not failed. The providers shared one interpreter with all proxies,
   and a reply that takes over 2 s counts as a stall. They now have their own process.
 - A budget was in force for a fixed 20 s, in which slow callers did not use it up, so the run lacked a refusal. It now stays until a reply shows that it is spent.
+- Under some tables, the hanging model got too few calls to show a stall. During the hang, half of the requests now prefer it.
 
 **Still not covered.** Packet loss, and the list in [fault-harness.md](fault-harness.md#not-covered).
 

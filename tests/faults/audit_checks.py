@@ -23,6 +23,8 @@ from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
 # docs/audit.md: a power loss takes one second of records, and those written during one flush.
 _SYNC_INTERVAL_SECONDS, _FLUSH_SECONDS = 1, 0.5
+# This bound includes the time in which other faults may have stopped the node.
+_MAX_UNFLUSHED_SECONDS = 10
 # Of a full log, these segments may be missing or older than a deleted record: the one deleted last, one for each of two
 # workers, and the size of all headers. A segment has 1/64 of the capacity, and its last batch can exceed that.
 _SLACK_SEGMENT_COUNT, _SEGMENTS_PER_LOG = 4, 64
@@ -153,6 +155,7 @@ def _is_unflushed(history, node_name, decisions, last_time=-np.inf):
             if fault.kind not in HARMLESS_KINDS and fault.end_time <= loss.start_time:
                 running_seconds -= np.maximum(fault.end_time - np.maximum(fault.start_time, decisions["end_time"]), 0)
         is_recent = running_seconds <= _SYNC_INTERVAL_SECONDS + _FLUSH_SECONDS
+        is_recent &= loss.start_time - decisions["end_time"] <= _MAX_UNFLUSHED_SECONDS
         is_unflushed |= is_recent & (decisions["start_time"] <= loss.end_time)
     return is_unflushed
 

@@ -243,7 +243,10 @@ class _Firm:
                 if step:  # On a slow machine, the callers need longer to spend the budget.
                     self._caller.spent_budget_event.wait(RECOVERY_TIMEOUT_SECONDS)
             else:
+                # A stall shows only if the model gets three calls early in its hang.
+                self._caller.cost_weights += (traffic.HIGH_COST_WEIGHT,) * 2 * (step == "hang")
                 self._provider.fail_model(_FAILING_MODEL, step, _HANG_SECONDS if step == "hang" else _OUTAGE_SECONDS)
+                self._caller.cost_weights = traffic.COST_WEIGHTS
                 self._stop_event.wait(_OUTAGE_INTERVAL_SECONDS)
 
     def _erase_client(self):

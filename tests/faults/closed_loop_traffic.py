@@ -29,6 +29,8 @@ LIST_PRICES = {"a": (1.0, 4.0), "b": (9.0, 36.0), "c": (60.0, 240.0), "e": (2.5,
 # The firm's own prices of CACHED_MODEL make its prompt cache outweigh any difference in quality.
 CACHED_MODEL, OWN_PRICES = "f", {"f": (30.0, 5.0), JUDGE_MODEL: (1.0, 1.0)}
 SPENT_COST_WEIGHT = 1e12
+# At HIGH_COST_WEIGHT, the cheapest model wins under any table.
+COST_WEIGHTS, HIGH_COST_WEIGHT = (10.0, 50.0), 1e5
 INTERRUPTED_MODEL = "c"
 INPUT_TOKENS, CACHED_TOKENS, OUTPUT_TOKENS = 60, 20, 100
 KEPT_CLIENT, EXCLUDED_CLIENT = "label-kept", "label-excluded"
@@ -148,6 +150,7 @@ class Caller:
 
     def __init__(self, writer):
         self.marked_client = self.erased_client = None
+        self.cost_weights = COST_WEIGHTS
         # Set by each reply that shows a spent budget.
         self.spent_budget_event = threading.Event()
         self._writer = writer
@@ -156,7 +159,7 @@ class Caller:
         """Send one request, or two turns of a conversation with a long prompt."""
         clients = KEPT_CLIENT, EXCLUDED_CLIENT, None, self.erased_client, self.marked_client
         client, choice = random.choices(clients, (80, 6, 6, 6, 2))[0], random.random()
-        options = {"cost_weight": random.choice([10.0, 50.0])}
+        options = {"cost_weight": random.choice(self.cost_weights)}
         options |= {"client": client, "matter": f"label-{random.randrange(5)}"} if client else {}
         path = random.choice([CHAT_PATH, RESPONSES_PATH, MESSAGES_PATH]) if node["name"] == GATEWAY_NAME else CHAT_PATH
         if choice < 0.05:

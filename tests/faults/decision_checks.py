@@ -125,6 +125,13 @@ def _find_unrequested_values(history, version, pool, parent_pool):
     # A model without any request must also keep its list prices and its price history.
     requested_names = {name for name, _, _ in permitted_values}
     values |= {(model.name, "spec", model) for model in {*pool} - {*parent_pool} if model.name not in requested_names}
+    # Ties go to the first model. Only one that was retired and added again moves.
+    moved_names = (names ^ parent_names) | {
+        name for name, attribute, _ in permitted_values if attribute == "is_in_pool"
+    }
+    order, parent_order = ([m.name for m in models if m.name not in moved_names] for models in (pool, parent_pool))
+    if order != parent_order:
+        values.add(("", "order", tuple(order)))
     return values - permitted_values
 
 

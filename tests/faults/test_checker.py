@@ -263,6 +263,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.add_recovery_with_extra_model(request_time=37, is_retirement=True),
         lambda h: h.add_recovery_with_extra_model(request_time=37, context_tokens=1),
         lambda h: h.add_recovered_price(0.25),
+        lambda h: h.add_table(30, 40, 20, cause="recover", pool=MODELS[::-1]),
     ],
     "check_latest_version_never_falls": [
         lambda h: h.events.extend(LatestVersionRead(version=20 - 10 * i, **during(50 + i)) for i in range(2)),
@@ -360,6 +361,10 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.rotate_audit_record(capacity=4, is_listed=False),
         lambda h: h.rotate_audit_record(capacity=1200, later_count=800),
         lambda h: h.lose_audit_record("power_loss", "crash", time=27.5),
+        lambda h: (
+            h.events.append(Fault(kind="old_disk", role="router", target="node-0", **during(17, 29.9))),
+            h.lose_audit_record("power_loss", "crash", time=17),
+        ),
         lambda h: h.lose_audit_record("kill", "crash"),
         lambda h: h.lose_audit_record("power_loss", "rotated"),
         lambda h: h.lose_audit_record("power_loss", "crash", time=50),
