@@ -305,3 +305,10 @@ def test_two_of_six_sources_that_triple_their_costs_do_not_raise_the_price(coope
     summaries = create_summaries(cooperative, 6, firm_count=40)
     summaries[:2] = [change_model(entry, cost_factor=3) for entry in summaries[:2]]
     assert build_with_flags(summaries)[0].estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.25)
+
+
+@pytest.mark.xfail(strict=True, reason="the uploads equal those of an ordinary model that two sources overrate")
+def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model():
+    summaries = create_pool_summaries(4, 2, quality_shift=0.22)
+    estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
+    assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.22, abs=0.05)

@@ -1,5 +1,7 @@
 """Missing or thin evidence widens the margin, and `min_quality` allows for an estimate's error."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.special import expit, logit
@@ -77,3 +79,18 @@ def test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model():
         summaries.append(cooperative.create_summary(index, counts[:topic_count], range(topic_count)))
         summaries[-1].quality_sums[0, 0] = 0.9 * sample_count
     assert build_table(summaries, MODELS).route(cooperative.centers[0]).model == "dear"
+
+
+def test_model_with_only_thin_evidence_does_not_win_where_it_was_lucky():
+    """Quality rises with the price. The cheapest model's only samples are 15 from 2 firms in each of 12 topics."""
+    cooperative, summaries = create_cooperative(topic_count=60), []
+    models, prices = tuple(f"model-{index}" for index in range(10)), np.geomspace(5e-4, 1e-2, 10)
+    qualities = expit(np.linspace(-0.5, 1, 10) + cooperative.rng.normal(0, 0.3, (60, 10)))
+    for index in range(24):
+        counts = np.tile([0, *[30] * 9], (60, 1))
+        counts[index // 2, 0] = 7 + index % 2
+        quality_sums = 1.0 * cooperative.rng.binomial(counts, qualities)
+        quality_sums[:, 0] = 0.85 * counts[:, 0]
+        sums = {"counts": counts, "quality_sums": quality_sums, "cost_sums": counts * prices}
+        summaries.append(replace(cooperative.create_summary(index), models=models, **sums))
+    assert "model-0" not in build_table(summaries, models).route_batch(cooperative.centers).models

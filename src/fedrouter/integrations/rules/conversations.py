@@ -52,6 +52,6 @@ def compute_cache_saving(turn: PreviousTurn, settings: ModelSettings, expected_c
 def should_hold_model(
     model: str, estimates: Mapping[str, ModelEstimate], cache_saving: float, cost_weight: float
 ) -> bool:
-    """A switch pays only if it raises the lower bound on utility by more than the cache is worth."""
+    """A switch pays only if it raises the utility less margin by more than the cache is worth."""
     bounds = {name: entry.quality - entry.margin - cost_weight * entry.cost for name, entry in estimates.items()}
     return bounds[model] + cost_weight * cache_saving >= max(bounds.values())

@@ -1,0 +1,47 @@
+# Firms that lose to their own router
+
+**Found by** the project's year benchmark. **Reduced by about half, and still open.** Regrets are times 1,000.
+
+**How it showed.** Where firms' best models differ, 53 of 960 firm-rounds lost significantly to the firm's own router: four tuning
+worlds of 60 firms, rounds 1 to 4. That router is the best of 63 estimators by the truth of the test queries.
+
+**Causes**, from printing each such firm's shares, rows and errors:
+
+1. The margin on uncertain preferences ended with the first feedback. In round 2, a model without one grade took up to 68% of a firm's traffic.
+2. The covariance of preferences is fitted to few firms, and has directions with almost no variance. In those, the blend ignored the firm's own rows.
+3. A firm's best model has a preference near +1 in log-odds, and 10 to 50 grades that understate it or that the blend shrinks. The estimator that
+   is chosen with hindsight sends it everything, and happens to be right.
+4. An untried model is far worse for this firm than for the others, while one tried model is almost ideal.
+
+**Fix.** Blend format 3 keeps a risk aversion of 8 after feedback, and gives each preference an independent 0.4 of the mean variance. Files of
+formats 1 and 2 keep their arithmetic, so their decisions replay. The rules below ran in the closed loop on the tuning worlds, with a share of 0.5.
+
+| Rule | Regret in rounds 1 to 4 | Significant losses of 960 |
+|---|---|---|
+| Format 2 | 49.5, 25.8, 17.2, 14.4 | 53 |
+| **Lasting aversion of 8, and the independent variance** | 51.2, 26.7, 18.8, 15.6 | 24 |
+| The same at 6, and a tried model's grades are shrunk ten times less if they are good | 51.8, 27.6, 20.3, 16.9 | 22 |
+| That, with a bonus of half a deviation for tried models | 52.7, 29.5, 20.9, 18.2 | 29 |
+| An aversion per firm, raised until its expected lead is 3 deviations | 50.3, 26.8, 19.4, 16.1 | 25 |
+| Leaving the firm's own choice only for an established gain: aversion 40 throughout, and half a deviation more on untried models | 62.8, 41.8, 31.9, 25.4 | 19 |
+
+The last rule costs half as much regret again and removes few more losses, because they are of kinds 3 and 4. On fixed logs, capping the weight of
+one region's rows, and a wider prior for models with few sources, changed nothing.
+
+**On other seeds** (301 to 303, `heterogeneous`, 180 firms), 10, 10, 7, 6, 4 and 2 firms lost significantly in rounds 1 to 6. Format 2 had 11, 15 and 2
+in rounds 1, 3 and 6, so the first round gained nothing. With 20,000 to 200,000 rows per firm, 1 of 36 lost in round 1, and none in rounds 2 to 4.
+
+**Why no rule reaches zero.** Take two firms with the same log and table. A model that neither has tried is as good for the first as for the other
+firms, and poor for the second. Any traffic that it gets is a loss for the second firm, and with none, the first gains nothing from the models that it
+never tried. Only grades separate them. The same holds for 15 good grades that are luck for one firm and true for another: a router chosen with
+hindsight is right for both. A lower rate of losses may well be possible.
+
+**Cost.** Where firms differ, median regret in round 6 rose from 13.6 to 14.7. A node of release 0.3.0 cannot read the new blend. Decisions take no
+longer. On a real cluster, an untried model with a small lead got 51% of a firm's traffic after feedback on other models, against 100% before.
+
+**Small real data.** A review had reported 59 of 60 firms winning, and 0.596 against 0.606 for the published method, on a data set of 9 models that we
+do not have. We could not repeat it. On RouterBench with 500 rows per firm, the score is 0.718, against 0.714 for that method.
+
+**Tests**, in `tests/unit/evaluation/test_blend.py`: `test_uncertain_model_gets_a_limited_share_until_the_firm_has_graded_it` and
+`test_own_rows_count_in_a_direction_in_which_the_other_firms_do_not_differ`. Expected to fail:
+`test_firm_is_not_behind_its_best_tried_models_if_an_untried_one_fails_only_for_this_firm`.

@@ -1,0 +1,27 @@
+# A lucky cheap model got traffic
+
+**Found by** the project's thin-region benchmark.
+
+**How it showed.** A poor model that looked best on 15 samples from 2 firms got over 1% of its region's traffic in 3 of 10 tuning worlds. If nobody had
+tried it elsewhere and it was lucky in 12 regions, it won 26% to 100% of them in nine worlds.
+
+**Causes and fixes**, from printing the counts and margins of each failed trial:
+
+| Cause | Fix |
+|---|---|
+| Trust was complete at 20 samples from 3 firms, so 7 samples of a third firm removed the whole margin. | Trust grows from 0.8 to 2 times that strength. |
+| In `confounded` the prior overrates cheap models, so luck added little, and the fourth power ignored it. | The third power, with a scale of 0.38. |
+| A model with only thin evidence kept its level when that evidence was left out. | Such a model is believed up to one standard deviation above what its cost predicts. Feedback lifts that limit. |
+| In `rare-topics`, centroids of topics without a region joined the trial's region, with 60 to 230 samples. | A centroid that projects on less than 0.4 of its region's center does not count toward the strength. |
+| The benchmark dropped a full summary's smallest centroids without renumbering its pooled sums, which then landed in the trial. | It renumbers them. This was the source of some third firms. |
+
+Seed 302 showed that `rare-topics` still had 1.6% after the first three fixes, and so prompted the fourth. A wider margin on all thin evidence did not
+help: one standard deviation left the shares at 1.6% to 2.1%. The results are in `docs/policy-results.md`.
+
+**Cost.** On tuning worlds, the first two fixes raise the first table's regret by 3%, and the others by nothing measurable. RouterBench does not change.
+
+**One source in a small federation.** Below about 30 firms, a model's only source still decides its quality. A true and a false upload of one firm can
+be the same bytes, and a small federation has one source for many of its models, so doubting it loses them all.
+
+**Tests.** `test_few_samples_of_a_third_firm_do_not_confirm_a_lucky_model`, `test_model_with_only_thin_evidence_does_not_win_where_it_was_lucky` and
+`test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model` in `tests/unit/policy/test_thin_evidence.py`.

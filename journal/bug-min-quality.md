@@ -1,0 +1,40 @@
+# No evidence gave almost no margin, and `min_quality` ignored the error
+
+**Found by** a review (by a model) that asked a law question of a table from eight small text logs.
+
+**How it showed.** Models without a sample in the region had margins of 0.01 to 0.02, and expected qualities about 0.2 too high. The docs called the
+estimate less its margin a lower confidence bound, but the truth was above it 44% of the time.
+
+**Cause.** The margin was tuned for regret alone, and came to a fifth of a standard deviation. `min_quality` compared the bare estimate.
+
+**Fix.** Without evidence, the margin is at least one standard deviation, until feedback arrives. From table format 4 on, `min_quality` applies to the
+estimate less two standard deviations, or less the margin if that is larger. No doc calls either a confidence bound.
+
+| Minimum margin, in standard deviations | Regret of the first table, ten tuning worlds | RouterBench, whole logs |
+|---|---|---|
+| None | 0% | 0.7288 |
+| 1 without samples, falling to 0 at a strength of 30 (chosen) | +7% | 0.7280 |
+| 1, falling to 0 at 60 | +9% | 0.7274 |
+| 2 without samples only | +15% | 0.7270 |
+
+Two deviations in every decision would pay that regret for requests that set no floor, so the floor has its own margin. Storing a lower estimate would
+have needed no new format, but the next round compares its rows with the stored estimates to detect changes.
+
+On RouterBench's texts with eight logs of 500 rows (seeds 301 to 310), we compared the highest `min_quality` that a model passes with its mean on the query's task:
+
+| | Before | After |
+|---|---|---|
+| The task's mean reaches it: all queries | 50% | 85% |
+| Models without samples in the region | 42% | 90% |
+| Law questions | 20% | 72% |
+| With `min_quality=0.7`: requests that get a model | 84% | 59% |
+| Of those, the model's mean on the task is below 0.7 | 21% | 9% |
+
+**Still open.** Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
+
+**Cost.** More requests get `no_eligible_model`. With the fixes for lucky models, first tables have 2% to 20% more regret (median 10%, seed 302), and
+RouterBench falls by at most 0.001. A decision with `min_quality` has one more subtraction per model. A node of release 0.3.0 serves a new table by the
+old rule, so the audit log has format 3, and replay applies the old rule to format 2.
+
+**Tests.** `tests/unit/policy/test_thin_evidence.py`, `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` and
+`tests/integration/test_policy_safeguards.py`. Expected to fail: `test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_easy_one`.

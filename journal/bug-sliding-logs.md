@@ -1,0 +1,23 @@
+# A sliding log uploaded only two thirds of its rows
+
+**Found by** a review (by a model): with sliding logs, a persistent ledger had 1.45 times the regret of a new ledger on the same rows.
+
+**How it showed.** We did not have that world, and built one with 60 firms, no timestamps, a price cut and a quality loss. The ratio was typically 1.0 to 1.26,
+and reached 1.41 when the client was given no table, without which it cannot date its rows.
+
+**Cause.** We had expected old evidence to outweigh new. It did not: at most 8% of an upload had left the log, and a build without the previous table was
+as bad. With a tenth of the rows routed, where old sums are repeated, the persistent ledger was better than a new one in every round.
+
+The uploads held only 57% to 74% of the rows in the log. After a model's first rows, an unrouted row waits until its own cluster fills a cell of 5 and a
+group of 20. That suits a growing log. In a sliding one, the row leaves first, and more often the more topics a firm has.
+
+**Fix.** Once over a tenth of a ledger's evaluations have left the log, unrouted rows are pooled over nearby clusters, as routed ones are. Uploads then held
+80% to 96%. Where the whole log is replaced in each round, the ratios of rounds 2 to 4 went from 1.26, 1.09 and 1.01 to 1.05, 1.00 and 0.88. Where a third
+is replaced, they stay at up to 1.16. On a real cluster with 60 topics per firm, the share went from 71% to 86%.
+
+**What remains** is the ledger's purpose: a row that shared a sum with departed rows cannot be released again. Keeping such sums while any member is present
+gave at most 1.12, and repeating all old sums gave 0.5 to 1.09. Both keep deleted rows in the uploads of firms that expect them to leave, so we took neither.
+
+**Cost.** More cells of such a firm are pooled.
+
+**Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%.
