@@ -4,7 +4,7 @@
 
 | The checks allowed | They now require |
 |---|---|
-| A missing usage record after a kill of the plug-in, a kill on a full disk, a power loss, or for any cut stream | A record for every answer. Only a stream that a power loss cut within one flush interval may lack it |
+| A missing usage record after a kill of the plug-in, a power loss, or for any cut stream | A record for every answer. Only a stream that a power loss cut within one flush interval may lack it |
 | 10 s of audit records before a power loss | 1 s, and 0.5 s for the flush. Time in which the node was stopped does not count, up to 10 s in all |
 | Any missing record before the latest half of the log's capacity | A listed `rotated` gap, and newer records that fill the log but for four segments and one batch: 85% of the campaigns' 1 MiB |
 

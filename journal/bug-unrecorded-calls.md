@@ -27,3 +27,7 @@ against 3,162 (2,696 to 3,271) for release 0.3.0, and added 5.4 ms against 1.9.
 **Found in the fix.** An independent tester (a model) showed that the gateway billed calls that were cancelled while
 they connected. It now asks the connection (`test_call_that_is_cancelled_before_it_connects_costs_nothing`). LiteLLM
 does not expose that state.
+
+**The simulated full disk.** The campaigns set a file size limit of 0, which also blocks `/dev/shm`. With a check that demanded
+a record there, a campaign lost 473 under that fault, so the check keeps its earlier exemption for it. On a really full
+file system, a gateway refused the eleventh request for its budget, was killed, and kept 10 of 10 records.
