@@ -14,4 +14,6 @@
 
 A third tester (a model) showed that this estimate cancelled a threefold increase for a model with long answers, so that `max_cost=0.05` admitted a request of 0.12 USD. It may now only raise a cost (`test_backdated_increase_without_an_earlier_table_applies_to_a_model_with_long_answers`). **Open:** without an earlier table, the cost can be wrong by the change's factor until the next round. The table holds no times of rows, so it cannot tell long answers from a higher price. That case of the test below is a strict `xfail`.
 
+**Also open,** found by a fourth tester (a model): a change that is backdated into the open round applies twice to the rows that were uploaded in between, until the next round. Telling it from an ordinary change needs the time of its entry, which the price history lacks (`test_price_that_is_backdated_into_the_open_round_applies_once`).
+
 **Test.** `test_backdated_price_applies_once`, in `tests/unit/coordinator/test_published_costs.py`.

@@ -68,12 +68,18 @@ _ZERO_COST_MARK = pytest.mark.xfail(strict=True, reason="known issue: an upload 
 
 
 @pytest.mark.parametrize(
-    "history", [[(0, 0)], [(0, 4)], [(2, 0)], pytest.param([(3, 15), (0, 0)], marks=_ZERO_COST_MARK)], ids=str
+    ("history", "paid_share"),
+    [
+        *((history, 0.1) for history in ([(0, 0)], [(0, 4)], [(2, 0)], [(3, 15), (0, 0)])),
+        ([(0, 0)], 0.5),
+        pytest.param([(3, 15), (0, 0)], 0.5, marks=_ZERO_COST_MARK),
+    ],
+    ids=str,
 )
-def test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price(driver, history):
+def test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price(driver, history, paid_share):
     for prices in (*history, (3, 15)):
         set_prices(driver, "a", prices)
-    publish_costs(driver, 0.5 * compute_cost((3, 15)))
+    publish_costs(driver, paid_share * compute_cost((3, 15)))
     assert read_cost(driver) == pytest.approx(compute_cost((3, 15)), rel=1e-3)
 
 
@@ -162,3 +168,17 @@ def test_backdated_increase_without_an_earlier_table_applies_to_a_model_with_lon
     publish_costs(driver, 0.0275)
     set_prices(driver, "a", (7.5, 30), since_ms)
     assert read_cost(driver) == pytest.approx(3 * 0.0275, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: the store does not know when a price was entered")
+def test_price_that_is_backdated_into_the_open_round_applies_once(driver):
+    set_prices(driver, "a", (10, 40))
+    publish_costs(driver, compute_cost((10, 40)))
+    round_id = driver.open_round()
+    since_ms = driver.now_ms + 1
+    driver.now_ms += 1000
+    driver.upload("x", round_id)
+    set_prices(driver, "a", (2, 8), since_ms)
+    driver.seal_round()
+    publish_costs(driver, compute_cost((2, 8)) + 0.01, round_id)
+    assert read_cost(driver) == pytest.approx(compute_cost((2, 8)), rel=1e-3)
