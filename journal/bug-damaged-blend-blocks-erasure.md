@@ -6,9 +6,12 @@
 
 **Cause.** The erasure opened each stored blend to see whether it held a matching row.
 
-**Fix.** A damaged copy may hold any row, so it is emptied like a matching one, and a damaged `firm.blend` is deleted. Skipping the file was rejected, because its
+**Fix.** A damaged copy may hold any row, so it is deleted, as is a damaged `firm.blend`. Skipping the file was rejected, because its
 intact part still holds embeddings. A damaged `--blend` of another name is still refused, since a mistyped path must not delete a file.
 
-**Cost.** Each blend is decoded once more. Decisions that used the damaged copy could not be replayed before, and are now listed as erased.
+The first version emptied the copy like a matching one. An independent tester (a model) showed that this passed for a match of a misspelled label, and that the
+node never stored its intact blend again, so no later decision replayed.
+
+**Cost.** Each blend is decoded once more.
 
 **Test.** `test_erasure_discards_the_damaged_blends_of_a_data_directory` in `tests/unit/router/test_erasure.py`.

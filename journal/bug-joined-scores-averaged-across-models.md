@@ -16,8 +16,12 @@ Joining on the model in every case was rejected: score files spell models differ
 would then lose its scores.
 
 The first version trusted any column `model`. An independent tester (a model) showed a file in which it names the judges: one model lost all its rows, and the
-other got only its own grade. The column now counts only if it names every model of the pool that has a scored answer
-(`test_model_column_that_names_the_judges_is_ignored`).
+other got only its own grade. The second ignored the column unless it named every model with a scored ID, and another tester (a model) showed that one
+ungraded answer then voided all scores. The column is now ignored if it has one value, or if over a tenth of the scored answers are the only one of their ID and have
+scores under other names only (`test_model_column_that_names_the_judges_is_ignored`, `test_ungraded_answer_leaves_the_other_models_their_scores`).
+
+The last test also showed that the first version hashed a model's index as it hashed an ID, and combined the two by XOR. The IDs 0 and 1 therefore mixed the scores
+of the first two models. The model's hash now has a prefix.
 
 **Twin.** An ID that a spreadsheet or pandas has rounded, such as `1.23457E+18`, matches the rows of other IDs. Both joins
 now stop at one. IDs of mixed types (`7`, `"7"`, `7.0`) already matched.

@@ -223,7 +223,6 @@ class Model:
     def generate_primary_snapshot(self, state, name, node):
         if node.is_running and node.is_primary:
             standbys = {peer: state.get_node(peer) for peer in NAMES if peer != name}
-            is_steady = all(entry.has_vote and not entry.is_primary for entry in standbys.values())
             for length in range(1, len(node.wal)):
                 wal, lost_records = node.wal[:length], set(node.wal[length:])
                 if wal[-1].timeline != node.wal[-1].timeline:
@@ -231,7 +230,11 @@ class Model:
                 crash_count = state.budget.crashes * self.has_restart_near_resume
                 successor = state.update_node(name, wal=wal)._replace(budget=state.budget._replace(crashes=crash_count))
                 holders = [peer for peer, entry in standbys.items() if lost_records.intersection(entry.wal)]
-                if holders and not (is_steady or self.has_restart_near_resume):
+                # A deposed primary is about to restart on a copy.
+                is_restarting = any(
+                    not entry.has_vote or (entry.is_primary and len(holders) == 1) for entry in standbys.values()
+                )
+                if holders and is_restarting and not self.has_restart_near_resume:
                     continue
                 for peer, entry in standbys.items():
                     if peer not in holders:

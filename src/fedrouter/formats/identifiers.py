@@ -19,8 +19,10 @@ _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 _TOKEN_PATTERN = re.compile(
     r"""
-    datetime\.\w+\([^()]*\) | [\w.]{1,40}\((?=['"\d])  # A date in Python's repr, and the start of np.str_('Acme').
-    | (?P<quoted>'(?:[^'\\]|\\.)*+' | "(?:[^"\\]|\\.)*+") (?P<colon>\s*:)?
+    datetime\.\w+\([^()]*\)  # A date in Python's repr.
+    | [\w.]{1,40}\((?=['"\d]|\w+=) | [bu](?=['"][^'"]*['"])  # The start of np.str_('Acme'), Row(id=7) or u'Acme'.
+    | (?P<quoted>'(?:[^'\\]|\\.)*+' | "(?:[^"\\]|\\.)*+") (?P<colon>\s*(?::|=>)\s*{?)?
+    | (?P<name>\w{1,40})(?::\s|=>?)
     | (?P<bare>[\d.]++(?=(?:\s+[\d.]++){0,99}\s*])  # NumPy separates numbers by spaces.
         | [^][{}(),;|'"\s] (?:[^][{}(),;|]|\([^()]*\))*+)
     """,
@@ -30,8 +32,8 @@ _TOKEN_PATTERN = re.compile(
 _ESCAPE_PATTERN = re.compile(r"""\\(?:x[\da-f]{2}|u[\da-fA-F]{4}|U000[\da-f]{5}|[bfnrt'"\\])""", re.ASCII)
 _CONSTANTS = frozenset(["null", "none", "nan", "true", "false"])
 _NUMBER_PATTERN = re.compile(r"([1-9]\d{0,2}(?:[.,'\s]\d{3})+|\d+)(?:[.,]00?)?")
-_LABEL_KEY_PATTERN = re.compile(r"(id|name|number|no|code)$", re.IGNORECASE)
-_NOTE_PATTERN = re.compile(r"""^[\[{(][^][{}()'"]*[]})]\s*(?=\w)""")
+_LABEL_KEY_PATTERN = re.compile(r"(^|[\W_]|client|matter)(id|name|number|no|code)$", re.IGNORECASE)
+_NOTE_PATTERN = re.compile(r"""^(?:[\[{(](?!')[^][{}()"]*[]})][\s:-]*)+(?=\w)""")
 # Of one name, as in `Dewey, Cheatem, Howe, LLP`.
 _MAX_COMMA_COUNT = 3
 # Word processors replace quotes and hyphens while the user types. Variation selectors are invisible.
@@ -91,11 +93,13 @@ def remove_number_format(label: str) -> str:
 def _split_collection(text: str) -> tuple[list[str], list[str]]:
     """Return the labels in a list or an object, and its other keys and numbers."""
     labels, keys, numbers = list[str](), list[str](), list[str]()
-    for quoted, colon, bare in _TOKEN_PATTERN.findall(text):
-        if quoted:
-            (keys if colon else labels).append(_unquote_entry(quoted))
+    for quoted, colon, name, bare in _TOKEN_PATTERN.findall(text):
+        if quoted or name:
+            entry = name or _unquote_entry(quoted)
+            (keys if colon or name else labels).append(entry)
+            labels += [entry] * colon.endswith("{")
         elif (bare := bare.strip()) and bare.casefold() not in _CONSTANTS:
-            (labels if not keys or _LABEL_KEY_PATTERN.search(keys[-1]) else numbers).append(bare)
+            (labels if not keys or _LABEL_KEY_PATTERN.search(keys[-1]) or bare[0].isalpha() else numbers).append(bare)
     # An object without an ID or a name may have the labels as its keys.
     return (labels, keys + numbers) if any(map(_LABEL_KEY_PATTERN.search, keys)) else (labels + keys, numbers)
 
@@ -116,7 +120,10 @@ def split_label(text: str) -> list[str]:
         is_ambiguous = labels and not re.search("""['"]""", text) and not re.fullmatch(r"\[[\d\s.,]*]", text)
         return list(dict.fromkeys([text, *labels] if is_ambiguous else labels))
     parts = [part.strip() for part in re.split(r"[;|\n]", text)]
-    return list(dict.fromkeys([text, *parts, *(_NOTE_PATTERN.sub("", part) for part in parts)]))
+    parts += [_NOTE_PATTERN.sub("", part) for part in parts]
+    # A list that is cut, or followed by more text.
+    is_partial_list = text.startswith(("[", "{", "(")) and re.search(r"""[][{}(),]\s*(['"]).*\1""", text)
+    return list(dict.fromkeys([text, *parts, *(_split_collection(text)[0] if is_partial_list else ())]))
 
 
 def list_possible_labels(text: str) -> list[str]:
@@ -125,8 +132,9 @@ def list_possible_labels(text: str) -> list[str]:
     `Acme, Beta` can be two labels, and `Smith, John` is one.
     """
     labels = split_label(text)
-    if _is_collection(text := text.strip()):
-        labels += [*_split_collection(text)[1], *([] if re.search("""['"]""", text) else text[1:-1].split())]
+    if (text := text.strip()).startswith(("[", "{", "(")):
+        words = re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'"\s]+)""", text)
+        labels += [*itertools.chain(*_split_collection(text)), *map("".join, words)]
     for label in list(labels):
         labels += re.split(r"[][{}(),;|]", label)
         parts = label.split(",")

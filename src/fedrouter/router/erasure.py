@@ -337,11 +337,15 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
     elif not dry_run:
         delete_partial_files(data_directory, BLEND_FILE_NAME)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
-    paths = [path for path in paths if _is_blend_damaged(path) or erase_blend_rows(path, request, dry_run=True)]
+    damaged_paths = list(filter(_is_blend_damaged, paths))
+    paths = [path for path in paths if path not in damaged_paths and erase_blend_rows(path, request, dry_run=True)]
     if not dry_run and (data_directory / "blends").is_dir():
         save_blended_tables(data_directory, {path.stem for path in paths})
         for path in paths:
             write_file_atomically(path, b"", template=path)
+        # A damaged copy may hold any row. The node stores a missing one again if it still serves that blend.
+        for path in damaged_paths:
+            path.unlink(missing_ok=True)
         delete_partial_files(data_directory / "blends", "")
     return len(paths)
 

@@ -125,6 +125,9 @@ def test_blocked_model_is_avoided_at_once_and_after_a_restart_without_the_coordi
     assert "not in the node's pool" in run_command("router", "block", "typo", option, expected_status=1).stderr
     assert json.loads(run_command("router", "block", model, option, "--json").stdout) == {"blocked_models": [model]}
     assert not is_model_offered()
+    (list_path := node.data_directory / "blocked-models.json").write_text("{")
+    wait_until(lambda: model in list_path.read_text())
+    assert not is_model_offered()
     node.kill()
     node.start().wait_for_version(5)
     assert not is_model_offered()

@@ -205,3 +205,12 @@ def test_model_with_list_prices_of_0_needs_no_default_cost(tmp_path):
     models = [ModelSpec("a"), ModelSpec("b", input_price=0, output_price=0)]
     summary = fedrouter.summarize_log(path, firm_id="f", models=models, state_directory=tmp_path / "state")
     assert summary.counts[:, 1].sum() > 0
+
+
+def test_ungraded_answer_leaves_the_other_models_their_scores(tmp_path):
+    scores = pd.DataFrame([(key, *score) for key in range(20) for score in (("a", 0.25), ("b", 1))])
+    scores.to_csv(tmp_path / "scores.csv", header=["id", "model", "score"], index=False)
+    answers = [*((key, "a") for key in range(19)), (0, "b"), (0, "c"), (19, "c")]
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"id": key, "model": model} for key, model in answers])
+    rows, problems = read_log(path, SCORE_JOIN)
+    assert (rows.quality.tolist(), problems) == ([0.25] * 19 + [1], {"ambiguous_score": 2})

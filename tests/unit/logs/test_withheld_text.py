@@ -58,6 +58,18 @@ def test_log_without_the_label_column_is_refused_before_any_text_is_sent(tmp_pat
         "{'name': 'Müller GmbH', 'opened': datetime.date(2024, 1, 2), 'rate': Decimal('1.5')}",
         "[('Müller GmbH', 7), ('Gamma', 8)]",
         "[Gamma; Müller GmbH]",
+        "[Closed] - Müller GmbH",
+        '[Closed] "Müller GmbH"',
+        "[Closed] [Client's hold] Müller GmbH",
+        "{id: 7, name: 'Müller GmbH'}",
+        "{id: 7, name: Müller GmbH}",
+        '{"name"=>"Müller GmbH"}',
+        "[Row(id=7, name='Müller GmbH')]",
+        "[u'Müller GmbH', u'Beta']",
+        '["Müller GmbH"]; Beta',
+        '["Müller GmbH", "Beta", "Gam',
+        {"Müller GmbH": 0.5, "Grand Casino": 0.5},
+        {"Müller GmbH": {"id": 7}},
     ],
 )
 def test_exclusion_finds_a_label_inside_an_object(tmp_path, server, label):
@@ -177,3 +189,9 @@ def test_new_file_may_lack_the_label_column_of_the_other_files(tmp_path, server)
     write_json_lines(tmp_path / "logs/2.jsonl", [{name: ROW[name] for name in ROW if name != "client"}])
     fedrouter.summarize_log(tmp_path / "logs", **options)
     assert server.inputs[-1] == ROW["query"]
+
+
+def test_binary_column_that_may_name_a_client_does_not_stop_the_read(tmp_path, server):
+    frame = pd.DataFrame([ROW, EXCLUDED_ROW | {"client": "Beta"}]).rename(columns={"client": "customer"})
+    frame.assign(client_id=[b"\xff" * 16, "Müller GmbH".encode()]).to_parquet(path := tmp_path / "log.parquet")
+    assert read_texts(server, path, f'[columns]\nclient = "customer"\n{EXCLUSION}') == {"excluded": 1}

@@ -256,7 +256,8 @@ def test_erasure_discards_the_damaged_blends_of_a_data_directory(erase_client, o
     (stored_path,) = tmp_path.glob("data/blends/*.blend")
     for path in (own_path, stored_path):
         os.truncate(path, damaged_size := path.stat().st_size // 2)
-    assert erase_client("--dry-run")["served_blend_count"] == 1
+    assert erase_client("--dry-run")["served_blend_count"] == 0
     assert own_path.stat().st_size == stored_path.stat().st_size == damaged_size
-    assert erase_client()["served_blend_count"] == 1
-    assert (own_path.exists(), stored_path.read_bytes()) == (False, b"")
+    # A count would pass for a match, and an empty file would keep the node from storing an intact blend again.
+    assert erase_client()["served_blend_count"] == 0
+    assert (own_path.exists(), stored_path.exists()) == (False, False)

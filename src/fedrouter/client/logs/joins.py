@@ -37,6 +37,8 @@ KEY_COLUMNS = ("request_id", "query_id", "id")
 _SCORE_DTYPE = np.dtype(
     [("key", "u8"), ("model", "u8"), ("trace", "u8"), ("id", "u8"), ("time", "i8"), ("quality", "f8")]
 )
+# The share of scored answers that may be the only one of their ID, and yet be scored only under other models' names.
+_MAX_UNEXPLAINED_SHARE = 0.1
 # How spreadsheets and pandas write an integer that has too many digits for them.
 _ROUNDED_ID_PATTERN = r"^\d[.,]\d+[eE]\+\d\d$"
 
@@ -210,11 +212,14 @@ class ScoreJoin:
             key_parts.append(self._key.hash_log_keys(batch)[problems == Problem.NONE])
             model_parts.append(self._hash_models(batch)[problems == Problem.NONE])
         keys, model_hashes = np.concatenate(key_parts), np.concatenate(model_parts)
-        expected_models = np.intersect1d(model_hashes[~np.isnan(self._row_scores.get_quality(keys))], self._pool_hashes)
-        if not np.isin(expected_models, self._scored_models).all():
+        shared_keys = _find_shared_keys(keys, model_hashes)
+        is_scored = ~np.isnan(self._row_scores.get_quality(keys)) & np.isin(model_hashes, self._pool_hashes)
+        lacks_own_score = np.isnan(self._model_scores.get_quality(keys ^ model_hashes))
+        is_unexplained = is_scored & lacks_own_score & ~find_keys(shared_keys, keys)[1]
+        if len(self._scored_models) == 1 or is_unexplained.sum() > _MAX_UNEXPLAINED_SHARE * is_scored.sum():
             # The scores' column `model` names something else, such as the judge.
             self._model_scores, self._shared_keys = _MeanScores(keys[:0], np.empty(0)), keys[:0]
-        self._shared_keys = np.union1d(self._shared_keys, _find_shared_keys(keys, model_hashes))
+        self._shared_keys = np.union1d(self._shared_keys, shared_keys)
 
     def _hash_models(self, batch: RawBatch) -> NDArray[np.uint64]:
         return map_cells(batch.get_cells("model"), self._hash_model, np.uint64)

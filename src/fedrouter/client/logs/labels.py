@@ -24,6 +24,7 @@ from fedrouter.formats.identifiers import (
 LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 _NAME_SUFFIXES = ("", "_id", "_name", "_number")
 _KINDS_BY_KEY = {normalize_name(kind + suffix): kind for kind in LABEL_KINDS for suffix in _NAME_SUFFIXES}
+_BINARY_TYPES = pa.binary(), pa.large_binary()
 _TAG_PATTERN = re.compile(r"([^:=]{1,40})[:=](.+)", re.DOTALL)
 # These members of a request hold the conversation and schemas, whose keys are no labels.
 _CONTENT_KEYS = frozenset(["messages", "input", "prompt", "contents", "tools", "functions", "response_format", "text"])
@@ -98,6 +99,10 @@ def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray
                 rows, texts = zip(*entries, strict=True)
                 yield found_role, list(texts), np.array(rows, np.intp), np.arange(len(rows))
         elif separator and role in (*LABEL_KINDS, "possible"):
+            if role == "possible" and (pa.types.is_fixed_size_binary(cells.type) or cells.type in _BINARY_TYPES):
+                cells = pa.array(
+                    [(cell and cell.decode(errors="replace")) or None for cell in cells.to_pylist()], pa.string()
+                )
             distinct_texts, indices = encode_labels(cells)
             yield role, distinct_texts, np.arange(len(indices)), indices
 

@@ -53,7 +53,8 @@ class ModelResolver:
         """Return a hash that is equal for the names of one model, or 0 if `name` names no model."""
         if (index := self.resolve_name(name)) in (-Problem.MISSING_MODEL, -Problem.ROUTER_ALIAS):
             return 0
-        return xxhash.xxh3_64_intdigest(repr(index if index >= 0 else normalize_label(name)).encode())
+        # Without the prefix, the hash of index 1 would equal that of the ID 1, with which a join combines it.
+        return xxhash.xxh3_64_intdigest(f"model {index if index >= 0 else normalize_label(name)!r}".encode())
 
     def _find_index(self, name: str) -> int:
         return self._indices.get(name, self._indices.get(normalize_label(name), -Problem.MODEL_NOT_IN_POOL))
