@@ -39,6 +39,11 @@ hindsight is right for both. A lower rate of losses may well be possible.
 **Cost.** Where firms differ, median regret in round 6 rose from 13.6 to 14.7. A node of release 0.3.0 cannot read the new blend. Decisions take no
 longer. On a real cluster, an untried model with a small lead got 51% of a firm's traffic after feedback on other models, against 100% before.
 
+The independent variance also weakens what one model says about another. In the test of two groups of firms, the error of the fitted preferences with
+15,000 rows is now 0.129, above the test's limit of 0.12, and the shift of the untried model is 0.39 of a true 0.5. That test now uses 30,000 rows.
+In the `default` world of seed 301, a good new model made 83% of the ideal move in two rounds, against 91% before all fixes to the policy. An improved one
+made 80%, against 134%. Their regrets in that round were 10.9 against 10.3, and 8.8 against 9.9.
+
 **Small real data.** A review had reported 59 of 60 firms winning, and 0.596 against 0.606 for the published method, on a data set of 9 models that we
 do not have. We could not repeat it. On RouterBench with 500 rows per firm, the score is 0.718, against 0.714 for that method.
 

@@ -20,6 +20,11 @@ help: one standard deviation left the shares at 1.6% to 2.1%. The results are in
 
 **Cost.** On tuning worlds, the first two fixes raise the first table's regret by 3%, and the others by nothing measurable. RouterBench does not change.
 
+**A regression, found by an independent tester (a model).** The third fix also held back a model that was better by 0.1 on 500 samples, if they were spread
+over 100 topics: it got 0% instead of 100%. The limit now fades between 200 and 350 samples in all regions.
+`test_model_that_is_better_on_500_samples_spread_over_all_topics_wins` shows it. The first fix has a price that stays: in that tester's in-process run, a model
+that was best in 8 of 40 topics, on 25 samples in each, fell from 62% to 0% of them. Such a model needs about 40 samples in a region, or feedback.
+
 **One source in a small federation.** Below about 30 firms, a model's only source still decides its quality. A true and a false upload of one firm can
 be the same bytes, and a small federation has one source for many of its models, so doubting it loses them all.
 

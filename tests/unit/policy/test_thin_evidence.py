@@ -94,3 +94,15 @@ def test_model_with_only_thin_evidence_does_not_win_where_it_was_lucky():
         sums = {"counts": counts, "quality_sums": quality_sums, "cost_sums": counts * prices}
         summaries.append(replace(cooperative.create_summary(index), models=models, **sums))
     assert "model-0" not in build_table(summaries, models).route_batch(cooperative.centers).models
+
+
+def test_model_that_is_better_on_500_samples_spread_over_all_topics_wins():
+    cooperative, summaries = create_cooperative(topic_count=100, dimension=128), []
+    models, prices = tuple(f"model-{index}" for index in range(7)), 7.5e-4 * 2.0 ** np.array([0, *range(6)])
+    qualities = np.array([0.88, *(0.4 + 0.07 * np.arange(6))]) + cooperative.rng.normal(0, 0.03, (100, 7))
+    for index in range(8):
+        counts = np.tile([0, *[30] * 6], (100, 1))
+        counts[index::5, 0] = 5 * (index < 5)
+        sums = {"quality_sums": 1.0 * cooperative.rng.binomial(counts, qualities), "cost_sums": counts * prices}
+        summaries.append(replace(cooperative.create_summary(index), models=models, counts=counts, **sums))
+    assert build_table(summaries, models).route_batch(cooperative.centers, 1).models.count("model-0") >= 94

@@ -30,6 +30,8 @@ _MIN_MARGIN_STRENGTH = 30
 # Thin evidence alone raises a model at most this many standard deviations above what its cost predicts. That limit
 # reaches the usual one at this many samples in regions with sufficient evidence.
 _THIN_PRIOR_DEVIATIONS, _MIN_TRUSTED_SAMPLE_COUNT = 1.0, 100
+# It also reaches the usual one over this range of the model's samples in all regions, which luck cannot raise together.
+_TOTAL_SAMPLE_RANGE = (200, 350)
 # This share of the firms can raise a model by one logit above its prior. That limit grows with the share's square.
 _CREDIBLE_FIRM_SHARE = 0.16
 # Logits subtracted per unit of the variance that a model's level gains without its dominant sources.
@@ -94,6 +96,7 @@ def compute_bounds(
     # Without its thin evidence, a model that has no other evidence keeps its level, so only its cost can limit that.
     trusted_counts = (trusted_shares * design.sample_counts[:-1]).sum(axis=0)
     doubts = np.maximum(1 - trusted_counts / _MIN_TRUSTED_SAMPLE_COUNT, 0) * (1 - feedback.min(axis=0))
+    doubts *= np.interp(design.sample_counts[-1], _TOTAL_SAMPLE_RANGE, (1, 0))
     source_margins = _limit_sources(full - without_dominant, precisions, is_dominant, prior, doubts, weights, settings)
 
     # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
