@@ -14,7 +14,7 @@ With the wider margins for thin evidence, 7 cases remained, two of them untraced
 | Routed rows with false offsets | Two firms marked their rows as routed, which removed the model's margins for everyone. | Fixed: that needs three firms. +53% became +28%; the rest is a raised score within the limit for two firms. |
 | Invented cells in every busy region | The two false sources agree everywhere, and each true one meets them alone. The true ones then look noisy, and lose their weight. | Open, +172%. |
 | Two of six triple their costs | The uploads equal those of four discounts and two full prices. | Open, +26%. |
-| A model moved onto the line of cost and quality | The uploads equal those of an ordinary model that its other sources overrate. | Open, up to +115%. |
+| A model moved onto the line of cost and quality | The uploads equal those of an ordinary model that its other sources overrate. | Open, four cases, up to +115%. |
 
 **Attempts on the invented cells.** Without the extra penalty on noisy sources, that case fell to +51%, but on a tuning seed 7 of 40 cases exceeded 25%
 instead of 3. Slower growth of weights gave +48%, by losing the model altogether. A minimum dispersion of 1 gave +151%. None was kept.

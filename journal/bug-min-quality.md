@@ -32,8 +32,8 @@ On RouterBench's texts with eight logs of 500 rows (seeds 301 to 310), we compar
 
 **Still open.** Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
 
-**Cost.** More requests get `no_eligible_model`. With the fixes for lucky models, first tables have 2% to 20% more regret (median 10%, seed 302), and
-RouterBench falls by at most 0.001. A decision with `min_quality` has one more subtraction per model. A node of release 0.3.0 serves a new table by the
+**Cost.** More requests get `no_eligible_model`. With the fixes for lucky models, first tables have 2% to 20% more regret on seed 302 (median 10%), and
+4% to 37% on seed 301 (median 16%). From round 3 on, the `default` world's is no higher than before. RouterBench falls by at most 0.001. A decision with `min_quality` has one more subtraction per model. A node of release 0.3.0 serves a new table by the
 old rule, so the audit log has format 3, and replay applies the old rule to format 2.
 
 **Tests.** `tests/unit/policy/test_thin_evidence.py`, `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` and

@@ -2,7 +2,7 @@
 
 **Found by** a review (by a model): with sliding logs, a persistent ledger had 1.45 times the regret of a new ledger on the same rows.
 
-**How it showed.** We did not have that world, and built one with 60 firms, no timestamps, a price cut and a quality loss. The ratio was typically 1.0 to 1.26,
+**How it showed.** We did not have that world, and built one with 60 firms, no timestamps, a price cut and a quality loss. The ratio was up to 1.26,
 and reached 1.41 when the client was given no table, without which it cannot date its rows.
 
 **Cause.** We had expected old evidence to outweigh new. It did not: at most 8% of an upload had left the log, and a build without the previous table was
