@@ -151,3 +151,26 @@ def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
     summarize_rows(OTHER_ROWS + redact_rows(rows)[np.random.default_rng(0).permutation(300)], ledger)
     assert count_released_queries(ledger, 600) == 0
+
+
+def test_redacted_rows_whose_ids_another_file_has_too_are_withheld():
+    rows = create_rows(400, models=["small"], dimension=64, noise=2)
+    rows = rows.replace_columns(query_id=(np.arange(400) % 200).astype(str))
+    summarize_rows(rows, ledger := Ledger())
+    query_count = ledger.queries.count
+    redacted_rows = redact_rows(rows[200:]).replace_columns(cost=rows.cost[200:].round(5))
+    summarize_rows(rows[:200] + redacted_rows[np.argsort(redacted_rows.cost)], ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, query_count)) == (query_count + 200, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with redacted and regraded copies")
+def test_second_matter_of_a_checklist_with_typical_costs_is_released():
+    rng = np.random.default_rng(1)
+    cost, numbers = rng.uniform(0.002, 0.05, 200), np.arange(200).astype(str)
+    first_rows, second_rows = (
+        create_rows(200, seed, models=["small"]).replace_columns(query_id=numbers, cost=cost * rng.normal(1, 0.02, 200))
+        for seed in range(2)
+    )
+    summarize_rows(first_rows, ledger := Ledger())
+    summarize_rows(first_rows + second_rows, ledger)
+    assert count_released_queries(ledger, 200) >= 150

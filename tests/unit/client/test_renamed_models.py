@@ -111,3 +111,12 @@ def test_successor_with_about_the_same_costs_is_released(is_flat_price):
         quality = rng.random(400) < 0.7
         summary = summarize_rows(rows.replace_columns(model=model, quality=quality, cost=cost), ledger, POOL)
     assert summary.quality_sums.sum(axis=0).tolist() == [0, quality.sum(), 0]
+
+
+def test_renamed_and_regraded_log_that_is_sorted_by_cost_is_not_cut_again():
+    rng, cost = np.random.default_rng(1), 0.01 * 1.0005 ** np.arange(1000)
+    rows = create_rows(1000, topics=[0], models=["small"]).replace_columns(quality=rng.random(1000) < 0.6, cost=cost)
+    summarize_rows(rows, ledger := Ledger(), POOL)
+    rows = rows.replace_columns(model="large", quality=rows.quality ^ (np.arange(1000) % 10 == 0))
+    # Only the cells without a regraded member move, which are about 0.9**5 of all.
+    assert summarize_rows(rows, ledger, POOL).counts.sum() <= 650

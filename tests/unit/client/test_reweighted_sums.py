@@ -60,3 +60,37 @@ def test_backdated_factor_that_makes_costs_invalid_does_not_fail_the_upload():
     rows = ROWS.replace_columns(cost=0.05) + create_rows(20, seed=1, topics=[0], models=["large"])
     summary = summarize_rows(rows, models=[*create_pool((0, 1e-6)), "large"])
     assert summary.counts.sum(axis=0).tolist() == [0, 20]
+
+
+@pytest.mark.parametrize(
+    ("name", "slope", "intercept", "digits"),
+    [
+        ("cost", 0.8, 0, 4),
+        ("quality", 0.5, 0.5, 2),
+        pytest.param(
+            *("cost", 0.2, 0, 4),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding exceeds the 2% tolerance"),
+        ),
+    ],
+)
+def test_rescaling_and_rounding_all_values_of_a_cell_but_one_retires_it(name, slope, intercept, digits):
+    for seed in range(20):
+        values = np.round(getattr(create_rows(21, seed), name), digits)
+        summarize_rows(ROWS.replace_columns(**{name: values}), ledger := Ledger())
+        values[15:20] = np.round(slope * values[15:20] + intercept, digits)
+        assert summarize_rows(ROWS.replace_columns(**{name: values}), ledger).counts.sum() == 15
+
+
+def test_cell_that_spans_a_price_change_takes_no_independent_costs():
+    pool = create_pool((17_000, 0.8))
+    summarize_rows(ROWS, ledger := Ledger(), pool)
+    rows = ROWS.replace_columns(cost=ROWS.cost + np.random.default_rng(1).uniform(0.005, 0.05, 21))
+    assert summarize_rows(rows, ledger, pool).counts.sum() == 15
+
+
+def test_logged_costs_that_follow_a_backdated_price_keep_every_cell():
+    summarize_rows(ROWS, ledger := Ledger(), create_pool())
+    rows = ROWS.replace_columns(cost=ROWS.cost * np.where(ROWS.timestamp >= 3000, 0.5, 1))
+    for _ in range(2):
+        summary = summarize_rows(rows, ledger, create_pool((3000, 0.5)))
+        assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((21, ROWS.cost.sum()))

@@ -173,3 +173,20 @@ def test_stored_ledger_with_earlier_signatures_finds_a_query_in_both_spaces(tmp_
     saved_ledger = LedgerStore(tmp_path / "state").load_ledger()
     assert saved_ledger.queries.count == 40
     np.testing.assert_array_equal(saved_ledger.earlier_signatures.values, ledger.earlier_signatures.values)
+
+
+@pytest.mark.parametrize("is_rounded", [False, True])
+def test_log_with_few_failures_and_corrected_costs_is_linked_by_position(is_rounded):
+    columns = {"model": "small", "query_id": "", "quality": np.random.default_rng(1).random(600) < 0.94}
+    old_cost, new_cost = (OLD_ROWS.cost, OLD_ROWS.cost.round(4)) if is_rounded else (0.01, 0.0105)
+    summarize_rows(OLD_ROWS.replace_columns(**columns, cost=old_cost), ledger := Ledger())
+    convert_rows(NEW_ROWS.replace_columns(**columns, cost=new_cost), ledger)
+    assert (ledger.queries.count, ledger.queries.values["is_barred"].sum()) == (600, 0)
+    assert_no_wrong_link(ledger, 600)
+
+
+def test_log_that_is_sorted_by_score_and_has_corrected_costs_is_refused():
+    columns = {"model": "small", "query_id": "", "quality": np.arange(600) >= 50}
+    summarize_rows(OLD_ROWS.replace_columns(**columns, cost=0.01), ledger := Ledger())
+    with pytest.raises(LedgerError, match="600 of 600 rows cannot be linked"):
+        convert_rows(NEW_ROWS.replace_columns(**columns, cost=0.02), ledger)

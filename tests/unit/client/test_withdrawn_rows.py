@@ -8,13 +8,18 @@ import pandas as pd
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.erase import erase_rows, withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs import open_log
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.client.upload.preview import preview_offline
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.federation import get_time_ms, parse_model_pool
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from tests.support.client_logs import MODELS, create_rows, summarize_rows
-from tests.support.logs import write_config
+from tests.support.logs import create_text_frame, serve_embeddings, write_config
 
 ROWS = create_rows(400, topics=[0], models=["small"])
 ROUTED_ROWS = create_rows(400, seed=1, topics=[0], models=["large"]).replace_columns(table_version=7)
@@ -122,3 +127,28 @@ def test_correction_applies_to_a_version_2_ledger_that_counted_label_copies(tmp_
         tmp_path / "log.parquet", **options, log_config=write_config(tmp_path, "cost_factor = 0.01")
     )
     assert summary.cost_sums.sum() == pytest.approx(pd.read_parquet(tmp_path / "log.parquet")["cost"].sum() / 100)
+
+
+def test_erased_decisions_that_no_pass_has_read_are_withheld(summarize, tmp_path):
+    rows = ROWS[:200].replace_columns(query_id="")
+    summarize(rows)
+    # The hash 0 is that of a record without a decision ID.
+    decision_hashes = {0, *(hash_identifier("query_id", value) for value in ROWS.query_id[200:300])}
+    erase_rows(tmp_path, {"matter": ["2041"]}, decision_hashes=decision_hashes)
+    summarize(rows + ROWS[200:])
+    is_barred = LedgerStore(tmp_path).load_ledger().queries.values["is_barred"]
+    assert np.flatnonzero(is_barred).tolist() == list(range(200, 300))
+
+
+def test_reset_bars_the_erased_texts_that_have_no_cached_vector(tmp_path):
+    frame, path = create_text_frame(400).assign(client="Cole"), tmp_path / "log.parquet"
+    pd.concat([frame[:100].assign(client="Acme"), frame[:200]]).to_parquet(path)
+    with serve_embeddings() as server:
+        config = write_config(tmp_path, f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}')
+        source = open_log(path, config, cache_directory=tmp_path, erased_hashes=[hash_identifier("client", "Acme")])
+        (ledger := Ledger()).bind_identity("firm", source.detect_embedding_space())
+        source.accept_all_queries(MODELS)
+        withhold_existing_queries(ledger, source, parse_model_pool(MODELS), ReleaseSettings())
+        frame.to_parquet(path)
+        source = open_log(path, config, cache_directory=tmp_path)
+        assert summarize_with_ledger(ledger, source, firm_id="firm", models=MODELS).sizes.sum() == 200

@@ -31,7 +31,7 @@ from fedrouter.http.transport import CoordinatorConnection
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
 
-_FIELDS_KEPT_BY_RESET = ("releases", "erased_hashes", "barred_text_hashes", "has_exclusions")
+_FIELDS_KEPT_BY_RESET = ("releases", "erased_hashes", "erased_decision_hashes", "barred_text_hashes", "has_exclusions")
 
 
 class ReleaseRecord(msgspec.Struct, frozen=True):
@@ -160,6 +160,9 @@ def _erase_identifiers(
     hashes = sorted(hash_identifiers(identifiers))
     header, query_indices = ledger.header, find_tagged_queries(ledger, [*hashes, *decision_hashes])
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
+    # A record without a decision ID has the hash 0.
+    unread_hashes = find_unknown_hashes(ledger, set(decision_hashes) - {0, *hashes})
+    header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *unread_hashes})
     header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if any(map(str.strip, identifiers.get(kind, ())))}
     groups, cells = withhold_queries(ledger, query_indices)
     intervals: set[tuple[int, int]] = set()
@@ -233,6 +236,10 @@ def withhold_existing_queries(
     ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:
         raise LedgerError("the log has no usable row; a reset needs every row that may have been released")
+    if isinstance(source, FileLog) and source.cached_texts:
+        # The pass omitted every row with an erased text that has no cached vector, also those of other clients.
+        text_hashes = map(hash_text, source.cached_texts.get_erased_texts())
+        ledger.header.barred_text_hashes = sorted({*ledger.header.barred_text_hashes, *text_hashes})
     if isinstance(source, FileLog) and source.get_excluded_hashes():
         _withhold_excluded_rows(ledger, source)
 

@@ -53,6 +53,11 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
             keys = extend_keys(hash_values(quality, values), models)
             is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent)
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
+        # An ID that several queries have still identifies a row together with a score that only one query has.
+        scores, row_ids = quality.view(np.uint32), id_hashes[queries]
+        has_own_score = ~np.isin(scores, _list_shared_labels(scores[~is_new], queries[~is_new]))
+        keys = extend_keys(row_ids, scores)
+        is_relocated |= np.isin(keys[is_new], keys[is_absent & has_own_score & (row_ids != 0)])
     for column in (quality.view(np.uint32), cost.view(np.uint32), extend_keys(coarse_quality, coarse_cost)):
         is_relocated |= _match_edited_runs(column[is_new], column[~is_new])
     # A barred query may be an earlier return of the same row.

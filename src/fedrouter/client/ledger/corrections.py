@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import CurrentValues
-from fedrouter.client.ledger.state import UNKNOWN_ROW_COUNT, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE
 from fedrouter.numerics.arrays import Array
 
@@ -16,6 +16,8 @@ _RELATIVE_COST_TOLERANCE = 0.02
 _ABSOLUTE_COST_TOLERANCE = 1e-6
 _RATIO_TOLERANCE = 1e-3
 _FLOAT32_TOLERANCE = 5e-7
+# Rounding moves a rescaled value by up to this share of the largest edited value of its cell.
+_ROUNDING_TOLERANCE = 0.02
 # A cell is left out if its common ratio would misstate a member's cost by more than this factor.
 _MAX_FACTOR_ERROR = 1.5
 # The median of ratios that differ is rounded, because it is the ratio of one row.
@@ -34,6 +36,21 @@ def compare_logged_values(
     return has_same_score, np.abs(evaluations["logged_cost"] - costs) <= cost_tolerances
 
 
+def mark_reweighted_cells(ledger: Ledger, change_counts: Array) -> None:
+    """Allow only a common ratio, from now on, for the costs of each cell that spans a price change.
+
+    A firm is likely to correct the costs on one side of that change, by a factor that the operator knows.
+    """
+    if not change_counts.any():
+        return
+    member_cells, cells = ledger.evaluations.values["cell"], ledger.cells.values
+    # The spare last entry is for NO_INDEX.
+    cell_change_counts = np.zeros(len(cells) + 1, change_counts.dtype)
+    cell_change_counts[member_cells] = change_counts
+    is_different = (cell_change_counts[member_cells] != change_counts) & (member_cells != NO_INDEX)
+    cells["corrected_fields"][member_cells[is_different]] |= _COST_FIELD
+
+
 def apply_corrections(
     ledger: Ledger, values: CurrentValues, has_price_change: Array, min_size: int
 ) -> NDArray[np.bool_]:
@@ -43,6 +60,8 @@ def apply_corrections(
     """
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     is_unset = (evaluations["row_count"] == UNKNOWN_ROW_COUNT) & (values.row_counts > 0)
+    # Several rows with another mean score may include new repeats.
+    is_unset &= (values.row_counts == 1) | (np.abs(values.quality - evaluations["quality"]) <= _QUALITY_TOLERANCE)
     evaluations["row_count"][is_unset] = np.minimum(values.row_counts[is_unset], UNKNOWN_ROW_COUNT - 1)
     # A mean over another number of rows is the effect of repeats or rotation, and is no edit.
     is_comparable = (evaluations["row_count"] > 0) & (evaluations["row_count"] == values.row_counts)
@@ -52,7 +71,11 @@ def apply_corrections(
     logged_costs, frozen_costs = evaluations["logged_cost"], evaluations["frozen_logged_cost"]
     # Earlier releases computed other factors, so their differences after a price change are no edits.
     is_unset = is_comparable & np.isnan(frozen_costs)
-    frozen_costs[is_unset] = np.where(has_price_change, logged_costs, evaluations["cost"])[is_unset]
+    has_price_factor = has_price_change | (values.cost != logged_costs)
+    frozen_costs[is_unset] = np.where(has_price_factor, logged_costs, evaluations["cost"])[is_unset]
+    # A logged cost that follows a new price factor is neither an edit nor a reason to scale its cell.
+    is_unchanged = is_comparable & (np.abs(values.cost - evaluations["cost"]) <= _RATIO_TOLERANCE * evaluations["cost"])
+    frozen_costs[is_unchanged] = logged_costs[is_unchanged]
     is_different = _follow_price_factors(ledger, values, is_comparable)
     cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, _RELATIVE_COST_TOLERANCE * frozen_costs)
     # An edited cost keeps its price factor. The operator knows the factors, so new ones would give a new equation.
@@ -146,18 +169,24 @@ def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDA
     """Return the cells in which several edited values, but not all values, follow one linear function.
 
     If 5 of 6 costs are divided by 100, or 5 of 6 scores move to another scale, the two sums give the sixth. Any one
-    value has a ratio, and any two lie on a line, but an observer cannot know those.
+    value has a ratio, and any two lie on a line, but an observer cannot know those. Rounded values are only near the
+    line, which counts for MIN_CELL_SIZE of them.
     """
-    (has_rule, has_common_rule), is_edited = np.zeros((2, len(sizes)), np.bool_), new_values != old_values
+    has_rule, has_common_rule, has_rounded_rule, has_common_rounded_rule = np.zeros((4, len(sizes)), np.bool_)
+    is_edited, max_values = new_values != old_values, np.zeros(len(sizes))
     starts, member_cells = np.cumsum(sizes) - sizes, np.repeat(np.arange(len(sizes)), sizes)
     tolerances = _RATIO_TOLERANCE * np.maximum(new_values, _RATIO_TOLERANCE * old_values)
+    np.maximum.at(max_values, member_cells[is_edited], new_values[is_edited])
     for position, step in itertools.product(range(sizes.max(initial=0)), range(MIN_CELL_SIZE)):
         first, second = starts + position % sizes, starts + (position + step) % sizes
         # At step 0, the line passes through the origin.
         old_spans, new_spans = (values[first] - bool(step) * values[second] for values in (old_values, new_values))
         slopes = new_spans / np.where(old_spans == 0, np.nan, old_spans.astype(np.float64))
         intercepts = new_values[first] - slopes * old_values[first]
-        is_on_line = np.abs(new_values - slopes[member_cells] * old_values - intercepts[member_cells]) <= tolerances
+        distances = np.abs(new_values - slopes[member_cells] * old_values - intercepts[member_cells])
+        is_on_line, is_near_line = distances <= tolerances, distances <= _ROUNDING_TOLERANCE * max_values[member_cells]
         has_rule |= np.bincount(member_cells, is_on_line & is_edited) > 1 + bool(step)
         has_common_rule |= np.bincount(member_cells, is_on_line) == sizes
-    return np.asarray(has_rule & ~has_common_rule)
+        has_rounded_rule |= np.bincount(member_cells, is_near_line & is_edited) >= MIN_CELL_SIZE
+        has_common_rounded_rule |= np.bincount(member_cells, is_near_line) == sizes
+    return np.asarray((has_rule & ~has_common_rule) | (has_rounded_rule & ~has_common_rounded_rule))

@@ -14,6 +14,7 @@ from fedrouter.client.ledger.state import (
     LedgerHeader,
 )
 from fedrouter.client.ledger.token_sums import mark_shared_queries
+from fedrouter.numerics.arrays import Array
 
 LEDGER_FORMAT_VERSION = 3
 # Array name -> its current dtype, and the number of leading fields by format version.
@@ -54,7 +55,14 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
     is_labeled = np.isin(evaluations["query"], ledger.clients_and_matters.values["query"])
     evaluations["label_kinds"][is_labeled] = UNKNOWN_LABEL_BIT
     has_all_rows = evaluations["row_count"] == count_current_rows(ledger)
-    evaluations["row_count"][is_labeled & has_all_rows & (evaluations["row_count"] > 1)] = UNKNOWN_ROW_COUNT
+    evaluations["row_count"][is_labeled & has_all_rows & _has_equal_rows(ledger)] = UNKNOWN_ROW_COUNT
     mark_shared_queries(ledger)
     # The next pass reads the whole log again, for the new fields.
     ledger.header.segments = []
+
+
+def _has_equal_rows(ledger: Ledger) -> Array:
+    """Return which evaluations have two rows with the same score and cost, as a row and its label copy had."""
+    rows = ledger.rows.values
+    rows = rows[np.lexsort((rows["cost"], rows["quality"], rows["evaluation"]))][["evaluation", "quality", "cost"]]
+    return np.isin(np.arange(ledger.evaluations.count), rows["evaluation"][1:][rows[1:] == rows[:-1]])

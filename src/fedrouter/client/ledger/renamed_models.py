@@ -71,8 +71,11 @@ def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int) -> tupl
 
 def _find_replaced_rows(new: Array, old: Array) -> NDArray[np.bool_]:
     """Return which of one model's evaluations `new` may be the absent `old` ones again, with a score or cost edited."""
+    # Each row is paired with a random other one. In a sorted log, its neighbor would have about the same value.
+    order = np.random.default_rng(0).permutation(len(old))
+    other_rows = old[np.roll(order, 1)[np.argsort(order)]]
     (has_same_score, has_same_cost), (has_chance_score, has_chance_cost) = (
-        compare_logged_values(new, values, _COST_TOLERANCE) for values in (old, np.roll(old, 1))
+        compare_logged_values(new, values, _COST_TOLERANCE) for values in (old, other_rows)
     )
     has_same_time = new["time_ms"] == old["time_ms"]
     # Scores on another scale lie on a line.

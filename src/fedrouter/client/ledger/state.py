@@ -106,6 +106,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
 
     `passes_since_erasure` counts the passes since the latest erasure of a client, and of a matter.
     `barred_text_hashes` are the texts that a reset had to bar without embedding them.
+    `erased_decision_hashes` are the IDs of erased decisions that no pass had read. Nodes do not receive them.
     """
 
     firm_id: str | None = None
@@ -116,6 +117,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     segments: list[LedgerSegment] = []
     releases: list[Release] = []
     erased_hashes: list[int] = []
+    erased_decision_hashes: list[int] = []
     passes_since_erasure: dict[IdentifierKind, int] = {}
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
@@ -125,6 +127,10 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     @property
     def sequence(self) -> int:
         return self.releases[-1].sequence if self.releases else 0
+
+    def list_erased_hashes(self) -> list[int]:
+        """Return the hashes of all identifiers whose rows a reader of the log must treat as erased."""
+        return [*self.erased_hashes, *self.erased_decision_hashes]
 
     def append_release(self, kind: ReleaseKind, **fields: Any) -> Release:
         """Record the next sequence number, or the one given as `sequence`."""

@@ -55,6 +55,7 @@ class _Restrictions(msgspec.Struct):
     """The fields of LedgerHeader that a reset cannot derive from the log."""
 
     erased_hashes: list[int] = []
+    erased_decision_hashes: list[int] = []
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
     format_version: Literal[1] = 1

@@ -25,6 +25,9 @@ class CachedTexts:
             rows = batch.texts.keys() & batch.list_identifiers().find_rows(self._erased_hashes).tolist()
             self._erased_texts.update(batch.texts[row] for row in rows)
 
+    def get_erased_texts(self) -> frozenset[str]:
+        return frozenset(self._erased_texts)
+
     def embed_rows(self, batch: ConvertedBatch) -> None:
         """Fill in the embeddings of `batch.texts`. An erased row stays usable only if its vector is cached."""
         self.find_erased_texts([batch])

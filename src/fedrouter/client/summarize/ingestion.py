@@ -157,7 +157,7 @@ class _Ingestion:
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
-        self._erased_hashes = np.array(ledger.header.erased_hashes, np.uint64)
+        self._erased_hashes = np.array(ledger.header.list_erased_hashes(), np.uint64)
         self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
         for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
             array.reserve(total_row_count - array.count)

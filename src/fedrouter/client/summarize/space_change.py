@@ -28,6 +28,8 @@ from fedrouter.numerics.clustering import create_membership_matrix
 
 _MAX_FALSE_LINK_RATE, _MIN_RUN_LENGTH = 1e-9, 4
 _COST_TOLERANCE = 1e-3
+# With fewer changes between consecutive scores, a log in another order can have the same sequence by chance.
+_MIN_SCORE_CHANGE_COUNT = 16
 
 
 def follow_embedding_space(
@@ -46,6 +48,7 @@ def _convert_ledger(
     header, old_query_count, old_evaluation_count = ledger.header, ledger.queries.count, ledger.evaluations.count
     header.models += [model.name for model in pool if model.name not in header.models]
     old_keys, old_queries = _compute_value_keys(ledger)
+    old_quality = _select_log_rows(ledger)[0]["quality"]
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
@@ -54,6 +57,10 @@ def _convert_ledger(
     # A row that seems new, but has the values of a query that was not found, may be that query.
     keys, queries = _compute_value_keys(ledger)
     is_unlinked = (queries >= old_query_count) & np.isin(keys, old_keys[~is_found[old_queries]]).any(axis=1)
+    count = min(len(queries), len(old_queries))
+    if np.array_equal(_select_log_rows(ledger)[0]["quality"][:count], old_quality[:count]):
+        # So may a row at the position of such a query, whatever its cost is now.
+        is_unlinked[:count] |= (queries[:count] >= old_query_count) & ~is_found[old_queries[:count]]
     is_unlinked |= np.isin(queries, find_relocated_queries(ledger, old_query_count))
     if 2 * np.count_nonzero(is_unlinked) > len(keys):
         raise LedgerError(
@@ -145,14 +152,25 @@ def _link_columns(ledger: Ledger, models: Array, quality: Array, cost: Array, id
     else:
         queries = link_runs(quality.view(np.uint32), old_keys, old_queries, length)
     if not length:
-        # The scores identify no position, as in a log that is sorted by them.
-        queries[:count][~np.isclose(cost[:count], rows["logged_cost"][:count], _COST_TOLERANCE, 0)] = NO_INDEX
+        # No run of scores identifies a position, as in a log that is sorted by them or has few failures.
+        has_other_cost = ~np.isclose(cost[:count], rows["logged_cost"][:count], _COST_TOLERANCE, 0)
+        # Reordered rows have the costs of other rows. Corrected costs are new values.
+        is_moved = np.isin(cost[:count][has_other_cost], rows["logged_cost"])
+        if 2 * np.count_nonzero(is_moved) > len(is_moved) or not _has_random_order(old_keys[:count]):
+            queries[:count][has_other_cost] = NO_INDEX
         return np.where(id_queries == NO_INDEX, queries, id_queries)
     has_both = (queries != NO_INDEX) & (id_queries != NO_INDEX)
     # Row numbers shift when the oldest rows are dropped.
     if 2 * np.count_nonzero(has_both & (queries != id_queries)) > np.count_nonzero(has_both):
         return queries
     return np.where(queries == NO_INDEX, id_queries, queries)
+
+
+def _has_random_order(keys: Array) -> bool:
+    """Return whether consecutive `keys` differ at least half as often as in a random order, and often enough."""
+    counts = np.unique(keys, return_counts=True)[1]
+    expected_count = len(keys) - counts @ counts / max(len(keys), 1)
+    return bool(np.count_nonzero(keys[1:] != keys[:-1]) >= max(_MIN_SCORE_CHANGE_COUNT, expected_count / 2))
 
 
 def _replace_embeddings(

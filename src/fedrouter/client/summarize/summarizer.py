@@ -12,7 +12,7 @@ import numpy as np
 from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
 from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
-from fedrouter.client.ledger.corrections import apply_corrections
+from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.price_factors import look_up_prices
@@ -155,7 +155,7 @@ def open_source(
             log_config,
             cache_directory=store.directory,
             embedding_space_name=embedding_space_name,
-            erased_hashes=header.erased_hashes,
+            erased_hashes=header.list_erased_hashes(),
         )
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
@@ -280,6 +280,7 @@ def _freeze_evidence(
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
+    mark_reweighted_cells(ledger, prices.change_counts)
     is_edited = apply_corrections(ledger, values, prices.change_counts > 0, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)

@@ -150,7 +150,7 @@ class Calibration:
         """Only a new pass over the log shows which queries a changed restriction covers, so any change ends the run."""
         try:
             self._is_outdated |= self._planned_restrictions != _Restrictions(
-                frozenset(self._ledger_store.load_header().erased_hashes), self._erased_identifiers.get_hashes(),
+                frozenset(self._ledger_store.load_header().list_erased_hashes()), self._erased_identifiers.get_hashes(),
                 load_exclusions(self._judge_settings), self._block_list.get_models(),
             )  # fmt: skip
         except FedRouterError:  # The next run reports the unreadable file.
