@@ -13,8 +13,7 @@ factors differ with each row's token counts, and such an edit is refused if it c
 
 - Changed factors scale a cell by one rounded ratio, their median. That adds no equation on its costs. The cell is left out only if the
   ratio would misstate a member by more than a factor of 1.5.
-- An edit is a change of the logged cost, and keeps the row's factor. So the mark on cells that span a price change is gone, and prices
-  can no longer probe the tolerance for small costs.
+- An edit is a change of the logged cost, and keeps the row's factor. So prices can no longer probe the tolerance for small costs.
 
 A cell whose mean cost passes the limit is left out alone. Scaling by the ratio of the two sums was rejected, because that is the
 equation which isolates a row.
@@ -25,4 +24,5 @@ return.
 **Cost.** The median ratio is approximate: one cell of 5 with widely varying token counts was 4.2% too high. When both prices halve,
 cells that span the change still leave, 55 of 800 evaluations in the tester's case.
 
-**Test.** The last two tests of `tests/unit/client/test_crafted_prices.py`, and the last of `test_reweighted_sums.py`.
+**Test.** `test_backdated_change_of_one_list_price_keeps_the_cell` and the test after it in `tests/unit/client/test_crafted_prices.py`,
+and `test_backdated_factor_that_makes_costs_invalid_does_not_fail_the_upload` in `test_reweighted_sums.py`.

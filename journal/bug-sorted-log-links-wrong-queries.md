@@ -8,7 +8,7 @@
 **Cause.** Equal sequences of models and scores counted as equal positions, and positions outranked IDs.
 
 **Fix.** If no run of scores identifies a position, IDs come first, and a position counts only if the row's cost is
-unchanged too. A stored ledger may have divided that cost by a price factor; such a log then needs its IDs. Links that
+unchanged too, or the scores are in [a random order](bug-embedder-change-with-corrected-costs.md). Links that
 were made wrongly cannot be detected afterwards.
 
 **Test.** `test_rows_of_equal_score_in_another_order_link_no_wrong_query` in `tests/unit/client/test_space_change.py`.

@@ -105,12 +105,14 @@ def test_cell_that_an_earlier_release_froze_with_the_typical_factor_stays(releas
         (1000, 1000),
         pytest.param(
             (30_000, 10),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row's price factor is clipped"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the price factors of 3 rows are clipped"
+            ),
         ),
     ],
 )
 def test_costs_that_are_recomputed_at_a_new_input_price_keep_their_cell(tmp_path, first_tokens):
-    tokens, path = np.vstack([first_tokens, TOKENS[1:]]), tmp_path / "log.parquet"
+    tokens, path = np.vstack([[first_tokens] * 3, TOKENS[3:]]), tmp_path / "log.parquet"
     columns = {"embedding": list(ROWS.embedding), "model": ["small"] * 20, "quality": ROWS.quality}
     columns |= {"timestamp": pa.array(ROWS.timestamp, pa.timestamp("ms", "UTC"))}
     columns |= {"input_tokens": tokens[:, 0], "output_tokens": tokens[:, 1]}

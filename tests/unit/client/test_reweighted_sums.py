@@ -65,7 +65,7 @@ def test_backdated_factor_that_makes_costs_invalid_does_not_fail_the_upload():
 @pytest.mark.parametrize(
     ("name", "slope", "intercept", "digits"),
     [
-        ("cost", 0.8, 0, 4),
+        ("cost", 0.2, 0, 5),
         ("quality", 0.5, 0.5, 2),
         pytest.param(
             *("cost", 0.2, 0, 4),
