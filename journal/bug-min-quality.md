@@ -32,7 +32,7 @@ On RouterBench's texts with eight logs of 500 rows (seeds 301 to 310), we compar
 
 **Still open.** Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
 
-**Cost.** More requests get `no_eligible_model`. With the fixes for lucky models, first tables have 2% to 20% more regret on seed 302 (median 10%), and
+**Cost.** More requests get `no_allowed_model`. With the fixes for lucky models, first tables have 2% to 20% more regret on seed 302 (median 10%), and
 4% to 37% on seed 301 (median 16%). From round 3 on, the `default` world's is no higher than before. RouterBench falls by at most 0.001. A decision with `min_quality` has one more subtraction per model. A node of release 0.3.0 serves a new table by the
 old rule, so the audit log has format 3, and replay applies the old rule to format 2.
 
