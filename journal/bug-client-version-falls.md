@@ -23,3 +23,6 @@ p99.9 was 553 ms instead of 49 ms in the 5 s after a publication. Each request i
 **Tests.** `test_version_never_falls_when_the_only_current_node_fails`, `test_busy_client_returns_no_lower_version_than_it_has_returned`
 and `test_lagging_node_neither_answers_nor_refuses_for_a_current_one`. The history checker now applies
 `check_node_version_never_falls` to the clients, and excuses a failed call only if every running node was below the client's version.
+
+**On a quiet machine,** `python -m benchmarks.routing.throughput --seconds 10` gave one worker a median of 61,880 checked decisions a second (61,500 to 66,420) with the nodes'
+fixes of this release, against 65,290 (49,870 to 76,240) for 0.3.0, in five alternating runs each. Its load generator sends no `min_table_version`.
