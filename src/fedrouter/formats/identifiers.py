@@ -4,7 +4,7 @@ import itertools
 import re
 import unicodedata
 from functools import lru_cache
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import xxhash
 
@@ -25,6 +25,7 @@ _TOKEN_PATTERN = re.compile(
     | (?P<name>\w{1,40})(?::\s|=>?)
     | (?P<bare>[\d.]++(?=(?:\s+[\d.]++){0,99}\s*])  # NumPy separates numbers by spaces.
         | [^][{}(),;|'"\s] (?:[^][{}(),;|]|\([^()]*\))*+)
+    | [][{}()]
     """,
     re.VERBOSE | re.DOTALL,
 )
@@ -33,6 +34,15 @@ _ESCAPE_PATTERN = re.compile(r"""\\(?:x[\da-f]{2}|u[\da-fA-F]{4}|U000[\da-f]{5}|
 _CONSTANTS = frozenset(["null", "none", "nan", "true", "false"])
 _NUMBER_PATTERN = re.compile(r"([1-9]\d{0,2}(?:[.,'\s]\d{3})+|\d+)(?:[.,]00?)?")
 _LABEL_KEY_PATTERN = re.compile(r"(^|[\W_]|client|matter)(id|name|number|no|code)$", re.IGNORECASE)
+_ID_KEY_PATTERN = re.compile(r"(?i:[\W_](id|number|no|code))$|[a-z](Id|ID|Number|No|Code)$")
+_NAME_KEY_PATTERN = re.compile(r"(name|company)$", re.IGNORECASE)
+# The words of a key that identifies the object itself, as in `display_name`, and unlike `owner_id`.
+_OWN_KEY_WORDS = (
+    "name|title|label|company|identifier|id|uuid|guid|number|num|no|code|key|reference|ref|slug|aliases|alias|value"
+    "|display|short|long|full|legal|trade|nick|former|external|internal|attributes|properties|fields"
+)
+_KIND_WORDS = {"client": "client|customer|organi[sz]ation|org|account", "matter": "matter|case|file|project"}
+_MAX_DEPTH = 16
 _NOTE_PATTERN = re.compile(r"""^(?:[\[{(](?!')[^][{}()"]*[]})][\s:-]*)+(?=\w)""")
 # Of one name, as in `Dewey, Cheatem, Howe, LLP`.
 _MAX_COMMA_COUNT = 3
@@ -90,32 +100,93 @@ def remove_number_format(label: str) -> str:
     return re.sub(r"\D", "", match[1]) if (match := _NUMBER_PATTERN.fullmatch(label)) else label
 
 
-def _split_collection(text: str) -> tuple[list[str], list[str]]:
-    """Return the labels in a list or an object, and its other keys and numbers."""
-    labels, keys, numbers = list[str](), list[str](), list[str]()
-    for quoted, colon, name, bare in _TOKEN_PATTERN.findall(text):
-        if quoted or name:
-            entry = name or _unquote_entry(quoted)
-            (keys if colon or name else labels).append(entry)
-            labels += [entry] * colon.endswith("{")
-        elif (bare := bare.strip()) and bare.casefold() not in _CONSTANTS:
-            (labels if not keys or _LABEL_KEY_PATTERN.search(keys[-1]) or bare[0].isalpha() else numbers).append(bare)
+class _Value(NamedTuple):
+    """`keys` lead from the outermost object to `text`."""
+
+    keys: tuple[str, ...]
+    text: str
+    is_number: bool
+
+
+class _Entry(NamedTuple):
+    """One outermost object, or values outside any object. `key_paths` has the keys that lead to each member."""
+
+    values: list[_Value]
+    key_paths: list[tuple[str, ...]]
+
+
+def _parse_collection(text: str) -> list[_Entry]:
+    entries, keys_by_depth, depth = [_Entry([], [])], dict[int, str](), 0
+    for match in _TOKEN_PATTERN.finditer(text):
+        quoted, colon, name, bare = match.groups("")
+        token = name or (_unquote_entry(quoted) if quoted else bare.strip())
+        if colon or name:
+            keys_by_depth[depth] = token
+            entries[-1].key_paths.append(tuple(keys_by_depth.values()))
+            depth += colon.endswith("{")
+        elif quoted or (bare and token.casefold() not in _CONSTANTS):
+            entries[-1].values.append(_Value(tuple(keys_by_depth.values()), token, not (quoted or token[0].isalpha())))
+        elif match[0] in "]})":
+            if keys_by_depth.pop(depth, None) is not None and not keys_by_depth:
+                entries.append(_Entry([], []))
+            depth -= 1
+        else:
+            depth += match[0][-1] in "[{("
+        depth = min(max(depth, 0), _MAX_DEPTH)
+    return entries
+
+
+@lru_cache(maxsize=1 << 12)
+def is_own_key(key: str, kind: str) -> bool:
+    """Return whether the member `key` of a client or matter, by `kind`, holds its own ID or name."""
+    pattern = f"(?:(?:{_KIND_WORDS.get(kind, kind)}|{_OWN_KEY_WORDS})(?:s$)?)++"
+    return bool(re.fullmatch(pattern, re.sub(r"[\W_]", "", key.casefold())))
+
+
+def _list_own_labels(entry: _Entry, kind: IdentifierKind) -> list[str]:
+    """Return the IDs and the names of an object, but not those of another party that it refers to."""
+    relation_pattern = rf"(?i:parent|{'client' if kind == 'matter' else 'matter'})s?([_.A-Z]\S*)?"
+    values = [value for value in entry.values if not any(re.fullmatch(relation_pattern, key) for key in value.keys)]
+    # `data.name` is the name of an object only if that has no `id` or `name` itself.
+    depths = {
+        value: sum(not is_own_key(key, kind) for key in value.keys)
+        for value in values
+        if value.text and value.keys and is_own_key(value.keys[-1], kind)
+    }
+    min_depth = min(depths.values(), default=0)
+    own_values = [value for value, depth in depths.items() if depth == min_depth]
+    has_name = any(_NAME_KEY_PATTERN.search(value.keys[-1]) for value in own_values)
+    has_id = not all(_NAME_KEY_PATTERN.search(value.keys[-1]) for value in own_values)
+    labels = [value.text for value in own_values]
+    # If no key shows which value is the ID or the name, each value of that form may be.
+    for keys, text, is_number in values if own_values else entry.values:
+        is_nested_label = own_values and len(keys) > min_depth + 1 and _LABEL_KEY_PATTERN.search(keys[-1])
+        is_id = not keys or _ID_KEY_PATTERN.search(keys[-1])
+        if not is_nested_label and not (has_id if is_id else has_name or is_number):
+            labels.append(text)
     # An object without an ID or a name may have the labels as its keys.
-    return (labels, keys + numbers) if any(map(_LABEL_KEY_PATTERN.search, keys)) else (labels + keys, numbers)
+    keyed_paths = {path[:-1] for path in entry.key_paths if _LABEL_KEY_PATTERN.search(path[-1])}
+    return labels + [
+        path[-1] for path in entry.key_paths if keyed_paths.isdisjoint(path[:length] for length in range(len(path)))
+    ]
+
+
+def _split_collection(text: str, kind: IdentifierKind) -> list[str]:
+    return [label for entry in _parse_collection(text) for label in _list_own_labels(entry, kind)]
 
 
 def _is_collection(text: str) -> bool:
     return bool(_LIST_PATTERN.fullmatch(text)) and not _NOTE_PATTERN.match(text)
 
 
-def split_label(text: str) -> list[str]:
+def split_label(text: str, kind: IdentifierKind = "client") -> list[str]:
     """Return the labels that `text` names.
 
-    These are the entries of a list, or the strings and IDs of an object, as JSON, Python or PostgreSQL writes them.
+    These are the entries of a list, or the IDs and names of an object, as JSON, Python or PostgreSQL writes them.
     Other text names itself, each part of `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
     """
     if _is_collection(text := text.strip()):
-        labels = _split_collection(text)[0]
+        labels = _split_collection(text, kind)
         # Without quotes, text such as `[Acme, Inc.]` can also be one label.
         is_ambiguous = labels and not re.search("""['"]""", text) and not re.fullmatch(r"\[[\d\s.,]*]", text)
         return list(dict.fromkeys([text, *labels] if is_ambiguous else labels))
@@ -123,7 +194,7 @@ def split_label(text: str) -> list[str]:
     parts += [_NOTE_PATTERN.sub("", part) for part in parts]
     # A list that is cut, or followed by more text.
     is_partial_list = text.startswith(("[", "{", "(")) and re.search(r"""[][{}(),]\s*(['"]).*\1""", text)
-    return list(dict.fromkeys([text, *parts, *(_split_collection(text)[0] if is_partial_list else ())]))
+    return list(dict.fromkeys([text, *parts, *(_split_collection(text, kind) if is_partial_list else ())]))
 
 
 def list_possible_labels(text: str) -> list[str]:
@@ -134,7 +205,9 @@ def list_possible_labels(text: str) -> list[str]:
     labels = split_label(text)
     if (text := text.strip()).startswith(("[", "{", "(")):
         words = re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'"\s]+)""", text)
-        labels += [*itertools.chain(*_split_collection(text)), *map("".join, words)]
+        for entry in _parse_collection(text):
+            labels += [*(value.text for value in entry.values), *(path[-1] for path in entry.key_paths)]
+        labels += map("".join, words)
     for label in list(labels):
         labels += re.split(r"[][{}(),;|]", label)
         parts = label.split(",")
@@ -148,7 +221,8 @@ def list_possible_labels(text: str) -> list[str]:
 @lru_cache(maxsize=1 << 14)
 def hash_label_entries(kind: IdentifierKind, label: str | None) -> tuple[int, ...]:
     """Return the hash of `label`, and then those of the labels that it lists."""
-    return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in (label, *split_label(label or "")) if entry))
+    entries = label, *split_label(label or "", kind)
+    return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in entries if entry))
 
 
 def format_hash(value: int) -> str:

@@ -12,7 +12,7 @@ import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidLogError
-from fedrouter.formats.identifiers import hash_identifier, split_label
+from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
 from tests.support.logs import MARKER, MODELS, serve_embeddings, write_config, write_json_lines
 
 EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
@@ -85,6 +85,45 @@ def test_erasure_uses_the_id_and_the_name_of_an_object(tmp_path, server, label, 
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
     assert erase_rows(tmp_path / "state", {"client": [label]}).query_count == expected_count
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        {"id": 8, "name": "Beta", "parent_id": 7},
+        {"id": 8, "name": "Beta", "counterparty": "Acme", "ownerId": "7"},
+        {"parent": {"id": 7, "name": "Acme"}, "id": 8, "displayName": "Beta"},
+        {"affiliates": [{"id": 7, "name": "Acme"}], "client_number": 8, "company": "Beta"},
+        {"id": 8, "firma": "Beta", "parent": "Acme", "matter_id": 7},
+        {"id": 8, "firma": "Beta", "contact": {"id": 7, "name": "Acme"}},
+        {"crm_id": 8, "name": "Beta", "parent_id": 7},
+        {"id": 8, "attributes": {"name": "Beta", "parent_name": "Acme"}},
+        {"data": {"id": 8, "name": "Beta", "counterparty": "Acme"}},
+        [{"id": 8, "name": "Gamma", "parent_id": 7}, {"firma": "Beta"}],
+        [{"id": 8, "name": "Gamma", "parent_id": 7}, "Beta"],
+        "[Row(parent=Row(id=7, name='Acme'), id=8, name='Beta')]",
+        "{parent: {id: 7, name: Acme}, id: 8, name: Beta}",
+    ],
+    ids=str,
+)
+def test_erasure_spares_an_object_that_only_refers_to_the_erased_client(tmp_path, server, label):
+    rows = [ROW | {"query": f"Question {index}", "client": "Other" if index else label} for index in range(50)]
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
+    fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
+    node_hashes = hash_label_entries("client", label if isinstance(label, str) else json.dumps(label))
+    for name, is_own_label in (("Acme", False), ("7", False), ("parent", False), ("Beta", True), ("8", True)):
+        assert erase_rows(tmp_path / "state", {"client": [name]}, dry_run=True).query_count == is_own_label, name
+        assert (hash_identifier("client", name) in node_hashes) == is_own_label, name
+
+
+@pytest.mark.parametrize("key", ["Name", "displayName", "company", "firma"])
+def test_exclusion_finds_the_name_of_an_object_in_metadata(tmp_path, server, key):
+    row = {"messages": MARKER, "model": "a", "quality": 1, "spend": 1, "call_type": "completion"}
+    path = write_json_lines(tmp_path / "log.jsonl", [row | {"metadata": {"client": {"id": 7, key: "Müller GmbH"}}}])
+    config = f'preset = "litellm"\ncolumns.quality = "quality"\n{server.config}{EXCLUSION}'
+    log = open_log(path, write_config(tmp_path, config), cache_directory=tmp_path / "cache")
+    assert (list(log.read_batches(MODELS, log.detect_embedding_space())), server.inputs) == ([], [])
+    assert [summary.code for summary in log.report.problems.values()] == ["excluded"]
 
 
 @pytest.mark.parametrize("line_break", ["\n", "\r\n"])

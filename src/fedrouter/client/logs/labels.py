@@ -15,6 +15,7 @@ from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.scalars import NULL_SPELLINGS, encode_labels
 from fedrouter.formats.identifiers import (
     IdentifierKind,
+    is_own_key,
     list_identifier_hashes,
     list_possible_labels,
     normalize_label,
@@ -121,9 +122,8 @@ def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
         role, value = pending.pop()
         value = decode_json_cell(value)
         if isinstance(value, dict):
-            inherited_role = role if role in LABEL_KINDS else None
             pending += [
-                (_get_role(str(key)) or (inherited_role if key in ("id", "name", "number") else None), member)
+                (_get_role(str(key)) or _inherit_role(role, str(key), member), member)
                 for key, member in value.items()
                 if key not in _CONTENT_KEYS
             ]
@@ -133,6 +133,13 @@ def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
             yield role, text
             if role == "possible" and (tag := _TAG_PATTERN.fullmatch(text)):
                 yield _get_role(tag[1]) or role, tag[2].strip()
+
+
+def _inherit_role(role: str | None, key: str, member: Any) -> str | None:
+    """Return the role of a member of an object with `role`. Any string of a client or matter may be its name."""
+    if role not in LABEL_KINDS:
+        return None
+    return role if is_own_key(key, role) else "possible" if isinstance(member, str) else None
 
 
 @lru_cache(maxsize=1 << 12)
@@ -145,5 +152,9 @@ def _get_role(key: str) -> str | None:
 @lru_cache(maxsize=1 << 14)
 def _hash_cell(role: str, text: str, is_certain: bool) -> tuple[int, ...]:
     kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
-    labels = filter(normalize_label, split_label(text) if is_certain else list_possible_labels(text))
-    return tuple(value for label in labels for kind in kinds for value in list_identifier_hashes(kind, label))
+    return tuple(
+        value
+        for kind in kinds
+        for label in filter(normalize_label, split_label(text, kind) if is_certain else list_possible_labels(text))
+        for value in list_identifier_hashes(kind, label)
+    )
