@@ -12,8 +12,10 @@
 
 **Review.** A second tester (a model) showed that the first fix also took an ordinary change in an open round for a backdated one, and so undid it for a new model with long answers. For a round's own table, only a change dated before the opening counts now. The estimate from list prices can still be wrong for such a model, by at most the change's factor, until the next round.
 
-A third tester (a model) showed that this estimate cancelled a threefold increase for a model with long answers, so that `max_cost=0.05` admitted a request of 0.12 USD. It may now only raise a cost (`test_backdated_increase_without_an_earlier_table_applies_to_a_model_with_long_answers`). **Open:** without an earlier table, the cost can be wrong by the change's factor until the next round. The table holds no times of rows, so it cannot tell long answers from a higher price. That case of the test below is a strict `xfail`.
+A third tester (a model) showed that this estimate cancelled a threefold increase for a model with long answers, so that `max_cost=0.05` admitted a request of 0.12 USD. Letting it only raise a cost still applied an increase twice.
 
-**Also open,** found by a fourth tester (a model): a change that is backdated into the open round applies twice to the rows that were uploaded in between, until the next round. Telling it from an ordinary change needs the time of its entry, which the price history lacks (`test_price_that_is_backdated_into_the_open_round_applies_once`).
+**Without an earlier table,** no estimate can be right: long answers at the old price and shorter ones at a higher price give the same uploads. The estimate from list prices is gone, and `set-price` is refused with `ambiguous_price`. A refusal alone would leave the logs unrestated for good, so a retired model's price can now be set: the model then returns without evidence, and the next round learns its restated cost. The command is also refused while a round with that model is unfinished, even one without uploads, because a client may be summarizing with the old prices. `table republish` of such a table is refused, and a recovery, which must not fail, drops the model's evidence. The cost is a cancelled round, or a model that is not chosen until the next round.
 
-**Test.** `test_backdated_price_applies_once`, in `tests/unit/coordinator/test_published_costs.py`.
+**Within the open round,** found by a fourth tester (a model): a change that was dated after the opening passed for an ordinary one, and applied twice to the rows uploaded in between. Each price history that was in force during the round is now compared with the present one, up to the moment of its replacement. That moment is the time of the table that the change published. This also covers a mistyped price that is corrected within the round. The earlier table is itself restated, which a second backdated change needs.
+
+**Tests.** `test_backdated_price_applies_once` and all after it, in `tests/unit/coordinator/test_published_costs.py`.

@@ -12,6 +12,13 @@
 
 **Review.** An independent tester (a model) set a price of 0 for one second. The model, whose answers were short, then cost 5.5 times too much in every later table. Clients skip a cost of 0 by default, so a model that had a price before its free period now keeps the cost that its uploads show.
 
-**Open.** A model that was added at a price of 0 stays overpriced if its answers are shorter than the median. A later free period lowers the cost if firms upload its rows through `[default_costs]`. Both need uploads that say which costs were 0, and both have a strict `xfail` case.
+**Second fix.** The floor still overpriced a model with short answers that had been added as free, and a later free period lowered the cost of a model whose free rows were uploaded. A coordinator cannot tell those two apart, but a client can:
 
-**Tests.** The first five in `tests/unit/coordinator/test_published_costs.py`.
+- Once a model's price has changed, a cell with a cost of 0 is uploaded at the mean cost of the other cells of its centroid and model, or at 0 if there is none. Frozen sums stay as they are, and the result is a function of whole cells. The rule does not use the rows' times, which an operator could probe with short free periods. Leaving the cells out would have lost their scores.
+- The builder takes a cost of 0 for unknown, and no longer averages such a cell with paid ones.
+- A model with one list price of 0 gets the real factor of that period in its history, like any change of one price.
+- The floor applies only to estimates from before the price, including those of the round that was unfinished then, and while no upload shows a cost.
+
+**Cost.** A client of an earlier release with a cost of 0 in `[default_costs]` still adds free and paid rows of one period together, and the floor no longer hides that.
+
+**Tests.** `test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price`, which runs the client, the builder and the store, and the other tests on free models in `tests/unit/coordinator/test_published_costs.py`.

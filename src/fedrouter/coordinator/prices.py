@@ -5,6 +5,7 @@ import msgspec
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import NewPrice
 from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec, PriceChange
+from fedrouter.policy.derivation import has_replaced_free_price
 
 _MIN_FACTOR, _MAX_FACTOR = 1e-6, 1e6
 
@@ -29,28 +30,59 @@ def change_price(model: ModelSpec, request: NewPrice, now_ms: int) -> ModelSpec:
         registered_price or (price and price / model.price_factor)
         for price, registered_price in zip(prices, registered_prices, strict=True)
     )
-    model = msgspec.structs.replace(model, input_price=input_price, output_price=output_price)
-    if any(old == 0 and new for old, new in zip(registered_prices, prices, strict=True)):
-        # The history keeps the 0, which tells tables that the logged costs are too low.
-        if time_ms > 0 and not (history and history[0].effective_time_ms == 0):
-            history = (PriceChange(0, 1.0, *registered_prices), *history)
+    new_model = msgspec.structs.replace(model, input_price=input_price, output_price=output_price)
+    if has_replaced_free_price(model, new_model):
+        # The history keeps the 0, and its factors are relative to the new registered prices.
+        times = sorted({0, *(change.effective_time_ms for change in history)} - {time_ms})
+        history = tuple(
+            _create_change(new_model, start_ms, *model.get_list_prices(_find_change(model, start_ms)))
+            if any(registered_prices)
+            # Clients of release 0.3.0 would divide a paid row of this period by _MIN_FACTOR.
+            else PriceChange(start_ms, 1.0, *registered_prices)
+            for start_ms in times
+        )
     elif not any(registered_prices):
         # A first list price describes the costs that firms already log, so it rescales none of them.
-        return model
-    factor = _compute_typical_price(*prices) / _compute_typical_price(input_price, output_price)
-    change = PriceChange(time_ms, min(max(factor, _MIN_FACTOR), _MAX_FACTOR), *prices)
-    return msgspec.structs.replace(model, price_changes=(*history, change))
+        return new_model
+    return msgspec.structs.replace(new_model, price_changes=(*history, _create_change(new_model, time_ms, *prices)))
 
 
-def list_price_corrections(old: ModelSpec, new: ModelSpec, end_time_ms: int) -> dict[int, float]:
-    """Return the ratio of the factors of `new` and `old` at each time before `end_time_ms` at which they differ."""
+def _create_change(
+    model: ModelSpec, time_ms: int, input_price: float | None, output_price: float | None
+) -> PriceChange:
+    factor = _compute_typical_price(input_price, output_price) / _compute_typical_price(*model.get_list_prices())
+    return PriceChange(time_ms, min(max(factor, _MIN_FACTOR), _MAX_FACTOR), input_price, output_price)
+
+
+def list_price_corrections(old: ModelSpec, new: ModelSpec, end_time_ms: int) -> list[tuple[int, float]]:
+    """Return each time before `end_time_ms` at which the factors of `new` and `old` differ, with their ratio.
+
+    No ratio relates a registered price of 0 to its replacement; see `raise_free_costs`.
+    """
+    if has_replaced_free_price(old, new):
+        return []
     times = sorted({change.effective_time_ms for change in (*old.price_changes, *new.price_changes)})
     ratios = {time_ms: _get_factor(new, time_ms) / _get_factor(old, time_ms) for time_ms in times}
-    return {time_ms: ratio for time_ms, ratio in ratios.items() if ratio != 1 and time_ms < end_time_ms}
+    return [(time_ms, ratio) for time_ms, ratio in ratios.items() if ratio != 1 and time_ms < end_time_ms]
+
+
+def decode_price_entry(key: str, value: str) -> ModelSpec:
+    """Return the model with the prices of the change log's entry `model NAME price`."""
+    return msgspec.convert({"name": key.split()[1]} | msgspec.json.decode(value), ModelSpec)
+
+
+def get_initial_prices(model: ModelSpec) -> ModelSpec:
+    """Return `model` before its first entry in the change log, which does not hold the prices of `coordinator init`."""
+    return ModelSpec(model.name, None, (), *model.get_list_prices(_find_change(model, 0)))
+
+
+def _find_change(model: ModelSpec, time_ms: int) -> PriceChange | None:
+    return next((change for change in reversed(model.price_changes) if change.effective_time_ms <= time_ms), None)
 
 
 def _get_factor(model: ModelSpec, time_ms: int) -> float:
-    return next((change.factor for change in reversed(model.price_changes) if change.effective_time_ms <= time_ms), 1.0)
+    change = _find_change(model, time_ms)
+    return 1.0 if change is None else change.factor
 
 
 def _compute_typical_price(input_price: float | None, output_price: float | None) -> float:

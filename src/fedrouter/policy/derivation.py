@@ -63,7 +63,7 @@ def derive_table_data(
         model_changes=tuple(change for change in source.header.model_changes if change.model in names),
     )
     arrays = _apply_first_input_prices(select_models(source, pool), source.header.models, pool)
-    return _raise_free_costs(TableData(header, arrays))
+    return raise_free_costs(TableData(header, arrays), source.header.models)
 
 
 def _apply_first_input_prices(
@@ -79,14 +79,14 @@ def _apply_first_input_prices(
     return complete_input_costs(arrays, models)
 
 
-def _raise_free_costs(table: TableData) -> TableData:
-    """Give a model that was free for a time at least the costs that its list prices imply.
+def raise_free_costs(table: TableData, old_models: Sequence[ModelSpec]) -> TableData:
+    """Give a model that was free at least the costs that its list prices imply, until uploads show its paid costs.
 
-    No factor restates a logged cost of 0 at another price, so those rows lower the estimate while they are uploaded.
-    A model that had a price before its free period keeps any cost that its uploads show: clients skip a cost of 0.
+    `old_models` have the prices that the clients knew. At a registered price of 0, they upload costs of 0 as they are.
     """
     for index, model in enumerate(table.header.models):
-        if _was_free(model) and (_was_free_at_first(model) or not table.arrays.costs[-1, index]):
+        is_newly_priced = any(old.name == model.name and has_replaced_free_price(old, model) for old in old_models)
+        if is_newly_priced or (_was_free(model) and not table.arrays.costs[-1, index]):
             costs, token_costs = table.arrays.costs.copy(), table.arrays.input_token_costs.copy()
             token_cost, output_costs = _compute_list_costs(table, model)
             costs[:, index], token_costs[index] = np.maximum(costs[:, index], output_costs), token_cost
@@ -94,15 +94,16 @@ def _raise_free_costs(table: TableData) -> TableData:
     return table
 
 
+def has_replaced_free_price(old: ModelSpec, new: ModelSpec) -> bool:
+    """Return whether a registered list price is 0 in `old` and above 0 in `new`."""
+    pairs = zip(old.get_list_prices(), new.get_list_prices(), strict=True)
+    return any(old_price == 0 and new_price for old_price, new_price in pairs)
+
+
 def _was_free(model: ModelSpec) -> bool:
     """Return whether the input or the output price is above 0 now, and was 0 earlier."""
     *earlier_prices, prices = (model.get_list_prices(change) for change in (None, *model.price_changes))
     return any(old == 0 and new for entry in earlier_prices for old, new in zip(entry, prices, strict=True))
-
-
-def _was_free_at_first(model: ModelSpec) -> bool:
-    first_change = next((change for change in model.price_changes if change.effective_time_ms == 0), None)
-    return 0 in model.get_list_prices(first_change)
 
 
 def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDArray[np.float64]]:
@@ -124,29 +125,25 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
     return has_split * input_price / TOKENS_PER_PRICE_UNIT, np.minimum(costs, MAX_MAGNITUDE, dtype=np.float64)
 
 
-def restate_costs(source: TableData, name: str, factors: Sequence[float], earlier: TableData | None) -> TableData:
+def restate_costs(
+    source: TableData, name: str, factors: Sequence[float], earlier: TableData | None
+) -> TableData | None:
     """Return `source` with costs of the model `name` that a price change, entered after the uploads, may be applied to.
 
     Some of the uploaded costs are already at the new price: `factors` times the price that they were taken for. Their
-    share is unknown. So the model's level comes from `earlier`, a table from before the change, or else from its list
-    prices, as far as those factors can explain the difference.
+    share is unknown. So the model's level comes from `earlier`, a table from before the change, as far as those factors
+    can explain the difference. Return None if `earlier` has no such level.
     """
-    arrays, names = source.arrays, [entry.name for entry in source.header.models]
-    index, totals = names.index(name), arrays.compute_typical_costs().astype(np.float64)
-    old_levels = {} if earlier is None else _get_cost_levels(earlier)
-    model, levels = source.header.models[index], _get_cost_levels(source)
+    levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
     if name not in levels:
         return source
-    if name in old_levels:
-        # The other models show how the requests have changed since.
-        drifts = [levels[other] / old_levels[other] for other in levels.keys() & old_levels.keys() - {name}]
-        level = old_levels[name] * (np.median(drifts) if drifts else 1)
-    elif model.output_price:
-        token_cost, output_costs = _compute_list_costs(source, model)
-        # Long answers look like a price increase that the uploads already hold, so this guess lowers no cost.
-        level = max(output_costs[-1] + arrays.typical_input_tokens[-1] * token_cost, levels[name])
-    else:
-        return source
+    if name not in old_levels:
+        return None
+    arrays, index = source.arrays, [entry.name for entry in source.header.models].index(name)
+    model, totals = source.header.models[index], arrays.compute_typical_costs().astype(np.float64)
+    # The other models show how the requests have changed since.
+    drifts = [levels[other] / old_levels[other] for other in levels.keys() & old_levels.keys() - {name}]
+    level = old_levels[name] * (np.median(drifts) if drifts else 1)
     scale = np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors))
     costs, token_costs = arrays.costs.copy(), arrays.input_token_costs.copy()
     # A cost per token that is the list price does not come from the uploads.
@@ -157,8 +154,10 @@ def restate_costs(source: TableData, name: str, factors: Sequence[float], earlie
     return TableData(source.header, replace(arrays, costs=costs, input_token_costs=token_costs))
 
 
-def _get_cost_levels(table: TableData) -> dict[str, float]:
+def get_cost_levels(table: TableData | None) -> dict[str, float]:
     """Return the cost of a typical query at the registered price, for each model that has evidence and a cost."""
+    if table is None:
+        return {}
     entries = zip(
         table.header.models, table.arrays.compute_typical_costs()[-1], table.arrays.sample_counts[-1], strict=True
     )

@@ -1,10 +1,15 @@
 """The costs of the tables that price changes and rounds publish."""
 
+import numpy as np
 import pytest
 
-from fedrouter.coordinator.store import builds, tables
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.coordinator.store import builds, recovery, rounds, tables
+from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.table import convert_to_version_2
+from fedrouter.policy.builder import build_table_data
+from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.samples import change_table, create_table_data
 
 INPUT_TOKENS, OUTPUT_TOKENS, HOUR_MS = 1000, 500, 3_600_000
@@ -64,26 +69,67 @@ def test_model_that_was_free_costs_its_new_list_prices(driver, history):
     assert read_cost(driver) < 1e-6
 
 
-_ZERO_COST_MARK = pytest.mark.xfail(strict=True, reason="known issue: an upload does not show which costs were 0")
+FREE_HISTORIES = [[(0, 0)], [(0, 4)], [(2, 0)], [(3, 15), (0, 0)]]
 
 
-@pytest.mark.parametrize(
-    ("history", "paid_share"),
-    [
-        *((history, 0.1) for history in ([(0, 0)], [(0, 4)], [(2, 0)], [(3, 15), (0, 0)])),
-        ([(0, 0)], 0.5),
-        pytest.param([(3, 15), (0, 0)], 0.5, marks=_ZERO_COST_MARK),
-    ],
-    ids=str,
-)
-def test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price(driver, history, paid_share):
+@pytest.mark.parametrize("history", FREE_HISTORIES, ids=str)
+def test_model_that_was_free_has_its_list_cost_if_the_uploads_show_no_paid_answer(driver, history):
     for prices in (*history, (3, 15)):
         set_prices(driver, "a", prices)
-    publish_costs(driver, paid_share * compute_cost((3, 15)))
+    publish_costs(driver, 0.1 * compute_cost((3, 15)))
     assert read_cost(driver) == pytest.approx(compute_cost((3, 15)), rel=1e-3)
 
 
-@pytest.mark.parametrize("history", [[(3, 15), (0, 0)], pytest.param([(0, 0)], marks=_ZERO_COST_MARK)], ids=str)
+@pytest.mark.parametrize(("prices", "uploaded_cost"), [((0, 0), 0.005), ((0, 4), 0.004), ((2, 0), 0.003)], ids=str)
+def test_uploads_from_before_the_first_price_do_not_lower_it(driver, prices, uploaded_cost):
+    set_prices(driver, "a", prices)
+    round_id = driver.seal_full_round()
+    set_prices(driver, "a", (3, 15))
+    publish_costs(driver, uploaded_cost, round_id)
+    assert read_cost(driver) == pytest.approx(compute_cost((3, 15)), rel=1e-3)
+
+
+def create_priced_rows(driver, seed, prices, output_tokens):
+    """Return rows of the present time, in which `a` has `prices` and answers of `output_tokens`."""
+    rows = create_rows(600, seed, models=("a", "b", "c"))
+    cost_of_a = (INPUT_TOKENS * prices[0] + output_tokens * prices[1]) / 1e6
+    costs = np.where(rows.model == "a", cost_of_a, compute_cost((1, 4)))
+    return rows.replace_columns(cost=costs, timestamp=driver.now_ms, input_tokens=INPUT_TOKENS)
+
+
+def publish_rows(driver, ledger, rows):
+    """Run a round in which the client summarizes `rows` and the builder fits them."""
+    round_id = driver.seal_full_round()
+    build_input = driver.run(builds.read_build_input, round_id)
+    summary = summarize_rows(rows, ledger, build_input.models)
+    result = build_table_data([summary], build_input.models, build_input.previous, version=0, has_absent_firms=False)
+    driver.run(builds.publish_round, round_id, result.data, {})
+    driver.now_ms += HOUR_MS
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+@pytest.mark.parametrize(
+    ("history", "output_tokens"),
+    # Without output token counts, a change of one list price is exact for the typical ratio of 3 to 1.
+    [*((history, INPUT_TOKENS / 3) for history in FREE_HISTORIES), ([(0, 0)], 50), ([(0, 0)], 2000)],
+    ids=str,
+)
+def test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price(driver, history, output_tokens):
+    for prices in history:
+        set_prices(driver, "a", prices)
+    ledger, rows = Ledger(), create_priced_rows(driver, 0, history[-1], output_tokens)
+    publish_rows(driver, ledger, rows)
+    set_prices(driver, "a", (3, 15))
+    rows += create_priced_rows(driver, 1, (3, 15), output_tokens)
+    for _ in range(2):
+        publish_rows(driver, ledger, rows)
+        assert read_cost(driver) == pytest.approx((3 * INPUT_TOKENS + 15 * output_tokens) / 1e6, rel=0.02)
+    sample_counts = driver.read_table(driver.list_tables()[0].version)[0].arrays.sample_counts
+    # Half of the rows are free, and their scores still count.
+    assert sample_counts[-1, 0] > 0.75 * np.count_nonzero(rows.model == "a")
+
+
+@pytest.mark.parametrize("history", [[(3, 15), (0, 0)], [(0, 0)]], ids=str)
 def test_model_with_short_answers_keeps_its_cost_after_a_free_period(driver, history):
     for prices in (*history, (3, 15)):
         set_prices(driver, "a", prices)
@@ -122,20 +168,12 @@ def test_first_list_prices_apply_to_prompts_and_keep_the_typical_cost(driver):
 
 @pytest.mark.parametrize("factor", [0.2, 5])
 @pytest.mark.parametrize("new_row_share", [0, 0.9])
-@pytest.mark.parametrize(
-    ("has_list_prices", "has_earlier_table", "is_round_unfinished"),
-    [(True, True, False), (True, False, False), (False, True, False), (True, True, True)],
-)
-def test_backdated_price_applies_once(
-    driver, request, factor, new_row_share, has_list_prices, has_earlier_table, is_round_unfinished
-):
-    if factor > 1 and new_row_share and not has_earlier_table:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="known issue: no table shows the earlier cost"))
+@pytest.mark.parametrize(("has_list_prices", "is_round_unfinished"), [(True, False), (False, False), (True, True)])
+def test_backdated_price_applies_once(driver, factor, new_row_share, has_list_prices, is_round_unfinished):
     old_cost = compute_cost((10, 40))
     if has_list_prices:
         set_prices(driver, "a", (10, 40))
-    if has_earlier_table:
-        publish_costs(driver, old_cost)
+    publish_costs(driver, old_cost)
     new_price = api.NewPrice("a", factor, driver.now_ms)
     driver.now_ms += HOUR_MS
     round_id, logged_cost = driver.seal_full_round(), old_cost * (1 - new_row_share + new_row_share * factor)
@@ -161,16 +199,63 @@ def test_ordinary_price_change_in_an_open_round_applies_to_a_model_with_long_ans
     assert read_cost(driver) == pytest.approx(3 * 0.0275, rel=1e-3)
 
 
-def test_backdated_increase_without_an_earlier_table_applies_to_a_model_with_long_answers(driver):
+@pytest.mark.parametrize("factor", [0.2, 5])
+def test_price_that_is_backdated_before_the_first_table_needs_a_retirement(driver, factor):
+    """The table is the same for long answers at the old price and for shorter ones at a higher price."""
     set_prices(driver, "a", (2.5, 10))
-    since_ms = driver.now_ms
+    new_price = api.NewPrice("a", factor, driver.now_ms)
     driver.now_ms += HOUR_MS
     publish_costs(driver, 0.0275)
-    set_prices(driver, "a", (7.5, 30), since_ms)
-    assert read_cost(driver) == pytest.approx(3 * 0.0275, rel=1e-3)
+    (first_table,) = driver.list_tables()
+    with pytest.raises(ConflictError, match="retire the model, repeat this command"):
+        driver.run(tables.set_price, new_price)
+    assert driver.list_tables() == [first_table]
+    driver.run(tables.retire_model, api.ModelSelector("a"))
+    driver.run(tables.set_price, new_price)
+    driver.run(tables.add_model, api.NewModel("a"))
+    with pytest.raises(ConflictError, match="republish a later table"):
+        driver.run(tables.republish_table, api.TableSelector(first_table.version))
+    # A recovery starts from the round's table, and must neither fail nor bring its cost back.
+    driver.run(recovery.recover_store, api.Request())
+    assert read_cost(driver) == pytest.approx(factor * compute_cost((2.5, 10)), rel=1e-3)
+    assert driver.read_table(driver.list_tables()[0].version)[0].arrays.sample_counts[-1, -1] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: the store does not know when a price was entered")
+@pytest.mark.parametrize("since_offset_ms", [-1, 1])
+def test_price_that_is_backdated_during_the_first_round_needs_a_new_round(driver, since_offset_ms):
+    driver.open_round()
+    new_price = api.NewPrice("a", 5, driver.now_ms + since_offset_ms)
+    driver.now_ms += 1000
+    with pytest.raises(ConflictError, match="round cancel"):
+        driver.run(tables.set_price, new_price)
+    driver.run(rounds.cancel_round, api.RoundSelector())
+    driver.run(tables.set_price, new_price)
+    publish_costs(driver, 0.01)
+    assert read_cost(driver) == pytest.approx(0.05, rel=1e-3)
+
+
+def test_second_backdated_price_takes_the_restated_level_of_the_earlier_table(driver):
+    publish_costs(driver, 0.01)
+    for factor, uploaded_cost in ((0.5, 0.006), (0.1, 0.004)):
+        new_price = api.NewPrice("a", factor, driver.now_ms)
+        driver.now_ms += HOUR_MS
+        publish_costs(driver, uploaded_cost)
+        driver.run(tables.set_price, new_price)
+        assert read_cost(driver) == pytest.approx(factor * 0.01, rel=1e-3)
+
+
+def test_mistyped_price_that_is_corrected_in_the_open_round_leaves_no_trace(driver):
+    publish_costs(driver, 0.01)
+    round_id, since_ms = driver.open_round(), driver.now_ms
+    driver.run(tables.set_price, api.NewPrice("a", 100))
+    driver.now_ms += 1000
+    driver.upload("x", round_id)
+    driver.run(tables.set_price, api.NewPrice("a", 1, since_ms))
+    driver.seal_round()
+    publish_costs(driver, 0.005, round_id)
+    assert read_cost(driver) == pytest.approx(0.01, rel=1e-3)
+
+
 def test_price_that_is_backdated_into_the_open_round_applies_once(driver):
     set_prices(driver, "a", (10, 40))
     publish_costs(driver, compute_cost((10, 40)))

@@ -213,7 +213,7 @@ def test_pool_changes_are_validated(driver):
     for target, request, error_class in (
         (tables.retire_model, api.ModelSelector("c"), ConflictError),
         (tables.add_model, api.NewModel("c"), ConflictError),
-        (tables.set_price, api.NewPrice("a", 1.0), NotFoundError),
+        (tables.set_price, api.NewPrice("unknown", 1.0), NotFoundError),
         (tables.set_price, api.NewPrice("c", 1.0, driver.now_ms + 1), InvalidInputError),
     ):
         with pytest.raises(error_class):

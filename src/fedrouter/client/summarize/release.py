@@ -47,6 +47,7 @@ def sum_live_evidence(
     _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
     _mark_released(ledger.cells.values, is_sent, header.sequence + 1)
     entries = entries[is_sent]
+    _replace_free_costs(entries, _find_free_cells(ledger, pool)[is_sent])
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[is_sent]
     entries = _merge_old_periods(merge_entries(entries), models, changes)
 
@@ -88,6 +89,32 @@ def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
     net_costs = entries["cost"] - input_tokens * token_costs[cells["model"]]
     entries["net_cost"] = np.maximum(net_costs, -MAX_MEAN_COST * entries["count"])
     return entries
+
+
+def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
+    """Return which cells hold a cost of 0 of a model whose price has changed. No factor restates such a cost."""
+    cells, evaluations = ledger.cells.values, ledger.evaluations.values
+    # The spare last entry is for NO_INDEX.
+    is_free = np.zeros(len(cells) + 1, np.bool_)
+    if names := {model.name for model in pool if model.price_changes}:
+        is_free[evaluations["cell"][(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]] = True
+        is_free[:-1] &= np.array([name in names for name in ledger.header.models])[cells["model"]]
+    return is_free[:-1]
+
+
+def _replace_free_costs(entries: Array, is_free: Array) -> None:
+    """Give the free cells the mean cost of the other cells of their centroid and model, or else 0 for unknown.
+
+    The result depends only on the sums of whole cells.
+    """
+    if not is_free.any():
+        return
+    labels = np.unique(entries[["centroid", "model"]], return_inverse=True)[1]
+    paid_counts = np.bincount(labels, entries["count"] * ~is_free)
+    for name, unknown_value in (("cost", 0.0), ("net_cost", np.nan)):
+        sums = np.bincount(labels, np.where(is_free, 0, entries[name]))
+        means = np.divide(sums, paid_counts, np.full(len(sums), unknown_value), where=paid_counts > 0)
+        entries[name][is_free] = (means[labels] * entries["count"])[is_free]
 
 
 def _merge_old_periods(entries: Array, models: Sequence[str], changes: Sequence[ModelChange]) -> Array:

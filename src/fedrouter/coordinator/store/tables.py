@@ -3,9 +3,10 @@
 import msgspec
 from sqlalchemy import func, insert, select
 
-from fedrouter.coordinator.prices import change_price, list_price_corrections
+from fedrouter.coordinator.prices import change_price, decode_price_entry, get_initial_prices, list_price_corrections
+from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX
-from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.rounds import find_round, get_model_names, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, NotFoundError
@@ -22,7 +23,7 @@ from fedrouter.formats.admin_messages import (
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.derivation import derive_table_data, restate_costs
+from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs
 
 _SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
 _SELECT_LATEST = _SELECT_RECORDS.order_by(routing_tables.c.version.desc()).limit(1)
@@ -63,7 +64,7 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     parent = find_table_record(transaction)
     version = transaction.allocate_identifier(0 if parent is None else parent.version)
     parent_digest = "" if parent is None else parent.digest
-    source = _restate_backdated_costs(transaction, source, round_id, is_new=cause == "round")
+    source = _restate_backdated_costs(transaction, source, round_id, cause)
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
     # A build does not know its table's version, and gives 0 to the changes that it detects.
     model_changes = tuple(
@@ -75,35 +76,83 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), round_id, cause)
 
 
-def _restate_backdated_costs(transaction: Transaction, source: TableData, round_id: int, *, is_new: bool) -> TableData:
-    """Keep a price from applying twice if the uploads of `round_id` show it, but did not know of the change."""
+def _restate_backdated_costs(transaction: Transaction, source: TableData, round_id: int, cause: str = "") -> TableData:
+    """Keep a price from applying twice if the uploads of `round_id` show it, but did not know of the change.
+
+    If no table shows a model's cost before such a change, an operator's command is refused. A publication that cannot
+    be refused drops the model's evidence.
+    """
     if (row := find_round(transaction, round_id)) is None:
         return source
-    # A round's early uploads know only the prices at its opening. A published table is restated for its own prices.
-    known_models = _read_models_before(transaction, round_id) if is_new else source.header.models
-    # A change that takes effect while the round is open is an ordinary one, which the logged rows precede.
-    end_time_ms = row.opened_ms if is_new else row.sealed_ms or row.opened_ms
-    old_models, names = {model.name: model for model in known_models}, {model.name for model in source.header.models}
+    if cause == "round":
+        known_prices = _read_replaced_prices(transaction, round_id, row.opened_ms)
+        source = raise_free_costs(source, [model for model, _ in known_prices])
+    else:
+        known_prices = [(model, transaction.now_ms) for model in source.header.models]
     for model in transaction.state.models:
-        corrections = list_price_corrections(old_models.get(model.name, model), model, end_time_ms)
-        if corrections and model.name in names:
-            query = select(func.max(rounds.c.table_version)).where(rounds.c.sealed_ms <= min(corrections))
-            version = transaction.execute(query).scalar()
-            earlier = None if version is None else read_table_data(transaction, version)
-            source = restate_costs(source, model.name, list(corrections.values()), earlier)
+        corrections = [
+            correction
+            for old_model, replaced_ms in known_prices
+            if old_model.name == model.name
+            for correction in list_price_corrections(old_model, model, min(replaced_ms, row.sealed_ms or row.opened_ms))
+        ]
+        if not corrections:
+            continue
+        times, factors = zip(*corrections, strict=True)
+        restated = restate_costs(source, model.name, factors, _read_table_before(transaction, min(times)))
+        if restated is None and cause.startswith("set-price "):
+            raise _create_ambiguity_error(
+                model.name,
+                "the table in force",
+                "retire the model, repeat this command and add the model again; the next round then learns its cost",
+            )
+        if restated is None and cause.startswith("republish "):
+            raise _create_ambiguity_error(model.name, "this table", "republish a later table, or run another round")
+        source = restated or _drop_evidence(source, model.name)
     return source
 
 
-def _read_models_before(transaction: Transaction, identifier: int) -> list[ModelSpec]:
-    """Return the models whose price has changed since `identifier` was issued, with their earlier price histories."""
-    query = select(changes).where(changes.c.key.like("model % price")).order_by(changes.c.version)
-    rows, models = transaction.execute(query).all(), {}
-    for row in rows:
-        name = row.key.split()[1]
-        value = msgspec.json.decode(row.value) if row.version < identifier else {}
-        if value or name not in models:
-            models[name] = msgspec.convert({"name": name} | value, ModelSpec)
-    return [models[name] for name in {row.key.split()[1] for row in rows if row.version > identifier}]
+def _create_ambiguity_error(name: str, subject: str, advice: str) -> ConflictError:
+    return ConflictError(
+        f"{subject} may hold costs of model={name!r} at both the old and the backdated price, and no table shows its "
+        f"cost before that change; {advice}",
+        "ambiguous_price",
+    )
+
+
+def _drop_evidence(source: TableData, name: str) -> TableData:
+    header = source.header
+    if others := [model for model in header.models if model.name != name]:
+        return derive_table_data(source, others, version=header.version, parent_digest=header.parent_digest)
+    return source
+
+
+def _read_table_before(transaction: Transaction, time_ms: int) -> TableData | None:
+    """Return the table of the last round that was sealed by `time_ms`, restated for the current price histories."""
+    query = select(rounds).where(rounds.c.sealed_ms <= time_ms, rounds.c.table_version.is_not(None))
+    if (row := transaction.execute(query.order_by(rounds.c.round_id.desc()).limit(1)).first()) is None:
+        return None
+    return _restate_backdated_costs(transaction, read_table_data(transaction, row.table_version), row.round_id)
+
+
+def _read_replaced_prices(transaction: Transaction, round_id: int, opened_ms: int) -> list[tuple[ModelSpec, int]]:
+    """Return each price history that was replaced after the opening of `round_id`, with the time of its replacement.
+
+    That is the time of the table that the change published. Without one, `_check_unfinished_round` has refused any
+    change that is backdated, so `opened_ms` serves as well.
+    """
+    next_table = select(routing_tables.c.published_ms).where(routing_tables.c.version > changes.c.version)
+    published_ms = next_table.order_by(routing_tables.c.version).limit(1).scalar_subquery()
+    query = select(changes, published_ms.label("published_ms")).where(changes.c.key.like("model % price"))
+    models: dict[str, ModelSpec] = {}
+    replaced_prices = []
+    for row in transaction.execute(query.order_by(changes.c.version)):
+        model = decode_price_entry(row.key, row.value)
+        if row.version > round_id:
+            old_model = models.get(model.name) or get_initial_prices(model)
+            replaced_prices.append((old_model, row.published_ms or opened_ms))
+        models[model.name] = model
+    return replaced_prices
 
 
 def insert_table(transaction: Transaction, data: TableData, content: bytes, round_id: int, cause: str) -> TableRecord:
@@ -195,8 +244,9 @@ def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
-    """Change a model's price and publish."""
-    model = _change_price(transaction, _require_model(transaction, request.name), request)
+    """Change the price of a model, which may be retired, and publish."""
+    retired = {model.name: model for model in transaction.state.retired_models}
+    model = _change_price(transaction, retired.get(request.name) or _require_model(transaction, request.name), request)
     _replace_model(transaction, model)
     return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
@@ -213,12 +263,29 @@ def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice)
     if (request.input_price, request.output_price) != (None, None):
         # A coordinator of release 0.2 drops all list prices when it writes the federation's state.
         transaction.state.check_upgrade_finished()
-    return change_price(model, request, transaction.now_ms)
+    new_model = change_price(model, request, transaction.now_ms)
+    _check_unfinished_round(transaction, model, new_model)
+    return new_model
+
+
+def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, model: ModelSpec) -> None:
+    """Refuse a backdated price that the round's table could not be restated for. An upload may be in progress."""
+    row = find_round(transaction)
+    if row is None or not is_unfinished(row.state) or model.name not in get_model_names(row):
+        return
+    corrections = list_price_corrections(old_model, model, min(row.sealed_ms or transaction.now_ms, transaction.now_ms))
+    if corrections and model.name not in get_cost_levels(_read_table_before(transaction, min(corrections)[0])):
+        raise _create_ambiguity_error(
+            model.name, f"the uploads of round_id={row.round_id}", "run `round cancel` and repeat this command"
+        )
 
 
 def _replace_model(transaction: Transaction, new_model: ModelSpec) -> None:
-    models = tuple(new_model if model.name == new_model.name else model for model in transaction.state.models)
-    transaction.update_state(models=models)
+    models, retired_models = (
+        tuple(new_model if model.name == new_model.name else model for model in pool)
+        for pool in (transaction.state.models, transaction.state.retired_models)
+    )
+    transaction.update_state(models=models, retired_models=retired_models)
 
 
 def _require_model(transaction: Transaction, name: str) -> ModelSpec:

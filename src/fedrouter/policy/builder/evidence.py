@@ -156,7 +156,8 @@ def merge_centroids(evidence: Evidence, labels: NDArray[np.intp]) -> Evidence:
 
 def _merge_cells(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
-    keys.append(np.isnan(evidence.cell_input_tokens))
+    # A cost of 0 is unknown, so it must not lower a mean.
+    keys += [np.isnan(evidence.cell_input_tokens), evidence.cell_costs == 0]
     first_cells, counts, means = average_by_keys(
         keys, evidence.cell_counts, [getattr(evidence, name) for name in _MEAN_FIELDS]
     )
