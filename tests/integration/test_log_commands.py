@@ -1,16 +1,23 @@
 """A firm's first day on a running cluster: a text export, check, upload, evaluate and blend."""
 
 import json
+import shutil
+import subprocess
 
 import numpy as np
 import pandas as pd
+import pytest
 
 import fedrouter
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.embedders.cache import read_cached_embeddings
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
-from tests.support.cluster import DEFAULT_MODELS, run_command
-from tests.support.logs import MARKER, serve_embeddings, write_config
+from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.policy.table.blend import load_blend
+from tests.support.cluster import DEFAULT_MODELS, FEDROUTER_COMMAND, run_cluster, run_command, wait_until
+from tests.support.logs import MARKER, create_text_frame, serve_embeddings, write_config
 
 
 def write_export(path, row_count=1500):
@@ -70,3 +77,52 @@ def test_text_export_from_check_to_blended_decision(create_cluster, tmp_path):
     finally:
         router.close()
     assert (decision.model, decision.table_version, decision.blend_digest) == ("medium", version, blend["blend_digest"])
+
+
+@pytest.fixture(scope="module")
+def hosted_federation(tmp_path_factory):
+    """Yield a mock embeddings endpoint, and the client options and state directory of a firm after one round."""
+    directory = tmp_path_factory.mktemp("hosted")
+    with serve_embeddings() as server:
+        config = write_config(directory, f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}')
+        space = create_embedder(EmbedderSettings(model="mock", dimension=12, base_url=server.url)).embedding_space
+        options = "--log-config", config, "--credentials", directory / "firm.json"
+        create_text_frame(100).to_csv(directory / "log.csv")
+        with (
+            run_cluster(directory / "cluster", dimension=12, embedding_space=space.name) as cluster,
+            AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+        ):
+            admin.add_firm("firm", 100).save(directory / "firm.json")
+            admin.open_round(600)
+            run_command("client", "upload", directory / "log.csv", *options, "--state-directory", directory / "state")
+            admin.close_round()
+            yield server, options, directory / "state"
+
+
+@pytest.mark.parametrize("command", ["blend", "evaluate"])
+def test_running_command_does_not_undo_an_erasure(hosted_federation, tmp_path, command):
+    server, options, uploaded_state = hosted_federation
+    state = "--state-directory", shutil.copytree(uploaded_state, tmp_path / "state")
+    frame = create_text_frame(500).assign(client=["Beta"] * 490 + ["Acme"] * 10)
+    frame.to_csv(log_path := tmp_path / "log.csv")
+    blend_path = tmp_path / "state/firm.blend"
+    arguments = "client", command, log_path, *options, *(("--output", blend_path) if command == "blend" else ())
+    erase_command = [*FEDROUTER_COMMAND, "client", "erase", *state, "--client", "Acme"]
+    server.inputs.clear()
+    server.may_reply.clear()
+    with subprocess.Popen([*FEDROUTER_COMMAND, *arguments, *state]) as process:
+        try:
+            wait_until(lambda: server.inputs)
+            erase_status = subprocess.run(erase_command, timeout=120).returncode
+        finally:
+            server.may_reply.set()
+    assert process.returncode == 0
+    if erase_status == RetryLaterError.exit_status:
+        subprocess.run(erase_command, timeout=120)
+    hashes = [hash_identifier("client", "Acme")]
+    assert not (command == "blend" and load_blend(blend_path).find_rows(hashes).any())
+    assert not list(read_cached_embeddings(tmp_path / "state", hashes, 12))
+
+    server.inputs.clear()
+    assert "--state-directory" in run_command(*arguments, expected_status=1).stderr
+    assert server.inputs == []

@@ -79,6 +79,7 @@ def serve_embeddings(statuses=(), use_base64=True, max_bytes=8192):
         def do_POST(self):
             texts = json.loads(self.rfile.read(int(self.headers["content-length"])))["input"]
             server.inputs += texts
+            server.may_reply.wait()
             server.authorization = self.headers["authorization"]
             is_valid = self.path == "/v1/embeddings" and all(0 < len(text.encode()) <= max_bytes for text in texts)
             status = pending_statuses.pop(0) if pending_statuses else 200 if is_valid else 400
@@ -96,6 +97,8 @@ def serve_embeddings(statuses=(), use_base64=True, max_bytes=8192):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url, server.inputs = f"http://127.0.0.1:{server.server_port}/v1", []
+        server.may_reply = threading.Event()
+        server.may_reply.set()
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         try:
             yield server

@@ -3,8 +3,8 @@
 Libraries are imported inside each command, so that the other client commands start quickly.
 """
 
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,7 +15,7 @@ from fedrouter.cli.client_blend import PricesOption
 from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.session import download_table
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import ModelSpec, parse_model_list
 from fedrouter.formats.messages import FederationStatus
@@ -136,12 +136,11 @@ def run_evaluation(
     table = _load_table(table_path, credentials, state_directory)
     if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
         raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
-    source = open_firm_log(log, log_config, state_directory)
-    source.set_default_embedder(table.header.embedder)
-    data = hold_out_rows(source, table)
-    if has_target:
-        blended_table = apply_blend(table, _create_blend(source, table, prices))
-        recommendation = recommend_cost_weight(blended_table, data.rows, budget, min_quality, names)
+    with _lock_firm_log(log, log_config, state_directory, table, stores_rows=False) as source:
+        data = hold_out_rows(source, table)
+        blend = _create_blend(source, table, prices) if has_target else None
+    if blend:
+        recommendation = recommend_cost_weight(apply_blend(table, blend), data.rows, budget, min_quality, names)
         cost_weight = recommendation.cost_weight
     report = compare_routers(data, DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight, names)
     if plot:
@@ -169,8 +168,9 @@ def write_blend(
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
     table = _load_table(table_path, credentials, state_directory)
-    blend = _create_blend(open_firm_log(log, log_config, state_directory), table, prices)
-    blend.save(output)
+    with _lock_firm_log(log, log_config, state_directory, table, stores_rows=True) as source:
+        blend = _create_blend(source, table, prices)
+        blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
 
 
@@ -179,6 +179,29 @@ def _create_blend(source: "FileLog", table: TableData, prices: str) -> "Blend":
     from fedrouter.policy.table.routing_table import RoutingTable
 
     return create_blend(source, RoutingTable(table), prices=parse_model_list(prices) if prices else ())
+
+
+@contextmanager
+def _lock_firm_log(
+    paths: list[Path], log_config: Path | None, state_directory: Path | None, table: TableData, *, stores_rows: bool
+) -> Iterator["FileLog"]:
+    """Yield the log. If the block `stores_rows`, or reading fills the embedding cache, no erasure can run meanwhile."""
+    from fedrouter.client.ledger.store import LedgerStore
+
+    source = open_firm_log(paths, log_config, state_directory)
+    source.set_default_embedder(table.header.embedder)
+    if not state_directory and source.config.embedder and source.config.embedder.base_url:
+        raise InvalidInputError(
+            "the log config names a hosted embedder, which must get no erased text; pass the firm's --state-directory, "
+            "or a new directory if the firm has none",
+            "missing_state_directory",
+        )
+    uses_cache = source.embedder and not source.embedder.is_inline
+    store = LedgerStore(state_directory) if state_directory and (stores_rows or uses_cache) else None
+    with store.hold_lock() if store else nullcontext():
+        if store:
+            source.erased_hashes = store.load_header().list_erased_hashes()
+        yield source
 
 
 def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":

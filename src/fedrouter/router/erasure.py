@@ -22,12 +22,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import FedRouterError
-from fedrouter.formats.files import BLEND_FILE_NAME, sync_directory, write_file_atomically
+from fedrouter.formats.files import BLEND_FILE_NAME, lock_directory, sync_directory, write_file_atomically
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
 from fedrouter.formats.label_pairs import find_label_pairs
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.policy.table.blend import Blend, load_blend
+from fedrouter.policy.table.blend import load_blend
+from fedrouter.policy.table.blend.rows import is_blend_damaged
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
 from fedrouter.router.audit.records import load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segments, read_header
@@ -293,13 +293,20 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     neither the ledger nor a node need have read such a row.
     """
     # A damaged blend may hold any row. A file of another name may be no blend at all, and is refused.
-    if path.name == BLEND_FILE_NAME and path.exists() and _is_blend_damaged(path):
+    if path.name == BLEND_FILE_NAME and path.exists() and is_blend_damaged(path):
         if not dry_run:
             path.resolve().unlink()
             delete_partial_files(path.parent, path.name)
         return 0
     # Replacing a symbolic link would leave the rows in its target.
-    path, blend = path.resolve(), load_blend(path)
+    path = path.resolve()
+    # Without the lock, a concurrent erasure would write back the rows that this one removes.
+    with contextlib.nullcontext() if dry_run else lock_directory(path.parent):
+        return _rewrite_blend(path, request, dry_run)
+
+
+def _rewrite_blend(path: Path, request: ErasureRequest, dry_run: bool) -> int:
+    blend = load_blend(path)
     is_kept = ~blend.find_rows(request.hashes)
     is_uncertain = blend.find_rows([MULTIPLE_LABELS_HASH]) | (blend.details is None)
     if blend.details is not None:
@@ -319,14 +326,6 @@ def erase_blend_rows(path: Path, request: ErasureRequest, dry_run: bool) -> int:
     return int(np.count_nonzero(~is_kept))
 
 
-def _is_blend_damaged(path: Path) -> bool:
-    try:
-        Blend.from_bytes(path.read_bytes())
-    except FedRouterError:
-        return True
-    return False
-
-
 def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: bool) -> int:
     """Empty each stored blend that holds a matching row, and return their count. Its decisions still replay.
 
@@ -337,7 +336,7 @@ def erase_served_blends(data_directory: Path, request: ErasureRequest, dry_run: 
     elif not dry_run:
         delete_partial_files(data_directory, BLEND_FILE_NAME)
     paths = [path for path in (data_directory / "blends").glob("*.blend") if path.stat().st_size]
-    damaged_paths = list(filter(_is_blend_damaged, paths))
+    damaged_paths = list(filter(is_blend_damaged, paths))
     paths = [path for path in paths if path not in damaged_paths and erase_blend_rows(path, request, dry_run=True)]
     if not dry_run and (data_directory / "blends").is_dir():
         save_blended_tables(data_directory, {path.stem for path in paths})

@@ -1,5 +1,6 @@
 """`client erase` reaches the feedback, the audit log and the blends of a running node."""
 
+import concurrent.futures
 import json
 import os
 import shutil
@@ -19,7 +20,7 @@ from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.erasure import ErasureRequest, NodeErasureReport, erase_node_records
+from fedrouter.router.erasure import ErasureRequest, NodeErasureReport, erase_blend_rows, erase_node_records
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command, wait_until
@@ -246,6 +247,36 @@ def test_node_restarts_without_the_blend_that_it_has_served(open_router, publish
         assert router.table.blend_digest
     path.unlink() if content is None else path.write_bytes(content)
     assert open_router(blend_path=path).route(NEW_EMBEDDINGS[0]).blend_digest is None
+
+
+@pytest.mark.parametrize("name", ["state/firm.blend", "data/firm.blend", "data/blends/copy.blend"])
+def test_erasure_refuses_a_blend_of_a_later_format(erase_client, publisher, tmp_path, name):
+    for directory in ("data/blends", "data/audit"):
+        (tmp_path / directory).mkdir(parents=True)
+    save_blend(publisher, path := tmp_path / name)
+    path.write_bytes(content := path.read_bytes().replace(b"FRBLEND\0\x01", b"FRBLEND\0\x09"))
+    options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data"
+    result = run_command("client", "erase", *options, "--client", "acme", expected_status=1)
+    assert f"{name} has format_version=9" in result.stderr
+    assert path.read_bytes() == content
+
+
+def test_concurrent_erasures_both_leave_the_blend(publisher, tmp_path):
+    publisher.publish_table(5, models=MODELS)
+    queries, futures = save_blend(publisher, path := tmp_path / "firm.blend"), []
+
+    def erase_query(index):
+        def match_embeddings(embeddings):
+            if index == 0:  # The first erasure has read the blend, and has not written it yet.
+                futures.append(executor.submit(erase_query, 1))
+                concurrent.futures.wait(futures, timeout=1)
+            return (embeddings == queries[index]).all(axis=1)
+
+        return erase_blend_rows(path, ErasureRequest(frozenset(), match_embeddings), dry_run=False)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        assert (erase_query(0), futures[0].result()) == (1, 1)
+    np.testing.assert_array_equal(load_blend(path).queries, queries[2:])
 
 
 def test_erasure_discards_the_damaged_blends_of_a_data_directory(erase_client, open_router, publisher, tmp_path):

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
 from fedrouter.formats.files import PathLike, write_file_atomically
@@ -114,3 +114,19 @@ def load_blend(path: PathLike) -> Blend:
         return Blend.from_bytes(Path(path).read_bytes())
     except (OSError, TypeError) as error:
         raise InvalidInputError(f"cannot read blend file: {error}") from error
+
+
+def is_blend_damaged(path: Path) -> bool:
+    """Raise InvalidInputError for a later format version, which may be intact and in use by an upgraded node."""
+    content = path.read_bytes()
+    format_version = int.from_bytes(content[len(_FORMAT.magic) :][:2], "little")
+    if content.startswith(_FORMAT.magic) and format_version > _FORMAT.format_version:
+        raise InvalidInputError(
+            f"{path} has format_version={format_version}, and this release reads up to {_FORMAT.format_version}; "
+            "repeat the command with the release that wrote it, or delete the file if there is none"
+        )
+    try:
+        Blend.from_bytes(content)
+    except FedRouterError:
+        return True
+    return False
