@@ -68,7 +68,8 @@ def test_run_joins_each_round_through_a_proxy_and_survives_outages_and_bad_logs(
                 (logs / "2.parquet").write_bytes(b"a partial export")
                 second_round_id = admin.open_round().round_id
                 wait_until(lambda: "upload_failed" in client_log.read_text())
-                create_rows(200, seed=1).write_parquet(logs / "2.parquet")
+                redacted_rows = create_rows(200)[:50].replace_columns(embedding=create_rows(50, 2, [9]).embedding)
+                (create_rows(200, seed=1) + redacted_rows).write_parquet(logs / "2.parquet")
                 assert admin.wait_for_round(second_round_id).state == "published"
                 client.send_signal(signal.SIGTERM)
                 assert json.loads(client.communicate(timeout=60)[0]) == {"round_ids": [first_round_id, second_round_id]}
@@ -76,4 +77,6 @@ def test_run_joins_each_round_through_a_proxy_and_survives_outages_and_bad_logs(
     upload_size = sum(path.stat().st_size for path in (tmp_path / "state").glob("uploads/*.summary"))
     assert len(proxy.tunneled_bytes) > upload_size > 0
     assert b"FRSUMMRY" not in proxy.tunneled_bytes and credentials.token.encode() not in proxy.tunneled_bytes
+    warnings = [json.loads(line) for line in client_log.read_text().splitlines() if "evaluations_withheld" in line]
+    assert [warning["relocated"] for warning in warnings] == [50]
     assert "proxy-password" not in client_log.read_text()

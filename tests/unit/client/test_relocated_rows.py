@@ -5,7 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fedrouter.client.erasure.erase import withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.unit.client.test_space_change import NEW_ROWS, OLD_ROWS, convert_rows
@@ -163,7 +165,6 @@ def test_redacted_rows_whose_ids_another_file_has_too_are_withheld():
     assert (ledger.queries.count, count_released_queries(ledger, query_count)) == (query_count + 200, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with redacted and regraded copies")
 def test_second_matter_of_a_checklist_with_typical_costs_is_released():
     rng = np.random.default_rng(1)
     cost, numbers = rng.uniform(0.002, 0.05, 200), np.arange(200).astype(str)
@@ -174,3 +175,53 @@ def test_second_matter_of_a_checklist_with_typical_costs_is_released():
     summarize_rows(first_rows, ledger := Ledger())
     summarize_rows(first_rows + second_rows, ledger)
     assert count_released_queries(ledger, 200) >= 150
+
+
+def create_matter(seed, cost_deviation=0.02, digits=9):
+    """Return the 200 questions of a checklist, each with a typical cost and with its number as `query_id`."""
+    rng, typical_cost = np.random.default_rng(seed + 10), np.random.default_rng(1).uniform(0.002, 0.05, 200)
+    return create_rows(200, seed, models=["small"], noise=5).replace_columns(
+        query_id=np.arange(200).astype(str),
+        quality=rng.random(200) < 0.9,
+        cost=(typical_cost * rng.normal(1, cost_deviation, 200)).round(digits),
+    )
+
+
+@pytest.mark.parametrize("digits", [5, 9])
+def test_checklist_without_ids_in_a_fixed_order_is_released(digits):
+    ledger = Ledger()
+    for seed in range(3):
+        summarize_rows(create_matter(seed, digits=digits).replace_columns(query_id=""), ledger)
+    assert count_released_queries(ledger, 0) == 600
+
+
+def test_checklist_is_released_after_a_reset():
+    rows = create_matter(0, cost_deviation=0) + create_matter(1, cost_deviation=0)
+    summarize_rows(rows, ledger := Ledger())
+    withhold_existing_queries(ledger, rows, [ModelSpec("small")], ReleaseSettings())
+    summarize_rows(rows + create_matter(2, cost_deviation=0), ledger)
+    assert count_released_queries(ledger, 0) == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with redacted and regraded copies")
+def test_second_matter_of_a_checklist_with_fixed_costs_is_released():
+    summarize_rows(rows := create_matter(0, cost_deviation=0), ledger := Ledger())
+    summarize_rows(rows + create_matter(1, cost_deviation=0), ledger)
+    assert count_released_queries(ledger, 200) >= 150
+
+
+@pytest.mark.parametrize(
+    "round_cost",
+    [lambda cost: cost.round(4), lambda cost: np.floor(cost * 1e4) / 1e4, np.float16],
+    ids=["rounded", "truncated", "float16"],
+)
+@pytest.mark.parametrize("is_rounded_first", [False, True])
+def test_redacted_and_regraded_rows_with_rounded_costs_are_withheld_each_time(round_cost, is_rounded_first):
+    rows, rounded_rows = ROWS, ROWS.replace_columns(cost=round_cost(ROWS.cost))
+    first_rows, later_rows = (rounded_rows, rows) if is_rounded_first else (rows, rounded_rows)
+    summarize_rows(OTHER_ROWS + first_rows, ledger := Ledger())
+    for seed in (11, 12):
+        other = create_rows(300, seed, topics=[seed], dimension=64)
+        rows = later_rows.replace_columns(embedding=other.embedding, quality=other.quality)
+        summarize_rows(OTHER_ROWS + rows[np.random.default_rng(seed).permutation(300)], ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (1200, 0)

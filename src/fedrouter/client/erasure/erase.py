@@ -13,7 +13,7 @@ from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.retirement import find_tagged_queries, find_unknown_hashes, withhold_queries
-from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, Ledger, LedgerHeader, Release, ReleaseKind
+from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, BarCause, Ledger, LedgerHeader, Release, ReleaseKind
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource, hash_text
 from fedrouter.client.logs import FileLog
@@ -164,7 +164,7 @@ def _erase_identifiers(
     unread_hashes = find_unknown_hashes(ledger, set(decision_hashes) - {0, *hashes})
     header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *unread_hashes})
     header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if any(map(str.strip, identifiers.get(kind, ())))}
-    groups, cells = withhold_queries(ledger, query_indices)
+    groups, cells = withhold_queries(ledger, query_indices, BarCause.ERASED)
     intervals: set[tuple[int, int]] = set()
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
         intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
@@ -231,7 +231,7 @@ def withhold_existing_queries(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings
 ) -> None:
     """Mark every query of `ledger` and of `source` as never to be released."""
-    withhold_queries(ledger, np.arange(ledger.queries.count))
+    withhold_queries(ledger, np.arange(ledger.queries.count), BarCause.LEDGER_RESET)
     ledger.cluster_masses.values[:] = 1
     ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:
@@ -253,5 +253,6 @@ def _withhold_excluded_rows(ledger: Ledger, source: FileLog) -> None:
         text_hashes.update(map(hash_text, texts))
         if len(embeddings):
             index.identify_rows(compute_signatures(embeddings, ledger.origin.values), None)
-    ledger.queries.extend(ledger.signatures.count - ledger.queries.count)[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, True)
+    new_queries = ledger.queries.extend(ledger.signatures.count - ledger.queries.count)
+    new_queries[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, True, BarCause.LEDGER_RESET)
     header.barred_text_hashes = sorted(text_hashes)

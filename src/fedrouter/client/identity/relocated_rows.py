@@ -6,12 +6,15 @@ or the values of an earlier evaluation, in a way that chance cannot explain. Its
 edited at the same time. See journal/privacy-check.md and journal/bug-relocated-rows.md.
 """
 
+import itertools
+
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.value_runs import extend_keys, match_runs, select_run_length
+from fedrouter.client.identity.rounded_values import LabeledValues
+from fedrouter.client.identity.value_runs import extend_keys, hash_runs, match_runs, select_run_length
 from fedrouter.client.ledger.cells import compute_current_values, count_current_rows
-from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.state import NO_INDEX, BarCause, Ledger
 from fedrouter.numerics.arrays import Array
 
 _MAX_FALSE_MATCH_RATE = 1e-4
@@ -22,6 +25,8 @@ _MIN_AGREEMENT_SHARE = 0.9
 _MAX_CHANCE_PROBABILITY = 0.01
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
+
+_ValueColumns = tuple[tuple[Array, Array], ...]
 
 
 def hash_values(quality: Array, cost: Array) -> NDArray[np.uint64]:
@@ -38,10 +43,6 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
     is_new = queries >= old_query_count
     is_absent = (count_current_rows(ledger) == 0) & ~is_new
     quality, cost = evaluations["logged_quality"], evaluations["logged_cost"]
-    coarse_quality, coarse_cost = (
-        np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
-        for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
-    )
     id_hashes = np.zeros(ledger.queries.count, np.uint64)
     id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
     label_columns = times_ms.astype(np.uint64), id_hashes[queries]
@@ -58,17 +59,29 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
         has_own_score = ~np.isin(scores, _list_shared_labels(scores[~is_new], queries[~is_new]))
         keys = extend_keys(row_ids, scores)
         is_relocated |= np.isin(keys[is_new], keys[is_absent & has_own_score & (row_ids != 0)])
-    for column in (quality.view(np.uint32), cost.view(np.uint32), extend_keys(coarse_quality, coarse_cost)):
-        is_relocated |= _match_edited_runs(column[is_new], column[~is_new])
-    # A barred query may be an earlier return of the same row.
-    is_original = ~is_new & (ledger.queries.values["is_barred"][queries] == 0)
+    # Each column has the largest errors that rounding explains.
+    value_columns = (quality, np.full_like(quality, 1 / _BINS_PER_UNIT)), (cost, cost / _BINS_PER_UNIT)
+    coarse_quality, coarse_cost = (
+        np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
+        for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
+    )
+    for values in (quality, cost):
+        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new)
+    is_relocated |= _match_edited_runs(extend_keys(coarse_quality, coarse_cost), value_columns, is_new)
+    is_original = ~is_new & ~_find_possible_returns(ledger.queries.values)[queries]
     for labels in label_columns:
         # A label of several queries, such as a date or a question's number, identifies none.
         own_labels = np.where(
             np.isin(labels, _list_shared_labels(labels[is_original], queries[is_original])), 0, labels
         )
-        is_relocated |= _match_edited_labels(own_labels, (coarse_quality, coarse_cost), models, is_new)
+        is_relocated |= _match_edited_labels(own_labels, value_columns, models, is_new)
     return np.unique(queries[is_new][is_relocated])
+
+
+def _find_possible_returns(queries: Array) -> Array:
+    """Return the `queries` that may have been barred as relocated. One without a cluster was barred when read."""
+    has_cause = np.isin(queries["bar_cause"], [BarCause.RELOCATED, BarCause.BARRED_BEFORE_UPGRADE])
+    return np.asarray((queries["is_barred"] > 0) & has_cause & (queries["cluster"] != NO_INDEX))
 
 
 def _match_unedited_rows(
@@ -101,10 +114,23 @@ def _list_shared_labels(labels: Array, queries: Array) -> Array:
     return np.asarray(values[np.bincount(indices, queries != queries[positions][indices]) > 0])
 
 
-def _match_edited_runs(new_keys: Array, old_keys: Array) -> Array:
-    """Return which `new_keys` are in a run of `old_keys`, or in a short gap beside such a run."""
+def _match_edited_runs(keys: Array, value_columns: _ValueColumns, is_new: Array) -> Array:
+    """Return which new evaluations are in a run of old `keys`, or in a short gap beside such a run.
+
+    In such a run, the `value_columns` are equal up to rounding. The typical costs of a checklist are only similar.
+    """
+    new_keys, old_keys = keys[is_new], keys[~is_new]
     length = select_run_length(old_keys, _MAX_EDITED_MATCH_RATE / len(old_keys), _MIN_EDITED_RUN_LENGTH)
     is_match = match_runs(new_keys, old_keys, length)
+    if value_columns and is_match.any():
+        new_runs, old_runs = hash_runs(new_keys, length), hash_runs(old_keys, length)
+        starts, old_starts = np.flatnonzero(np.isin(new_runs, old_runs)), np.flatnonzero(np.isin(old_runs, new_runs))
+        new_rows, old_rows = np.flatnonzero(is_new), np.flatnonzero(~is_new)
+        for offset, (values, max_errors) in itertools.product(range(length), value_columns):
+            rows = old_rows[old_starts + offset]
+            old_values = LabeledValues(old_runs[old_starts], values[rows], max_errors[rows])
+            starts = starts[old_values.match_values(new_runs[starts], values[new_rows[starts + offset]])]
+        is_match = np.convolve(np.bincount(starts, minlength=len(new_runs)), np.ones(length)) > 0
     if is_match.any():
         # Rounding moves some values to another bin, which ends a run.
         rows = np.flatnonzero(np.concatenate([[True], is_match, [True]]))
@@ -113,16 +139,19 @@ def _match_edited_runs(new_keys: Array, old_keys: Array) -> Array:
     return is_match
 
 
-def _match_edited_labels(labels: Array, value_columns: tuple[Array, ...], models: Array, is_new: Array) -> Array:
+def _match_edited_labels(labels: Array, value_columns: _ValueColumns, models: Array, is_new: Array) -> Array:
     """Return which new evaluations reuse a label, if their scores or costs show that the labels identify rows."""
     is_old = ~is_new & (labels != 0)
     is_reused = np.isin(labels[is_new], labels[is_old])
     if not is_reused.any():
         return is_reused
     rows = np.flatnonzero(is_new)[is_reused]
-    for values in value_columns:
-        is_equal, chance_share = _compare_labeled_values(labels, values, models, rows, is_old)
-        share = is_equal.mean()
+    for values, max_errors in value_columns:
+        old_values = LabeledValues(labels[is_old], values[is_old], max_errors[is_old])
+        share, chance_share = (
+            old_values.match_values(labels[rows], values[value_rows]).mean()
+            for value_rows in (rows, _select_chance_rows(rows, models))
+        )
         # Hoeffding's bound on the probability of such a share.
         probability = np.exp(-2 * len(rows) * (share - chance_share) ** 2)
         if 2 * share > 1 + chance_share and probability <= _MAX_CHANCE_PROBABILITY:
@@ -134,7 +163,13 @@ def _compare_labeled_values(
     labels: Array, values: Array, models: Array, rows: Array, is_old: Array
 ) -> tuple[Array, float]:
     """Return which `rows` have the label and value of an old evaluation, and the share that would by chance."""
-    old_keys, sorted_rows = extend_keys(labels[is_old], values[is_old]), rows[np.argsort(models[rows], kind="stable")]
-    # The next row of the same model has the same default cost, so it shows how often values agree by chance.
-    chance_share = np.isin(extend_keys(labels[sorted_rows], values[np.roll(sorted_rows, 1)]), old_keys).mean()
+    old_keys = extend_keys(labels[is_old], values[is_old])
+    chance_share = np.isin(extend_keys(labels[rows], values[_select_chance_rows(rows, models)]), old_keys).mean()
     return np.isin(extend_keys(labels[rows], values[rows]), old_keys), float(chance_share)
+
+
+def _select_chance_rows(rows: Array, models: Array) -> Array:
+    """Return, for each of `rows`, the previous one of its model, which has the same default cost."""
+    order, chance_rows = np.argsort(models[rows], kind="stable"), np.empty_like(rows)
+    chance_rows[order] = np.roll(rows[order], 1)
+    return chance_rows

@@ -16,7 +16,7 @@ def match_runs(new_keys: Array, old_keys: Array, length: int) -> NDArray[np.bool
     """Return which `new_keys` are in a run of `length` that `old_keys` has too."""
     if not 0 < length <= min(len(new_keys), len(old_keys)):
         return np.zeros(len(new_keys), np.bool_)
-    is_start = np.isin(_hash_runs(new_keys, length), _hash_runs(old_keys, length))
+    is_start = np.isin(hash_runs(new_keys, length), hash_runs(old_keys, length))
     return np.convolve(is_start, np.ones(length)) > 0
 
 
@@ -25,10 +25,10 @@ def link_runs(new_keys: Array, old_keys: Array, old_queries: Array, length: int)
     queries, positions = np.full(len(new_keys), NO_INDEX), np.full(len(new_keys), NO_INDEX)
     if not 0 < length <= min(len(new_keys), len(old_keys)):
         return queries
-    runs, old_starts, indices = np.unique(_hash_runs(old_keys, length), return_index=True, return_inverse=True)
-    query_runs = _hash_runs(old_queries, length)
+    runs, old_starts, indices = np.unique(hash_runs(old_keys, length), return_index=True, return_inverse=True)
+    query_runs = hash_runs(old_queries, length)
     is_unambiguous = np.bincount(indices, query_runs != query_runs[old_starts][indices]) == 0
-    _, new_starts, indices = np.intersect1d(_hash_runs(new_keys, length), runs[is_unambiguous], return_indices=True)
+    _, new_starts, indices = np.intersect1d(hash_runs(new_keys, length), runs[is_unambiguous], return_indices=True)
     old_starts, has_conflict = old_starts[is_unambiguous][indices], np.zeros(len(new_keys), np.bool_)
     # A run can extend past the end of a file by chance. It then conflicts with a run of the adjacent file.
     for offset in range(length):
@@ -44,7 +44,7 @@ def select_run_length(keys: Array, max_probability: float, min_length: int = 1) 
     probability = _compute_collision_probability(keys)
     length = max(math.ceil(math.log(max_probability, probability)) if 0 < probability < 1 else 1, min_length)
     while length <= min(_MAX_RUN_LENGTH, len(keys)) and probability < 1:
-        if _compute_collision_probability(_hash_runs(keys, length)) <= max_probability:
+        if _compute_collision_probability(hash_runs(keys, length)) <= max_probability:
             return length
         # Neighbors are not independent, as in a log that is sorted by model.
         length *= 2
@@ -62,7 +62,8 @@ def _compute_collision_probability(keys: Array) -> float:
     return float(counts @ (counts - 1)) / max(len(keys) * (len(keys) - 1), 1)
 
 
-def _hash_runs(keys: Array, length: int) -> Array:
+def hash_runs(keys: Array, length: int) -> Array:
+    """Return a hash of the run of `length` keys that starts at each index."""
     run_keys = np.zeros(len(keys) - length + 1, np.uint64)
     for offset in range(length):
         run_keys = extend_keys(run_keys, keys[offset:][: len(run_keys)])

@@ -87,7 +87,7 @@ def _register_rows(
         is_new[row] = query_indices[row] == query_count
         if is_new[row]:
             query.cluster = query.group = query.last_evaluation = NO_INDEX
-            query.time_seconds, query.is_barred = time_seconds, False
+            query.time_seconds, query.is_barred, query.bar_cause = time_seconds, False, 0
             query_count += 1
         index = query.last_evaluation
         while index != NO_INDEX and evaluations[index].model != model_indices[row]:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import LABEL_BITS, UNKNOWN_LABEL_BIT, Ledger, is_in_last_release
+from fedrouter.client.ledger.state import LABEL_BITS, UNKNOWN_LABEL_BIT, BarCause, Ledger, is_in_last_release
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import Array
 
@@ -58,9 +58,9 @@ def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Arra
     return groups, cells
 
 
-def withhold_queries(ledger: Ledger, query_indices: Array) -> tuple[Array, Array]:
+def withhold_queries(ledger: Ledger, query_indices: Array, cause: BarCause) -> tuple[Array, Array]:
     """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
-    ledger.queries.values["is_barred"][query_indices] = True
+    ledger.bar_queries(query_indices, cause)
     return erase_frozen_sums(ledger, query_indices)
 
 
@@ -106,7 +106,8 @@ class LogCoverage:
         expired_round_count: int | None,
         required_kinds: Collection[IdentifierKind],
     ) -> None:
-        self._ledger, self._is_edited, self._min_time_ms = ledger, is_edited, min_time_ms
+        self._ledger, self.is_edited, self._min_time_ms = ledger, is_edited, min_time_ms
+        self.is_too_old = ledger.evaluations.values["oldest_time_seconds"] < min_time_ms // 1000
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
         self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
@@ -126,8 +127,8 @@ class LogCoverage:
 
     def classify_cells(self) -> Liveness:
         evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values
-        is_unchanged = self.is_evaluation_present & ~self._is_edited
-        is_withheld = (evaluations["oldest_time_seconds"] < self._min_time_ms // 1000) | self._is_unattributed
+        is_unchanged = self.is_evaluation_present & ~self.is_edited
+        is_withheld = self.is_too_old | self._is_unattributed
         return _classify_sums(cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_withheld)
 
     def _find_queries(self, is_evaluation_selected: Array) -> NDArray[np.bool_]:

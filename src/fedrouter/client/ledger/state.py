@@ -10,6 +10,7 @@ An evaluation is a pair of a distinct query and a model. Rows that repeat the pa
 
 import secrets
 from collections.abc import Callable
+from enum import IntEnum
 from typing import Any, Literal
 
 import msgspec
@@ -32,7 +33,10 @@ SIGNATURE_WORD_COUNT = 4
 # `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A barred
 # query is never released. Flags are as wide as alignment needs: NumPy indexes unaligned fields several times slower.
 QUERY_DTYPE = np.dtype(
-    [("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4"), ("is_barred", "<u4")]
+    [
+        *[("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4")],
+        *[("is_barred", "<u2"), ("bar_cause", "<u2")],
+    ]
 )
 # `cost` is at the registered price, and `input_tokens` is NaN if unknown.
 VALUE_FIELDS = ("quality", "cost", "input_tokens")
@@ -69,6 +73,16 @@ CELL_DTYPE = np.dtype(
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
+
+
+class BarCause(IntEnum):
+    """Why a query was first barred. Before version 3, `bar_cause` was the upper half of `is_barred`, which is 0."""
+
+    BARRED_BEFORE_UPGRADE = 0
+    ERASED = 1
+    LEDGER_RESET = 2
+    RELOCATED = 3
+    ABSENT_AT_EMBEDDER_CHANGE = 4
 
 
 ReleaseKind = Literal["upload", "summary", "erasure", "reset"]
@@ -240,6 +254,12 @@ class Ledger:
                 "each firm needs its own state_directory"
             )
         embedding_space.check_match(header.embedding_space, "the ledger")
+
+    def bar_queries(self, query_indices: Array, cause: BarCause) -> None:
+        """Keep the queries out of all later groups and cells."""
+        queries = self.queries.values
+        queries["bar_cause"][query_indices[queries["is_barred"][query_indices] == 0]] = cause
+        queries["is_barred"][query_indices] = True
 
     def drop_waiting_queries(self, is_dropped: NDArray[np.bool_]) -> None:
         """Delete the stored embeddings of the waiting queries selected by `is_dropped`."""

@@ -24,7 +24,7 @@ from fedrouter.client.ledger.registration import (
     select_candidates,
 )
 from fedrouter.client.ledger.retirement import erase_frozen_sums
-from fedrouter.client.ledger.state import GrowableArray, Ledger
+from fedrouter.client.ledger.state import BarCause, GrowableArray, Ledger
 from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
@@ -211,10 +211,10 @@ class _Ingestion:
         is_new = self._append_rows(window, query_indices)
         self._append_identifiers(window, query_indices, is_new)
         if self._withhold_queries:
-            ledger.queries.values["is_barred"][query_indices] = True
+            ledger.bar_queries(query_indices, BarCause.LEDGER_RESET)
         if window.text_hashes is not None and len(self._barred_text_hashes):
             barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
-            ledger.queries.values["is_barred"][barred_queries] = True
+            ledger.bar_queries(barred_queries, BarCause.LEDGER_RESET)
         return select_candidates(ledger, query_indices, is_new)
 
     def finish_pass(self) -> None:
@@ -269,7 +269,7 @@ class _Ingestion:
                 self._repeated_queries.append(query_indices[is_repeat])
             if len(self._erased_hashes):
                 erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
-                ledger.queries.values["is_barred"][erased_queries] = True
+                ledger.bar_queries(erased_queries, BarCause.ERASED)
                 self._erased_queries.append(erased_queries)
 
 

@@ -17,7 +17,7 @@ from fedrouter.client.identity.value_runs import link_runs, select_run_length
 from fedrouter.client.ledger.groups import compute_group_mean
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import withhold_queries
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, EarlierSpace, Ledger
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, BarCause, EarlierSpace, Ledger
 from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -52,7 +52,7 @@ def _convert_ledger(
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
-    withhold_queries(ledger, np.flatnonzero(~is_found))
+    withhold_queries(ledger, np.flatnonzero(~is_found), BarCause.ABSENT_AT_EMBEDDER_CHANGE)
     ingest_log(ledger, source, pool, settings, get_time_ms())
     # A row that seems new, but has the values of a query that was not found, may be that query.
     keys, queries = _compute_value_keys(ledger)
@@ -69,7 +69,7 @@ def _convert_ledger(
             "their order, or run `fedrouter client reset-ledger` to release only later rows",
             "embedding_space_changed",
         )
-    withhold_queries(ledger, np.unique(queries[is_unlinked]))
+    withhold_queries(ledger, np.unique(queries[is_unlinked]), BarCause.RELOCATED)
     move_renamed_cells(ledger, old_evaluation_count)
 
 

@@ -1,7 +1,8 @@
 """Turns a log into a summary that obeys every privacy rule."""
 
+import logging
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import TYPE_CHECKING
@@ -25,7 +26,7 @@ from fedrouter.client.ledger.retirement import (
     find_tagged_queries,
     withhold_queries,
 )
-from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader
+from fedrouter.client.ledger.state import BarCause, Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.client.log_source import DescribedLogSource, LogSource, set_default_embedder
@@ -35,6 +36,7 @@ from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.space_change import follow_embedding_space
+from fedrouter.client.summarize.withheld import WAITING_CAUSE, count_unsent_evaluations
 from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
@@ -47,6 +49,8 @@ from fedrouter.numerics.arrays import Array
 
 if TYPE_CHECKING:
     from fedrouter.policy.table.routing_table import RoutingTable
+
+logger = logging.getLogger(__name__)
 
 DEFAULT_SETTINGS = ReleaseSettings()
 # If more of the queries wait in clusters below the floor, as after a large rotation, those clusters are merged.
@@ -69,6 +73,11 @@ class ReleaseStatistics(msgspec.Struct, frozen=True):
     retired_group_count: int
     retired_cell_count: int
     skipped_rows: str
+    withheld_evaluation_counts: dict[str, int]
+
+    def log_withheld_counts(self) -> None:
+        if self.withheld_evaluation_counts:
+            logger.warning("evaluations_withheld", extra=self.withheld_evaluation_counts)
 
 
 @convert_os_errors()
@@ -102,6 +111,7 @@ def summarize_log(
                 table=table,
                 embedding_space=embedding_space,
                 settings=settings,
+                report_statistics=ReleaseStatistics.log_withheld_counts,
             )
     return summary
 
@@ -115,6 +125,7 @@ def summarize_with_ledger(
     table: "RoutingTable | None" = None,
     embedding_space: EmbeddingSpace | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
+    report_statistics: Callable[[ReleaseStatistics], None] | None = None,
 ) -> Summary:
     """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
     table_data = getattr(table, "data", None)
@@ -125,7 +136,9 @@ def summarize_with_ledger(
         set_default_embedder(source, table_data.header.embedder)
         follow_embedding_space(ledger, source, pool, table_data.header.embedding_space, settings)
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
-    summary = create_summary(ledger, source, firm_id, pool, space, settings, table_data)[0]
+    summary, statistics = create_summary(ledger, source, firm_id, pool, space, settings, table_data)
+    if report_statistics:
+        report_statistics(statistics)
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
     return summary
 
@@ -204,7 +217,7 @@ def create_summary(
     old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
-        withhold_queries(ledger, relocated_queries)
+        withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
     move_renamed_cells(ledger, old_evaluation_count)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
@@ -215,18 +228,20 @@ def create_summary(
     summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
     entries = summary.list_entries()
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
+    withheld_counts = count_unsent_evaluations(ledger, coverage, summary.models)
+    waiting_count = withheld_counts.pop(WAITING_CAUSE, 0)
     if not (len(entries) and ledger.rows.count):
         raise InvalidLogError(
             f"the log has nothing to release: row_count={ledger.count_log_rows()} usable rows of models="
             f"{list(summary.models)}, distinct_query_count={coverage.is_query_present.sum()}. A centroid needs "
             f"{settings.min_centroid_size} distinct queries that are not all alike, {settings.min_cell_size} of them "
             "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count"
+            + (f": withheld_evaluation_counts={withheld_counts}" if withheld_counts else "")
             + (f". Skipped rows: {skipped_rows}" if skipped_rows else ""),
             "too_few_queries",
         )
     summary.validate(settings.min_centroid_size, settings.min_cell_size)
-    evaluations, is_expired = ledger.evaluations.values, has_flag(entries, SumFlag.EXPIRED)
-    waiting_queries = evaluations["query"][coverage.is_evaluation_present & (evaluations["cell"] == NO_INDEX)]
+    is_expired = has_flag(entries, SumFlag.EXPIRED)
     statistics = ReleaseStatistics(
         row_count=ledger.count_log_rows(),
         read_row_count=read_row_count,
@@ -234,12 +249,13 @@ def create_summary(
         released_query_count=int(summary.sizes.sum()),
         evaluation_count=int(coverage.is_evaluation_present.sum()),
         released_evaluation_count=int(entries["count"][~is_expired].sum()),
-        waiting_evaluation_count=int(np.count_nonzero(ledger.queries.values["is_barred"][waiting_queries] == 0)),
+        waiting_evaluation_count=waiting_count,
         expired_evaluation_count=int(entries["count"][is_expired].sum()),
         centroid_count=len(summary.sizes),
         retired_group_count=int(np.count_nonzero(~groups.is_live)),
         retired_cell_count=int(np.count_nonzero(~cells.is_live)),
         skipped_rows=skipped_rows,
+        withheld_evaluation_counts=withheld_counts,
     )
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
 

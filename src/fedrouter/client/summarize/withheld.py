@@ -1,0 +1,44 @@
+"""Counts, by cause, the evaluations of the log that a release lacks."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedrouter.client.ledger.retirement import LogCoverage
+from fedrouter.client.ledger.state import NO_INDEX, BarCause, Ledger, is_in_last_release
+from fedrouter.numerics.arrays import Array
+
+WAITING_CAUSE = "waiting"
+
+
+def count_unsent_evaluations(ledger: Ledger, coverage: LogCoverage, models: Sequence[str]) -> dict[str, int]:
+    """Call this after `sum_live_evidence`. An evaluation counts toward its first cause; docs/client.md lists them."""
+    evaluations, cells = ledger.evaluations.values, ledger.cells.values
+    # The spare last entries are for NO_INDEX.
+    is_sent = np.append(is_in_last_release(cells), False)[evaluations["cell"]]
+    indices = np.flatnonzero(coverage.is_evaluation_present & ~is_sent)
+    member_cells, queries = evaluations["cell"][indices], ledger.queries.values[evaluations["query"][indices]]
+
+    def select_members(is_cell_selected: Array) -> Array:
+        return np.asarray(np.append(is_cell_selected, False)[member_cells])
+
+    def select_cells_with(is_evaluation_selected: Array) -> Array:
+        return np.asarray(
+            np.isin(member_cells, evaluations["cell"][is_evaluation_selected]) & (member_cells != NO_INDEX)
+        )
+
+    is_retired = select_members(~coverage.classify_cells().is_live)
+    conditions = {
+        cause.name.lower(): (queries["is_barred"] > 0) & (queries["bar_cause"] == cause) for cause in BarCause
+    }
+    conditions |= {
+        "model_retired": ~np.isin(ledger.header.models, models)[evaluations["model"][indices]],
+        "too_old": coverage.is_too_old[indices] | select_cells_with(coverage.is_too_old),
+        "cell_withdrawn": select_members(cells["is_erased"]),
+        "cell_edited": is_retired & select_cells_with(coverage.is_edited),
+        "cell_rows_absent": is_retired,
+        "cell_not_releasable": member_cells != NO_INDEX,
+        WAITING_CAUSE: member_cells == NO_INDEX,
+    }
+    counts = np.bincount(np.argmax(list(conditions.values()), axis=0), minlength=len(conditions))
+    return {cause: count for cause, count in zip(conditions, counts.tolist(), strict=True) if count}
