@@ -99,24 +99,15 @@ def test_cell_that_an_earlier_release_froze_with_the_typical_factor_stays(releas
         assert release_cost(model) == pytest.approx(expected_sum, rel=0.1)
 
 
-@pytest.mark.parametrize(
-    "first_tokens",
-    [
-        (1000, 1000),
-        pytest.param(
-            (30_000, 10),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the price factors of 3 rows are clipped"
-            ),
-        ),
-    ],
-)
-def test_costs_that_are_recomputed_at_a_new_input_price_keep_their_cell(tmp_path, first_tokens):
+@pytest.mark.parametrize("digits", [4, 12])
+@pytest.mark.parametrize("first_tokens", [(1000, 1000), (30_000, 10), (9300, 500)])
+def test_costs_that_are_recomputed_at_a_new_input_price_keep_their_cell(tmp_path, first_tokens, digits):
     tokens, path = np.vstack([[first_tokens] * 3, TOKENS[3:]]), tmp_path / "log.parquet"
     columns = {"embedding": list(ROWS.embedding), "model": ["small"] * 20, "quality": ROWS.quality}
     columns |= {"timestamp": pa.array(ROWS.timestamp, pa.timestamp("ms", "UTC"))}
     columns |= {"input_tokens": tokens[:, 0], "output_tokens": tokens[:, 1]}
-    for model, input_price in ((MODEL, 1e-6), (change_prices(MODEL, (0, 0.1, 4.0)), 1e-7)):
-        pq.write_table(pa.table(columns | {"cost": tokens @ [input_price, 4e-6]}), path)
+    for model, input_price in ((MODEL, 1e-6), *[(change_prices(MODEL, (0, 0.1, 4.0)), 1e-7)] * 2):
+        pq.write_table(pa.table(columns | {"cost": (tokens @ [input_price, 4e-6]).round(digits)}), path)
         summary = summarize_log(path, firm_id="firm", models=[model], state_directory=tmp_path / "state")
-    assert summary.counts.sum() == 20
+        assert summary.counts.sum() == 20
+        assert summary.cost_sums.sum() == pytest.approx((tokens @ [1e-6, 4e-6]).sum(), rel=1e-3)

@@ -44,9 +44,29 @@ def test_repeats_after_a_price_change_keep_their_cells():
         assert_same_content(summarize_rows(rows, ledger, pool), expected_summary)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 recorded no logged cost of a frozen cell")
 def test_cost_correction_at_the_upgrade_applies_after_a_price_change():
     summarize_rows(ROWS, ledger := Ledger(), pool := create_pool((0, 0.8)))
     convert_through_version_2(ledger)
     rows = ROWS.replace_columns(cost=ROWS.cost + np.random.default_rng(1).uniform(0.005, 0.05, 200))
     assert summarize_rows(rows, ledger, pool).counts.sum() >= 175
+
+
+@pytest.mark.parametrize(("change_time_ms", "slope", "max_addend"), [(0, 1, 0.05), (103, 100, 0)])
+def test_upgrade_corrects_costs_as_a_current_ledger_does(change_time_ms, slope, max_addend):
+    """With change_time_ms=103, one cell spans the price change."""
+    rows, pool = ROWS.replace_columns(timestamp=np.arange(200)), create_pool((change_time_ms, 0.8))
+    for ledger in (ledgers := (Ledger(), Ledger())):
+        summarize_rows(rows, ledger, pool, max_centroid_count=1)
+    convert_through_version_2(ledgers[0])
+    rows = rows.replace_columns(cost=slope * rows.cost + np.random.default_rng(1).uniform(0, max_addend, 200))
+    for _ in range(2):
+        summary, expected = (summarize_rows(rows, ledger, pool, max_centroid_count=1) for ledger in ledgers)
+        assert summary.cost_sums.sum() == pytest.approx(expected.cost_sums.sum(), rel=1e-5)
+
+
+def test_prices_that_are_backdated_at_the_upgrade_give_no_row_its_own_weight():
+    rows = ROWS[:20].replace_columns(timestamp=np.arange(20))
+    summarize_rows(rows, ledger := Ledger(), create_pool((0, 0.8)))
+    convert_through_version_2(ledger)
+    summary = summarize_rows(rows, ledger, create_pool(*enumerate([1.1, 1.3, 1.5, 1.7, 0.3, 0.8])))
+    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((15, rows.cost[5:].sum() / 0.8))

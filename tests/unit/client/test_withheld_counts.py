@@ -57,7 +57,7 @@ def test_erasure_counts_the_other_members_of_the_cell(ledger):
 def test_summarize_log_warns_of_withheld_evaluations(tmp_path, caplog):
     for models in (MODELS, ["large"]):
         summarize_log(OTHER_ROWS + ROWS, firm_id="firm", models=models, state_directory=tmp_path)
-    assert [(record.message, record.model_retired) for record in caplog.records] == [("evaluations_withheld", 20)]
+    assert caplog.messages == ["the summary has withheld_evaluation_counts={'model_retired': 20}"]
 
 
 def test_error_for_an_empty_release_names_the_causes(ledger):

@@ -28,16 +28,17 @@ _MAX_ABSENT_SHARE = 0.1
 
 
 class CurrentValues(NamedTuple):
-    """Per evaluation, the number of rows now in the log, and their means of VALUE_FIELDS."""
+    """Per evaluation, the number of rows now in the log, and their means of ROW_DTYPE's fields."""
 
     row_counts: NDArray[np.int32]
     quality: NDArray[np.float32]
     cost: NDArray[np.float32]
     input_tokens: NDArray[np.float32]
+    unclipped_cost: NDArray[np.float32]
 
 
 def compute_current_values(ledger: Ledger) -> CurrentValues:
-    return CurrentValues(count_current_rows(ledger), *_compute_means(ledger, VALUE_FIELDS))
+    return CurrentValues(count_current_rows(ledger), *_compute_means(ledger, CurrentValues._fields[1:]))
 
 
 def count_current_rows(ledger: Ledger) -> NDArray[np.int32]:

@@ -23,6 +23,7 @@ _MAX_FACTOR_ERROR = 1.5
 # The median of ratios that differ is rounded, because it is the ratio of one row.
 _RATIO_DIGIT_COUNT = 3
 _QUALITY_FIELD, _COST_FIELD = 1, 2
+_FIELDS_BY_NAME = {"quality": _QUALITY_FIELD, "cost": _COST_FIELD}
 ALL_FIELDS = _QUALITY_FIELD | _COST_FIELD
 
 
@@ -31,7 +32,7 @@ def compare_logged_values(
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return which pairs of evaluations have the same logged score, and the same logged cost, up to rounding."""
     costs = others["logged_cost"]
-    cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, relative_cost_tolerance * costs)
+    cost_tolerances = _compute_cost_tolerances(costs, relative_cost_tolerance)
     has_same_score = np.abs(evaluations["logged_quality"] - others["logged_quality"]) <= _QUALITY_TOLERANCE
     return has_same_score, np.abs(evaluations["logged_cost"] - costs) <= cost_tolerances
 
@@ -58,7 +59,7 @@ def apply_corrections(
 
     `has_price_change` marks the evaluations whose time is after a change of their model's price.
     """
-    evaluations, cells = ledger.evaluations.values, ledger.cells.values
+    evaluations = ledger.evaluations.values
     is_unset = (evaluations["row_count"] == UNKNOWN_ROW_COUNT) & (values.row_counts > 0)
     # Several rows with another mean score may include new repeats.
     is_unset &= (values.row_counts == 1) | (np.abs(values.quality - evaluations["quality"]) <= _QUALITY_TOLERANCE)
@@ -69,15 +70,19 @@ def apply_corrections(
     is_unset = is_comparable & np.isnan(evaluations["input_tokens"])
     evaluations["input_tokens"][is_unset] = values.input_tokens[is_unset]
     logged_costs, frozen_costs = evaluations["logged_cost"], evaluations["frozen_logged_cost"]
-    # Earlier releases computed other factors, so their differences after a price change are no edits.
-    is_unset = is_comparable & np.isnan(frozen_costs)
-    has_price_factor = has_price_change | (values.cost != logged_costs)
-    frozen_costs[is_unset] = np.where(has_price_factor, logged_costs, evaluations["cost"])[is_unset]
+    if (is_unset := is_comparable & np.isnan(frozen_costs)).any():
+        _set_frozen_logged_costs(ledger, values, is_unset, has_price_change, min_size)
     # A logged cost that follows a new price factor is neither an edit nor a reason to scale its cell.
-    is_unchanged = is_comparable & (np.abs(values.cost - evaluations["cost"]) <= _RATIO_TOLERANCE * evaluations["cost"])
-    frozen_costs[is_unchanged] = logged_costs[is_unchanged]
-    is_different = _follow_price_factors(ledger, values, is_comparable)
-    cost_tolerances = np.maximum(_ABSOLUTE_COST_TOLERANCE, _RELATIVE_COST_TOLERANCE * frozen_costs)
+    follows_factor, follows_unclipped_factor = (
+        np.abs(costs - evaluations["cost"]) <= _RELATIVE_COST_TOLERANCE * evaluations["cost"]
+        for costs in (values.cost, values.unclipped_cost)
+    )
+    is_edited = is_comparable & (np.abs(logged_costs - frozen_costs) > _compute_cost_tolerances(frozen_costs))
+    is_repriced = is_edited & (follows_factor | follows_unclipped_factor)
+    frozen_costs[is_repriced], is_edited[is_repriced] = logged_costs[is_repriced], False
+    is_different = _follow_price_factors(
+        ledger, np.where(follows_unclipped_factor, values.unclipped_cost, values.cost), is_comparable
+    )
     # An edited cost keeps its price factor. The operator knows the factors, so new ones would give a new equation.
     edited_costs = np.divide(
         evaluations["cost"] * logged_costs.astype(np.float64),
@@ -85,51 +90,69 @@ def apply_corrections(
         values.cost.astype(np.float64),
         where=frozen_costs > 0,
     ).astype(np.float32)
-    for field, name, current_values, has_other_value in (
-        (
-            _QUALITY_FIELD,
-            "quality",
-            values.quality,
-            np.abs(values.quality - evaluations["quality"]) > _QUALITY_TOLERANCE,
-        ),
-        (_COST_FIELD, "cost", edited_costs, np.abs(logged_costs - frozen_costs) > cost_tolerances),
-    ):
-        is_edited = is_comparable & has_other_value
-        if not is_edited.any():
-            continue
-        # The spare last entry is for NO_INDEX.
-        is_candidate = np.bincount(evaluations["cell"][is_edited], minlength=len(cells) + 1) >= min_size
-        members = np.flatnonzero(is_candidate[evaluations["cell"]] & (evaluations["row_count"] > 0))
-        members = members[np.argsort(evaluations["cell"][members], kind="stable")]
-        candidates = np.flatnonzero(is_candidate)
-        sizes = cells["size"][candidates]
-        old_values = evaluations[name][members]
-        new_values = np.where(is_edited[members], current_values[members], old_values)
-        ratios, is_proportional = _find_median_ratios(old_values, new_values, sizes)
-        # With the exact new values, new sum - ratio * old sum would hold only those that deviate from the ratio.
-        is_scaled = is_proportional.repeat(sizes)
-        new_values[is_scaled] = (old_values * ratios.repeat(sizes))[is_scaled]
-        is_safe = ~is_proportional
-        is_safe[is_safe.copy()] = ~_has_partial_rule(old_values[~is_scaled], new_values[~is_scaled], sizes[is_safe])
-        # A second correction could revert all but one value of the first. A common factor reveals nothing new.
-        is_first = (cells["corrected_fields"][candidates] & field) == 0
-        is_accepted = is_proportional | (is_safe & is_first)
-        cells["corrected_fields"][candidates[is_accepted & ~is_proportional]] |= field
-        is_replaced = np.repeat(is_accepted, sizes)
-        evaluations[name][members[is_replaced]] = new_values[is_replaced]
-        if field == _COST_FIELD:
-            corrected_members = members[is_replaced & is_edited[members]]
-            frozen_costs[corrected_members] = logged_costs[corrected_members]
-        is_edited[members[is_replaced]] = False
-        is_different |= is_edited
+    is_corrected = _correct_cells(ledger, "cost", edited_costs, is_edited, min_size)
+    frozen_costs[is_corrected] = logged_costs[is_corrected]
+    is_different |= is_edited & ~is_corrected
+    is_edited = is_comparable & (np.abs(values.quality - evaluations["quality"]) > _QUALITY_TOLERANCE)
+    is_different |= is_edited & ~_correct_cells(ledger, "quality", values.quality, is_edited, min_size)
     return is_different
 
 
-def _follow_price_factors(ledger: Ledger, values: CurrentValues, is_comparable: Array) -> NDArray[np.bool_]:
+def _compute_cost_tolerances(costs: Array, relative_tolerance: float = _RELATIVE_COST_TOLERANCE) -> Array:
+    return np.asarray(np.maximum(_ABSOLUTE_COST_TOLERANCE, relative_tolerance * costs))
+
+
+def _set_frozen_logged_costs(
+    ledger: Ledger, values: CurrentValues, is_unset: Array, has_price_change: Array, min_size: int
+) -> None:
+    """Fill the field for a ledger before version 3, in which an edit and another price factor look alike.
+
+    The current cost is right in both cases, so a cell takes it if that is safe. Any other cell follows its factors.
+    """
+    evaluations = ledger.evaluations.values
+    costs, logged_costs = evaluations["cost"], evaluations["logged_cost"]
+    # A cost that was frozen without a factor and still equals the logged one was not edited.
+    is_edited = is_unset & (logged_costs != costs) & (np.abs(values.cost - costs) > _compute_cost_tolerances(costs))
+    _correct_cells(ledger, "cost", values.cost, is_edited, min_size)
+    has_price_factor = has_price_change | (values.cost != logged_costs)
+    evaluations["frozen_logged_cost"][is_unset] = np.where(has_price_factor, logged_costs, costs)[is_unset]
+
+
+def _correct_cells(ledger: Ledger, name: str, current_values: Array, is_edited: Array, min_size: int) -> Array:
+    """Set the field `name` of the edited evaluations whose cells may be corrected, and return which those are."""
+    evaluations, cells, field = ledger.evaluations.values, ledger.cells.values, _FIELDS_BY_NAME[name]
+    is_corrected = np.zeros_like(is_edited)
+    if not is_edited.any():
+        return is_corrected
+    # The spare last entry is for NO_INDEX.
+    is_candidate = np.bincount(evaluations["cell"][is_edited], minlength=len(cells) + 1) >= min_size
+    members = np.flatnonzero(is_candidate[evaluations["cell"]] & (evaluations["row_count"] > 0))
+    members = members[np.argsort(evaluations["cell"][members], kind="stable")]
+    candidates = np.flatnonzero(is_candidate)
+    sizes = cells["size"][candidates]
+    old_values = evaluations[name][members]
+    new_values = np.where(is_edited[members], current_values[members], old_values)
+    ratios, is_proportional = _find_median_ratios(old_values, new_values, sizes)
+    # With the exact new values, new sum - ratio * old sum would hold only those that deviate from the ratio.
+    is_scaled = is_proportional.repeat(sizes)
+    new_values[is_scaled] = (old_values * ratios.repeat(sizes))[is_scaled]
+    is_safe = ~is_proportional
+    is_safe[is_safe.copy()] = ~_has_partial_rule(old_values[~is_scaled], new_values[~is_scaled], sizes[is_safe])
+    # A second correction could revert all but one value of the first. A common factor reveals nothing new.
+    is_first = (cells["corrected_fields"][candidates] & field) == 0
+    is_accepted = is_proportional | (is_safe & is_first)
+    cells["corrected_fields"][candidates[is_accepted & ~is_proportional]] |= field
+    is_replaced = np.repeat(is_accepted, sizes)
+    evaluations[name][members[is_replaced]] = new_values[is_replaced]
+    is_corrected[members] = is_replaced & is_edited[members]
+    return is_corrected
+
+
+def _follow_price_factors(ledger: Ledger, current_costs: Array, is_comparable: Array) -> NDArray[np.bool_]:
     """Scale each cell whose price factors have changed by one ratio. Return the members of those that no ratio fits."""
     evaluations, cell_sizes = ledger.evaluations.values, ledger.cells.values["size"]
     members = np.flatnonzero(is_comparable & (evaluations["cost"] > 0) & (evaluations["logged_cost"] > 0))
-    ratios = values.cost[members].astype(np.float64) * evaluations["frozen_logged_cost"][members]
+    ratios = current_costs[members].astype(np.float64) * evaluations["frozen_logged_cost"][members]
     ratios /= evaluations["cost"][members].astype(np.float64) * evaluations["logged_cost"][members]
     member_cells = evaluations["cell"][members]
     changed_counts = np.bincount(member_cells, np.abs(ratios - 1) > _RELATIVE_COST_TOLERANCE, len(cell_sizes))

@@ -48,7 +48,7 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
         evaluations["input_tokens"][evaluations["row_count"] > 0] = np.nan
     # These costs are divided by a price factor if one was in force. The next pass replaces those of present rows.
     evaluations["logged_quality"], evaluations["logged_cost"] = evaluations["quality"], evaluations["cost"]
-    ledger.rows.values["logged_cost"] = ledger.rows.values["cost"]
+    ledger.rows.values["logged_cost"] = ledger.rows.values["unclipped_cost"] = ledger.rows.values["cost"]
     record_logged_values(ledger)
     evaluations["frozen_logged_cost"] = np.nan
     evaluations["oldest_time_seconds"] = np.minimum(evaluations["time_ms"] // 1000, 2**32 - 1)

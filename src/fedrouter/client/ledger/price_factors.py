@@ -25,17 +25,18 @@ class EvaluationPrices(NamedTuple):
     factors: Array
 
 
-def compute_row_factors(model: ModelSpec, times_ms: Array, first_times_ms: Array, tokens: Array) -> Array:
+def compute_row_factors(model: ModelSpec, times_ms: Array, first_times_ms: Array, tokens: Array) -> tuple[Array, Array]:
     """Return each row's price over that at registration: from its `tokens` [n, 2], or else for a typical request.
 
-    `first_times_ms` are the times of the rows' evaluations, whose factors bound those of the rows.
+    `first_times_ms` are the times of the rows' evaluations, whose factors bound those of the rows. The second result
+    has no bounds.
     """
     change_counts, factors = _look_up_factors(model, times_ms)
     prices = np.array([model.get_list_prices(change) for change in (None, *model.price_changes)], np.float64)
     list_costs, registered_costs = (tokens * prices[change_counts]).sum(axis=1), tokens @ prices[0]
     ratios = np.divide(list_costs, registered_costs, factors.copy(), where=list_costs * registered_costs > 0)
     factors = np.clip(ratios, factors / _MAX_TOKEN_RATIO, factors * _MAX_TOKEN_RATIO)
-    return np.asarray(np.maximum(factors, _look_up_factors(model, first_times_ms)[1] / _MAX_REPEAT_RATIO))
+    return np.maximum(factors, _look_up_factors(model, first_times_ms)[1] / _MAX_REPEAT_RATIO), ratios
 
 
 def look_up_prices(ledger: Ledger, pool: Sequence[ModelSpec]) -> EvaluationPrices:

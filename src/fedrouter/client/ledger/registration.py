@@ -52,7 +52,7 @@ def register_rows(
         (records, is_new),
     )
     new_evaluations = evaluations.values[old_evaluation_count:]
-    records["logged_cost"] = window.cost
+    records["logged_cost"] = records["unclipped_cost"] = window.cost
     records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
     new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = 0
     versions = window.table_versions[find_first_rows(records, old_evaluation_count)]

@@ -60,7 +60,10 @@ UNKNOWN_LABEL_BIT = 4
 # It also counted label copies in `row_count`. The next pass that has the rows replaces this value.
 UNKNOWN_ROW_COUNT = 2**16 - 1
 # The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
-ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "logged_cost")]])
+# `unclipped_cost` is `cost` without the limits on a row's price factor. It is never transmitted.
+ROW_DTYPE = np.dtype(
+    [("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "logged_cost", "unclipped_cost")]]
+)
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
 _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
 GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])

@@ -245,7 +245,7 @@ class _Ingestion:
                 row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
                 tokens = np.stack([window.input_tokens[selected], window.output_tokens[selected]], axis=1)
                 factors = compute_row_factors(model, row_times_ms, first_times_ms, np.where(tokens < 0, np.nan, tokens))
-                records["cost"][selected] = window.cost[selected] / factors
+                records["cost"][selected], records["unclipped_cost"][selected] = window.cost[selected] / factors
         return is_new
 
     def _append_identifiers(self, window: Window, query_indices: Array, is_new: Array) -> None:

@@ -75,9 +75,10 @@ class ReleaseStatistics(msgspec.Struct, frozen=True):
     skipped_rows: str
     withheld_evaluation_counts: dict[str, int]
 
-    def log_withheld_counts(self) -> None:
-        if self.withheld_evaluation_counts:
-            logger.warning("evaluations_withheld", extra=self.withheld_evaluation_counts)
+
+def _log_withheld_counts(statistics: ReleaseStatistics) -> None:
+    if statistics.withheld_evaluation_counts:
+        logger.warning("the summary has withheld_evaluation_counts=%s", statistics.withheld_evaluation_counts)
 
 
 @convert_os_errors()
@@ -111,7 +112,7 @@ def summarize_log(
                 table=table,
                 embedding_space=embedding_space,
                 settings=settings,
-                report_statistics=ReleaseStatistics.log_withheld_counts,
+                report_statistics=_log_withheld_counts,
             )
     return summary
 

@@ -56,8 +56,8 @@ def join_rounds(
                     error_delay_seconds = poll_seconds
                     fields = {"round_id": result.round_id, "credited_weight": result.receipt.credited_weight}
                     logger.info("upload_acknowledged", extra=fields)
-                    if result.statistics:
-                        result.statistics.log_withheld_counts()
+                    if result.statistics and (counts := result.statistics.withheld_evaluation_counts):
+                        logger.warning("evaluations_withheld", extra={"round_id": result.round_id, **counts})
                 if refresh_blend and (status.table_version != blend_version or time.monotonic() > blend_retry_time):
                     blend_version, blend_retry_time = status.table_version, _try_refresh(refresh_blend, connection)
                 refusal_deadline = math.inf
