@@ -29,5 +29,6 @@ they connected. It now asks the connection (`test_call_that_is_cancelled_before_
 does not expose that state.
 
 **The simulated full disk.** The campaigns set a file size limit of 0, which also blocks `/dev/shm`. With a check that demanded
-a record there, a campaign lost 473 under that fault, so the check keeps its earlier exemption for it. On a really full
-file system, a gateway refused the eleventh request for its budget, was killed, and kept 10 of 10 records.
+a record there, a campaign lost 473 under that fault. The harness now lifts the limit for each write to `/dev/shm`, which is another
+file system, and the check excuses no record there. On a really full file system, a gateway refused the eleventh request for its
+budget, was killed, and kept 10 of 10 records.

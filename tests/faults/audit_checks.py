@@ -184,9 +184,7 @@ def check_feedback_is_accepted(history):
 def check_answers_are_billed_once(history):
     """Each answer of a gateway or the plug-in has a usage record, and counts once toward the budget.
 
-    A stream that a power loss has cut may lack it. So may an answer before a kill on the simulated full disk, whose
-    file size limit also blocks the spool in /dev/shm. `test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies`
-    covers that spool.
+    A stream that a power loss has cut may lack it.
     """
     closed_times = [event.start_time for event in history.get_events(Completion) if event.ending == "closed"]
     answered_by_name = get_answered_decisions(history)
@@ -197,7 +195,6 @@ def check_answers_are_billed_once(history):
         answers = answered_by_name[node_name][answered_by_name[node_name]["region"] == GATEWAY_REGION]
         is_valid = np.array([key in billed_ids for key in answers[["stream", "sequence"]].tolist()], bool)
         is_valid |= np.isin(answers["start_time"], closed_times) & _is_unflushed(history, node_name, answers)
-        is_valid |= overlaps_fault(history, node_name, answers, ("full_disk_kill", "full_disk_kill_child"))
         if not is_valid.all():
             yield f"{node_name}: {(~is_valid).sum()} answers have no usage record: {answers[~is_valid][0]}"
 

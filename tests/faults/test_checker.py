@@ -135,7 +135,6 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
         h.events.append(Fault(kind="pause", role="router", target="node-0", **during(26, 29.5))),
         h.lose_audit_record("power_loss", "crash", time=25),
     ),
-    "usage under a file size limit and a kill": lambda h: h.lose_usage_record("full_disk_kill"),
     "usage of a stream that a power loss has cut": lambda h: h.lose_usage_record("power_loss", is_cut=True),
     "counter ID after a reboot": lambda h: (
         h.add_fault("node-0", "reboot"),
@@ -253,6 +252,8 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: (h.add_fault("node-0"), h.add_decision("node-0", 20, 29.9, is_billed=False, region=GATEWAY_REGION)),
         lambda h: h.change_event(h.node_state, billed_ids=("s-1",), billed_count=2),
         lambda h: h.lose_usage_record("power_loss"),
+        lambda h: h.lose_usage_record("full_disk_kill"),
+        lambda h: h.lose_usage_record("full_disk_kill_child"),
         lambda h: h.lose_usage_record("kill", is_cut=True),
     ],
     "check_only_pool_changes_alter_the_pool": [

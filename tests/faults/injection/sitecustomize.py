@@ -12,11 +12,15 @@ match `pattern` count. At the chosen step, the coordinator or its build process 
 """
 
 import contextlib
+import ctypes
+import errno
 import fcntl
 import functools
+import io
 import json
 import os
 import re
+import resource
 import sys
 import threading
 import time
@@ -24,6 +28,7 @@ from pathlib import Path
 
 # The launcher marks each process with the path of its log.
 _PROCESS_NAME = Path(os.environ.get("FEDROUTER_CLUSTER_PROCESS", "")).stem
+_LIBC = ctypes.PyDLL(None)
 _AUDIT_PATH = re.compile(r"/audit(/[^/]+)?$")
 _WRITE_STATEMENT = re.compile(r"\s*(INSERT INTO|UPDATE|DELETE FROM) (?!commit_barriers)(\w+)")
 
@@ -99,6 +104,30 @@ def install_sync_recorder(directory):
     os.fsync, os.fdatasync = functools.partial(record_sync, os.fsync), functools.partial(record_sync, os.fdatasync)
 
 
+class MemoryExemptFile(io.FileIO):
+    """The file size limit that simulates a full disk must spare /dev/shm, which is another file system."""
+
+    def write(self, content):
+        try:
+            return super().write(content)
+        except OSError as error:
+            if error.errno != errno.EFBIG or os.fstat(self.fileno()).st_dev != os.stat("/dev/shm").st_dev:
+                raise
+        # `resource` and PyDLL keep the interpreter's lock, so no other thread starts a write under the raised limit.
+        raised_limits = 1 << 40, resource.getrlimit(resource.RLIMIT_FSIZE)[1]
+        old_limits = resource.prlimit(0, resource.RLIMIT_FSIZE, raised_limits)
+        size = _LIBC.write(self.fileno(), bytes(content), ctypes.c_size_t(len(content)))
+        if (limits := resource.prlimit(0, resource.RLIMIT_FSIZE, old_limits)) != raised_limits:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)  # The harness has ended the fault meanwhile.
+        return size
+
+
+def install_memory_exemption():
+    from fedrouter.router.state import locks
+
+    locks.FileIO = MemoryExemptFile
+
+
 # The store's processes run as another user, and their clock must agree with that of PostgreSQL and etcd.
 _IS_STORE = re.match("postgres-|etcd-", _PROCESS_NAME)
 _IS_COORDINATOR = re.search(r" coordinator serve |fedrouter\.coordinator\.", " ".join(sys.orig_argv))
@@ -107,3 +136,5 @@ if (_DIRECTORY := os.environ.get("FEDROUTER_TEST_TRIGGER_DIRECTORY")) and not _I
     install_sync_recorder(Path(_DIRECTORY))
     if _IS_COORDINATOR:
         install_trigger(Path(_DIRECTORY))
+    if _PROCESS_NAME in ("gateway", "plugin"):
+        install_memory_exemption()
