@@ -44,6 +44,10 @@ class EmbeddingSpace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: Name = DEFAULT_EMBEDDING_SPACE_NAME
     dimension: Annotated[int, msgspec.Meta(ge=2, le=MAX_DIMENSION)] = DEFAULT_DIMENSION
 
+    def is_ambiguous(self, others: Iterable["EmbeddingSpace"]) -> bool:
+        """Return whether a vector of this dimension may belong to another space among `others`."""
+        return any(other.dimension == self.dimension and other.name != self.name for other in others)
+
     def check_match(self, other: "EmbeddingSpace", subject: str) -> None:
         """Raise EmbeddingSpaceError if `other`, the space of `subject`, is not this space."""
         if other != self:

@@ -67,6 +67,8 @@ class TableHeader(_BaseHeader, frozen=True, kw_only=True):
     is_sequential: bool = False  # It updates its parent, because the uploads have lost most unrouted evidence.
     embedder: EmbedderSpec | None = None  # Turns text into vectors of `embedding_space`.
     key_chain: bytes = b""  # The rest of the signature, after a key rotation. Every format version can carry it.
+    # The other spaces of the federation's earlier tables. Every format version can carry them.
+    earlier_embedding_spaces: tuple[EmbeddingSpace, ...] = ()
 
 
 class _StoredHeader(TableHeader, frozen=True, kw_only=True):
@@ -189,6 +191,9 @@ class TableData:
             stored_arrays = _get_stored_arrays(self.arrays).items()
             optional_arrays = {name: array for name, array in stored_arrays if ARRAY_SPECS[name].is_optional}
             header["extension"] = _EXTENSION_FORMAT.encode(None, {"costs": self.arrays.costs, **optional_arrays})
+        header["earlier_embedding_spaces"] = self.header.earlier_embedding_spaces
+        if not self.header.earlier_embedding_spaces:  # The bytes are then those that release 0.3.0 derives.
+            del header["earlier_embedding_spaces"]
         body = container.encode(header, {name: getattr(base_arrays, name) for name in _get_array_names(container)})
         if private_key is None:
             return body + bytes(SIGNATURE_SIZE)

@@ -226,7 +226,9 @@ class DecisionEngine:
         self._retired_mask = self._get_retired_mask(table)
         self._node_mask &= ~(table.get_allowed_mask(blocked_models) | self._retired_mask)
         identity = load_identity(self._settings.data_directory)
-        self._is_space_ambiguous = identity is not None and identity.is_space_ambiguous(table.embedding_space)
+        # A coordinator of release 0.3.0 names no earlier space.
+        spaces = table.header.earlier_embedding_spaces + (identity.embedding_spaces if identity else ())
+        self._is_space_ambiguous = table.embedding_space.is_ambiguous(spaces)
         self._blocked_models = blocked_models
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)

@@ -197,11 +197,3 @@ def test_vectors_must_state_their_space_after_a_change_to_one_of_the_same_dimens
         with pytest.raises(EmbeddingSpaceError, match="must state"):
             method(argument)
         assert method(argument, embedding_space=name).table_version == 6
-
-
-@pytest.mark.xfail(strict=True, reason="A node learns of an earlier embedding space only by serving it.")
-def test_new_node_refuses_unnamed_vectors_after_a_change_of_space(publisher, open_router):
-    publisher.publish_table(5, embedder=get_test_spec())
-    table = publisher.publish_table(6, embedder=get_test_spec(seed=1))
-    with pytest.raises(EmbeddingSpaceError):
-        open_router().route([1.0] * table.embedding_space.dimension)

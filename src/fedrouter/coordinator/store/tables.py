@@ -1,5 +1,7 @@
 """Published tables, and the changes of the model pool that publish one without a round."""
 
+from contextlib import suppress
+
 import msgspec
 from sqlalchemy import func, insert, select
 
@@ -9,7 +11,7 @@ from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX
 from fedrouter.coordinator.store.rounds import find_round, get_model_names, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
-from fedrouter.errors import ConflictError, NotFoundError
+from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import (
     ModelSelector,
     NewContextSize,
@@ -20,7 +22,7 @@ from fedrouter.formats.admin_messages import (
     TableRecord,
     TableSelector,
 )
-from fedrouter.formats.federation import ModelSpec, parse_model_pool
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs
@@ -72,8 +74,25 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
         for change in data.header.model_changes
     )
     header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
-    data = TableData(header, data.arrays)
+    spaces = tuple(space for space in _list_published_spaces(transaction, version) if space != header.embedding_space)
+    data = TableData(msgspec.structs.replace(header, earlier_embedding_spaces=spaces), data.arrays)
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), round_id, cause)
+
+
+def _list_published_spaces(transaction: Transaction, next_version: int) -> list[EmbeddingSpace]:
+    """Return the embedding spaces of the published tables, or nothing if the embedder has never changed.
+
+    Tables of release 0.3.0 name no earlier space, so the last table before each change is read too.
+    """
+    change_versions = transaction.execute(select(changes.c.version).filter_by(key="setting embedder")).scalars().all()
+    query, spaces = select(func.max(routing_tables.c.version)), set[EmbeddingSpace]()
+    end_versions = (*change_versions, next_version) if change_versions else ()
+    versions = {transaction.execute(query.where(routing_tables.c.version < end)).scalar() for end in end_versions}
+    for version in filter(None, versions):
+        with suppress(InvalidTableError, SignatureError):  # A damaged table must not prevent its replacement.
+            header = read_table_data(transaction, version).header
+            spaces |= {header.embedding_space, *header.earlier_embedding_spaces}
+    return sorted(spaces, key=msgspec.structs.astuple)
 
 
 def _restate_backdated_costs(transaction: Transaction, source: TableData, round_id: int, cause: str = "") -> TableData:

@@ -25,10 +25,6 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     def save(self, data_directory: Path) -> None:
         write_file_atomically(data_directory / _FILE_NAME, msgspec.json.encode(self))
 
-    def is_space_ambiguous(self, space: EmbeddingSpace) -> bool:
-        """Return whether a caller may still send vectors of an earlier space that has the dimension of `space`."""
-        return any(other.dimension == space.dimension and other.name != space.name for other in self.embedding_spaces)
-
 
 def load_identity(data_directory: Path) -> NodeIdentity | None:
     """Return None if the file is missing or damaged, or came with a copy of another directory."""

@@ -19,6 +19,7 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
 from fedrouter.router.settings import NodeSettings, get_default_name
 from fedrouter.router.state.block_list import BlockList
+from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.identity import NodeIdentity, load_identity
 from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
@@ -72,6 +73,9 @@ class Synchronizer:
     def load_stored_state(self) -> None:
         """Read the floors and the change log, and take the newest intact table that is at or above the floors."""
         with self._lock_changes():
+            for path in self._table_copy_path.parent.glob(f".{self._table_copy_path.name}.*.tmp"):  # Left by a crash.
+                with suppress(OSError):
+                    path.unlink()
             self._set_change_log(load_change_log(self._change_path))
             (first, second), versions = (floor.read_proof() for floor in self._floors), self.store.list_versions()
             active_version, is_copied = self._state.get_word(ACTIVE_VERSION), self._state.is_floor_directory_copied()
@@ -193,6 +197,7 @@ class Synchronizer:
         self.store.save_table(version, table.table.to_bytes())
         if table is not self._table or not self._trusted.is_confirmed:
             self._prepare_table(table.table)
+            register_external_file(self._table_copy_path, self._settings.data_directory)
         self._save_identity(table.table.embedding_space)
         # It stands in for a lost or damaged table file during an outage, and is not needed otherwise.
         with suppress(OSError):
@@ -211,7 +216,7 @@ class Synchronizer:
         directory, spaces = self._settings.data_directory, tuple(dict.fromkeys([*self._embedding_spaces, space]))
         paths = os.fsencode(directory.resolve()), os.fsencode(self.block_list.copy_path)
         if (identity := NodeIdentity(1, *paths, self._node_id, spaces)) != load_identity(directory):
-            is_required = spaces != self._embedding_spaces and identity.is_space_ambiguous(space)
+            is_required = spaces != self._embedding_spaces and space.is_ambiguous(spaces)
             with suppress(*([] if is_required else [OSError])):
                 identity.save(directory)
         self._embedding_spaces = spaces
