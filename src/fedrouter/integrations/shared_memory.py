@@ -3,17 +3,24 @@
 import contextlib
 import mmap
 import os
+import time
 import uuid
+import weakref
 from pathlib import Path
 
+import numpy as np
+
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
-from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap
+from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_WORD_COUNT, SharedMap
+from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.locks import open_private_file
 
 _FORMAT_VERSION = 1
 _IDENTITY_FILE_NAME = "shared-memory-id"
 # A bucket has 4 entries. The files are sparse, and grow to 0.4 and 24 MiB.
 _BUCKET_COUNTS = {"circuits": 1 << 12, "conversations": 1 << 18}
+_CHECK_INTERVAL_SECONDS = 0.1
 
 
 def get_map_path(data_directory: Path, name: str) -> Path:
@@ -38,8 +45,51 @@ def _get_volatile_path(identity: str, name: str) -> Path:
 
 
 def open_shared_map(data_directory: Path, name: str) -> SharedMap:
-    with open_private_file(get_map_path(data_directory, name)) as file:
-        return SharedMap(mmap.mmap(file.fileno(), file.truncate(_BUCKET_COUNTS[name] * BUCKET_SIZE)))
+    return SharedMap(_VolatileBuffer(data_directory, name))
+
+
+class _VolatileBuffer:
+    """A mapped file that is created again once it is deleted, as systemd-logind does when its owner logs out.
+
+    Otherwise a process that starts later would share nothing with the running ones.
+    """
+
+    def __init__(self, data_directory: Path, name: str) -> None:
+        self._data_directory, self._path = data_directory, get_map_path(data_directory, name)
+        self._size, self._check_time = _BUCKET_COUNTS[name] * BUCKET_SIZE, 0.0
+        self._map_file()
+
+    def __len__(self) -> int:
+        return self._size
+
+    def __getitem__(self, indices: slice) -> bytes:
+        """SharedMap also reads before each write."""
+        if (now := time.monotonic()) >= self._check_time:
+            self._check_time = now + _CHECK_INTERVAL_SECONDS
+            with contextlib.suppress(FedRouterError, OSError):
+                if not os.fstat(self._descriptor).st_nlink:
+                    self._restore_file()
+        return self._mapping[indices]
+
+    def __setitem__(self, indices: slice, content: bytes) -> None:
+        self._mapping[indices] = content
+
+    def _map_file(self) -> None:
+        register_external_file(self._path, self._data_directory)
+        with open_private_file(self._path) as file:
+            mapping, descriptor = mmap.mmap(file.fileno(), file.truncate(self._size)), os.dup(file.fileno())
+        weakref.finalize(mapping, os.close, descriptor)
+        self._descriptor, self._mapping = descriptor, mapping
+
+    def _restore_file(self) -> None:
+        # A read through the mapping would allocate every page of the sparse file.
+        old_entries = np.frombuffer(os.pread(self._descriptor, self._size, 0), "<u8").reshape(-1, ENTRY_WORD_COUNT)
+        create_volatile_directory()
+        self._map_file()
+        entries = np.frombuffer(self._mapping, "<u8").reshape(old_entries.shape)
+        indices = np.flatnonzero(old_entries.any(axis=1))
+        indices = indices[~entries[indices].any(axis=1)]
+        entries[indices] = old_entries[indices]
 
 
 class FileBuffer:

@@ -1,10 +1,16 @@
 """One comparison of WAL permits one connection, and only if no connection was open during it."""
 
 import contextlib
+import fcntl
+import os
+import shutil
+from pathlib import Path
 
 import pytest
 
 from fedrouter.cluster.store.receiver_gate import Permit, ReceiverGate
+from fedrouter.errors import RetryLaterError
+from tests.support.cluster import wait_until
 
 
 @pytest.fixture
@@ -35,3 +41,16 @@ def test_comparison_that_overlaps_a_connection_permits_nothing(gate):
     for period in (gate.idle_period, period_before_connection):
         gate.permit = Permit(period)
         assert [try_connection(gate) for _ in range(2)] == [False, False]
+
+
+def test_directory_is_locked_against_cleaners_and_its_deletion_is_noticed(gate):
+    path = Path(gate.server_environment["PGSERVICEFILE"])
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    with pytest.raises(BlockingIOError):
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(descriptor)
+    wait_until(path.exists)
+    gate.check_files()
+    shutil.rmtree(path.parent)
+    with pytest.raises(RetryLaterError, match="deleted"):
+        gate.check_files()

@@ -188,6 +188,8 @@ class PostgresSupervisor:
             result = decide_poll(tracker, upstream, poll, endpoints)
             if isinstance(result, StopReason):
                 return result
+            if not (local and local.is_primary):
+                gate.check_files()
             gate.permit = self._create_permit(idle_period, poll, result)
             if upstream != result.upstream:
                 upstream = result.upstream

@@ -1,6 +1,7 @@
 """Lets the local WAL receiver open one connection for each comparison of WAL. See journal/snapshot-resume.md."""
 
 import contextlib
+import fcntl
 import itertools
 import os
 import secrets
@@ -9,6 +10,8 @@ import tempfile
 import threading
 from pathlib import Path
 from typing import NamedTuple
+
+from fedrouter.errors import RetryLaterError
 
 _SERVICE_NAME = "upstream"
 
@@ -35,12 +38,22 @@ class ReceiverGate:
         self.server_environment = {"PGSERVICE": _SERVICE_NAME, "PGSERVICEFILE": str(self._path)}
         self.idle_period: str | None = None
         self.permit: Permit | None = None
+        self._descriptors = [os.open(directory, os.O_RDONLY)]
+        fcntl.flock(self._descriptors[0], fcntl.LOCK_SH)  # systemd-tmpfiles skips a locked directory.
         for path in self._spare_paths:
             os.mkfifo(path, 0o600)
+            self._descriptors.append(os.open(path, os.O_PATH))
         threading.Thread(target=self._answer_attempts, name="receiver-gate", daemon=True).start()
+
+    def check_files(self) -> None:
+        """Raise RetryLaterError if a FIFO was deleted, because the receiver could never connect again."""
+        if not all(os.fstat(descriptor).st_nlink for descriptor in self._descriptors):
+            raise RetryLaterError(f"a file in directory={str(self._path.parent)!r} was deleted, so PostgreSQL restarts")
 
     def close(self) -> None:
         """Remove the files. The thread ends once a last reader has woken it."""
+        while self._descriptors:
+            os.close(self._descriptors.pop())
         with contextlib.suppress(FileNotFoundError):
             directory = self._path.parent.rename(self._path.parent.with_suffix(".closed"))
             for path in directory.iterdir():

@@ -1,0 +1,62 @@
+"""The files that a node or a gateway keeps outside its data directory, by default in /dev/shm."""
+
+import shutil
+
+import pytest
+
+from fedrouter.formats.files import create_private_directory
+from fedrouter.integrations import shared_memory
+from fedrouter.router.in_process import Router
+from tests.support.cluster import wait_until
+
+
+@pytest.fixture
+def volatile_directory(tmp_path, monkeypatch):
+    directory = tmp_path / "floor"
+    monkeypatch.setattr(shared_memory, "create_volatile_directory", lambda: create_private_directory(directory))
+    return directory
+
+
+def test_files_of_removed_data_directories_do_not_accumulate(publisher, tmp_path, volatile_directory):
+    def run_node(name):
+        with Router(publisher.credentials_path, tmp_path / name, floor_directory=volatile_directory):
+            shared_memory.open_shared_map(tmp_path / name, "conversations")
+        return {*volatile_directory.glob("*.table"), *volatile_directory.glob("*.conversations-v1")}
+
+    publisher.publish_table(5)
+    kept_paths = run_node("kept")
+    for index in range(8):
+        paths = run_node(f"removed-{index}")
+        shutil.rmtree(tmp_path / f"removed-{index}")
+    assert len(kept_paths) == 2 and kept_paths < paths
+    assert len(paths) == 2 * 6
+
+
+def test_incomplete_table_copy_is_deleted_at_the_next_start(publisher, open_router, volatile_directory):
+    publisher.publish_table(5)
+    open_router().close()
+    (path,) = volatile_directory.glob("*.table")
+    (temporary_path := path.with_name(f".{path.name}.crashed.tmp")).touch()
+    open_router()
+    assert not temporary_path.exists()
+
+
+def test_running_node_restores_a_deleted_floor_directory_during_an_outage(publisher, open_router, volatile_directory):
+    publisher.publish_table(5)
+    with open_router():
+        publisher.set_available(False)
+        shutil.rmtree(volatile_directory.rename(volatile_directory.with_name("deleted")))
+        wait_until(lambda: list(volatile_directory.glob("*.json")))
+    assert open_router().table.version == 5
+
+
+def test_processes_share_a_map_again_after_its_file_is_deleted(tmp_path, volatile_directory):
+    old_map = shared_memory.open_shared_map(tmp_path, "conversations")
+    old_map.set_value(1, 10, 1)
+    old_map.set_value(2, 20, 1)
+    shutil.rmtree(volatile_directory)
+    new_map = shared_memory.open_shared_map(tmp_path, "conversations")
+    new_map.set_value(2, 21, 2)
+    wait_until(lambda: old_map.get_entry(2) == (21, 2), timeout_seconds=10)
+    old_map.set_value(3, 30, 3)
+    assert [new_map.get_entry(key) for key in (1, 2, 3)] == [(10, 1), (21, 2), (30, 3)]
