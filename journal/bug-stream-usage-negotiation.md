@@ -13,3 +13,9 @@ minutes. Searching the error for the parameter's name was rejected, because a pr
 **Cost.** An upstream that refuses the parameter gets two refused requests from each worker every 10 minutes.
 
 **Test.** `test_transient_refusal_keeps_the_usage_of_streams`.
+
+**Found in the fix.** A review (by a model) noted that a new worker then sent every refused stream three times, also one that a content
+filter had stopped. A refusal that states another cause (size, context length, a content filter, a missing endpoint) is now final
+(`test_stream_that_is_refused_for_another_stated_cause_is_sent_once`). Any other is still repeated to the same provider: a transient
+refusal, a refusal of the parameter and an invalid request look alike. Trusting the error's `param` was tried, and broke the fallback
+for an upstream that fills it wrongly.

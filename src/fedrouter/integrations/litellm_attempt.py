@@ -16,7 +16,7 @@ from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, COMPLETIONS_API, Api
-from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, is_refusal
+from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, is_refusal, mentions_stream_options
 from fedrouter.integrations.text_router import TextRouter
 
 # LiteLLM retries this status, and starts no cooldown for it.
@@ -53,6 +53,7 @@ class PendingAttempt:
     def read_event(self, data: bytes) -> EventKind:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:
             self.has_content = True
+            self.owner.usage.start_answer(self.attempt.estimate)
             self.owner.stalls.record_answer(self.attempt.call, time.monotonic())
         if identifiers := self.answer.identifiers[self._recorded_count :]:
             self.routing.record_turn(self.attempt, identifiers)
@@ -95,7 +96,7 @@ class PendingAttempt:
         body = " ".join(f"{cause} {getattr(cause, 'body', '')}" for cause in _iterate_causes(error)).encode(
             errors="replace"
         )
-        if self.hides_usage and is_refusal(status) and (b"stream_options" in body or b"include_usage" in body):
+        if self.hides_usage and is_refusal(status) and mentions_stream_options(body):
             self.may_refuse_stream_options = True  # The error may merely quote the request.
             del self.routing.refusals_by_model[self.attempt.decision.model]
         else:

@@ -128,3 +128,14 @@ def test_call_that_is_cancelled_before_it_connects_costs_nothing(start_gateway, 
             create_completion(gateway, timeout=2)
         wait_until(lambda: re.search(r'outcome="(cancelled|failure)"} 1', gateway.http.get("/metrics").text))
         assert list_model_rows(gateway) == {}
+
+
+def test_call_that_is_killed_before_its_answer_counts_as_no_request(start_gateway, upstream, services):
+    model = services.models[0]
+    upstream.handlers[model] = reply_with_events(threading.Event())
+    with start_gateway({model: {"base_url": upstream.url}}) as gateway, ThreadPoolExecutor() as executor:
+        call = executor.submit(create_completion, gateway, stream=True)
+        wait_until(lambda: upstream.requests)
+        psutil.Process(gateway.process.pid).children()[0].kill()
+        assert call.exception() is not None
+        assert wait_until(lambda: list_model_rows(gateway)) == {model: (0, 1)}

@@ -175,3 +175,14 @@ def test_transient_refusal_keeps_the_usage_of_streams(start_gateway, upstreams, 
         for _ in range(2):
             assert {chunk.model for chunk in create_completion(gateway, stream=True)} == {services.models[0]}
     assert [json.loads(body).get("stream_options") for _, body in upstream.requests] == [{"include_usage": True}] * 3
+
+
+def test_stream_that_is_refused_for_another_stated_cause_is_sent_once(start_gateway, upstream, services):
+    errors = [(404, "model_not_found"), (413, "too_large"), (400, "content_filter"), (400, "context_length_exceeded")]
+    handlers = [reply_with_error(*error) for error in errors]
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:
+        for request_count, handler in enumerate(handlers, 1):
+            upstream.handlers[services.models[0]] = handler
+            with pytest.raises(openai.APIStatusError):
+                create_completion(gateway, stream=True)
+            assert len(upstream.requests) == request_count

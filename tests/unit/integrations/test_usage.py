@@ -1,5 +1,6 @@
 """The usage record, its erasure, the report and the budget controller."""
 
+import asyncio
 import csv
 import errno
 import io
@@ -15,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.gateway.budget import create_traffic, run_month
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
@@ -148,7 +149,8 @@ def test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies(tmp_path, monk
     def run_worker():
         recorder.start_syncing()
         recorder.append_record(record)
-        recorder.start_call(replace(record, decision_id="d-1", is_estimate=True))
+        recorder.start_call(estimate := replace(record, decision_id="d-1", is_estimate=True))
+        recorder.start_answer(estimate)
         recorder.start_call(replace(record, decision_id="d-2"))
         recorder.end_call("d-2", may_be_billed=False)
         os.kill(os.getpid(), signal.SIGKILL)
@@ -185,6 +187,17 @@ def test_open_call_outlasts_the_rotation_of_its_spool_file(tmp_path):
     assert read_spend(tmp_path, FEBRUARY) == (0.25, 0)
     assert create_report(tmp_path, "2027-02").total.cost == 0.25
     assert read_spend(tmp_path, FEBRUARY) == (0.25, 0)
+
+
+def test_wait_for_a_call_that_never_ends_times_out(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0.3, raising=False)
+    paused_recorder, recorder = UsageRecorder(tmp_path, 1), UsageRecorder(tmp_path, 1)
+    paused_recorder.start_call(RECORDS[0])
+    with pytest.raises(RetryLaterError, match="calls in progress"):
+        asyncio.run(asyncio.wait_for(recorder.wait_for_budget(), 20))
+    monkeypatch.undo()
+    paused_recorder.end_call(RECORDS[0].decision_id, may_be_billed=False)
+    assert asyncio.run(recorder.wait_for_budget())
 
 
 def test_compaction_and_cache_writes_are_priced():

@@ -187,6 +187,7 @@ class CompletionService:
         upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
         events, identifiers = upstream.events, upstream.answer.identifiers
         recorded_count = None
+        self._router.usage.start_answer(call.attempt.estimate)
         try:
             events[0] = _insert_decision(events[0], decision)
             while True:

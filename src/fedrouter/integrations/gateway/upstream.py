@@ -18,7 +18,7 @@ from fedrouter.integrations.gateway.requests import ModelRequest, format_header_
 from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API
-from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, is_refusal
+from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, may_refuse_stream_options
 
 # A failed connection opens the circuit at once and for this long, so that few requests wait for its timeout.
 _RECONNECT_SECONDS = 5.0
@@ -167,7 +167,10 @@ class UpstreamCall:
     async def _negotiate_stream_options(self) -> None:
         """One refusal may be transient. After a second, repeat the request as the caller wrote it."""
         for asks_for_usage in (True, False):
-            if is_refusal(self._reply.status):
+            if self._reply.status != 200:
+                error = await self._read_error()
+                if not may_refuse_stream_options(error.status, error.body):
+                    raise error
                 self._reply.close()
                 self._hides_usage = asks_for_usage
                 self._reply = self._upstream.send_request(self._request, asks_for_usage)

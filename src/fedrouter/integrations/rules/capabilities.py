@@ -26,6 +26,7 @@ MISSING_ENDPOINT_STATUSES = frozenset((404, 405, 501))
 # A model that has refused `stream_options` gets it again after this time.
 STREAM_OPTIONS_RETRY_SECONDS = 600.0
 _CONTENT_FILTER_PATTERN = re.compile(rb"content[ _]?(filter|policy|management|moderation)", re.IGNORECASE)
+_CONTEXT_LENGTH_PATTERN = re.compile(rb"context[ _]?(length|window)", re.IGNORECASE)
 
 
 class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -87,6 +88,17 @@ def is_refusal(status: int) -> bool:
 
 def is_content_filter_error(body: bytes) -> bool:
     return _CONTENT_FILTER_PATTERN.search(body) is not None
+
+
+def mentions_stream_options(body: bytes) -> bool:
+    return b"stream_options" in body or b"include_usage" in body
+
+
+def may_refuse_stream_options(status: int, body: bytes) -> bool:
+    """A provider need not name the parameter, so only a refusal that states another cause rules it out."""
+    has_other_cause = status in (*MISSING_ENDPOINT_STATUSES, 413) or is_content_filter_error(body)
+    has_other_cause |= _CONTEXT_LENGTH_PATTERN.search(body) is not None
+    return is_refusal(status) and (mentions_stream_options(body) or not has_other_cause)
 
 
 def get_refusal_scope(profile: RequestProfile) -> Scope:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.files import create_private_directory
 from fedrouter.integrations.shared_call import SharedCall
 from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
@@ -34,6 +34,7 @@ SYNC_INTERVAL_SECONDS = 1.0
 # If no spool file can be written, this many records wait in memory.
 _MAX_UNWRITTEN_COUNT = 500_000
 _ADMISSION_INTERVAL_SECONDS = 0.1
+_ADMISSION_TIMEOUT_SECONDS = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -66,19 +67,23 @@ class UsageRecorder:
                 atexit.register(self.close)
 
     def start_call(self, estimate: UsageRecord) -> None:
-        """Call this before the request is sent. If this process dies during the call, `estimate` is recorded."""
+        """Call this before the request is sent. If this process dies meanwhile, `estimate` counts as overhead."""
         with self._mutex:
-            self._open_calls[estimate.decision_id] = estimate
             self._added_cost += estimate.cost
-            self._write_entry(CallStart(estimate))
+            self._open_call(_convert_to_overhead(estimate))
+
+    def start_answer(self, estimate: UsageRecord) -> None:
+        """Call this before a stream's first content is forwarded. From then on, `estimate` counts as a request."""
+        with self._mutex:
+            if estimate.decision_id in self._open_calls:
+                self._open_call(estimate)
 
     def end_call(self, decision_id: str, may_be_billed: bool) -> None:
         """End a call without an answer. This does nothing if the call has already ended."""
         with self._mutex:
             if (estimate := self._open_calls.pop(decision_id, None)) is None:
                 return
-            model = estimate.model.removesuffix(OVERHEAD_SUFFIX) + OVERHEAD_SUFFIX
-            record = replace(estimate, time=int(time.time()), model=model)
+            record = replace(_convert_to_overhead(estimate), time=int(time.time()))
             self._write_entry(record if may_be_billed else CallEnd(decision_id))
 
     def append_record(self, record: UsageRecord) -> None:
@@ -99,6 +104,7 @@ class UsageRecorder:
 
         The caller must call `start_call` before it yields to the event loop.
         """
+        deadline = time.monotonic() + _ADMISSION_TIMEOUT_SECONDS
         while (budget := self._monthly_budget) is not None:
             spend, added_cost = await self._spend_call.get_result()
             if spend is None:
@@ -107,6 +113,12 @@ class UsageRecorder:
                 return False
             if spend.recorded_cost + spend.open_cost + self._added_cost - added_cost < budget:
                 break
+            if time.monotonic() >= deadline:
+                raise RetryLaterError(
+                    f"calls in progress are expected to spend the rest of monthly_budget={budget}, and have not ended "
+                    f"within {_ADMISSION_TIMEOUT_SECONDS:g} s",
+                    "budget_reserved",
+                )
             await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
         return True
 
@@ -134,6 +146,10 @@ class UsageRecorder:
         with contextlib.suppress(FedRouterError):
             return read_spend(self._data_directory, time.time()), added_cost
         return None, added_cost
+
+    def _open_call(self, estimate: UsageRecord) -> None:
+        self._open_calls[estimate.decision_id] = estimate
+        self._write_entry(CallStart(estimate))
 
     def _write_entry(self, entry: SpoolEntry) -> None:
         if self._spools and self._spools[-1].append_entry(entry):
@@ -189,3 +205,7 @@ class UsageRecorder:
             if budget is not None and (spend := self._read_spend()[0]) is not None:
                 weight = self.budget_cost_weight if self.budget_cost_weight < MAX_COST_WEIGHT else 0.0
                 self.budget_cost_weight = MAX_COST_WEIGHT if spend.recorded_cost >= budget else weight
+
+
+def _convert_to_overhead(record: UsageRecord) -> UsageRecord:
+    return replace(record, model=record.model.removesuffix(OVERHEAD_SUFFIX) + OVERHEAD_SUFFIX)

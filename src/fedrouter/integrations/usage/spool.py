@@ -117,7 +117,10 @@ def read_spools(directories: Iterable[Path]) -> SpoolContent:
                 except ValueError:  # A full disk or a power loss can cut a line short.
                     continue
                 if isinstance(entry, CallStart):
-                    estimates[entry.estimate.decision_id] = entry.estimate, is_orphaned
+                    # The files have no order. A model only ever changes by losing its suffix for overhead.
+                    other, _ = estimates.get(entry.estimate.decision_id, (entry.estimate, False))
+                    if len(entry.estimate.model) <= len(other.model):
+                        estimates[entry.estimate.decision_id] = entry.estimate, is_orphaned
                 else:
                     ended_ids.add(entry.decision_id)
                     records += [entry] if isinstance(entry, UsageRecord) else []
