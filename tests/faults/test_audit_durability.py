@@ -7,12 +7,8 @@ from fedrouter.router.audit.segments import list_segments
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.processes import create_trigger_environment, get_synced_size
 
-_FOLLOWER_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the follower process flushes the workers' segments"
-)
 
-
-@pytest.mark.parametrize("is_follower_paused", [False, pytest.param(True, marks=_FOLLOWER_MARK)])
+@pytest.mark.parametrize("is_follower_paused", [False, True])
 def test_records_are_flushed_while_the_workers_serve(create_cluster, monkeypatch, tmp_path, is_follower_paused):
     for name, value in create_trigger_environment(tmp_path / "triggers").items():
         monkeypatch.setenv(name, value)

@@ -215,6 +215,12 @@ def synced_sizes(monkeypatch):
     return sizes
 
 
+@pytest.fixture
+def disable_background_flush(monkeypatch):
+    """A long interval is not enough, because the first flush is immediate and can follow the first decision."""
+    monkeypatch.setattr(durability.SegmentFlusher, "flush_segments", lambda flusher: None)
+
+
 def write_two_segments(publisher, open_router, directory):
     """Return the paths of two segments with 10 records each, as their running writer leaves them."""
     with open_router() as router:
@@ -228,8 +234,8 @@ def write_two_segments(publisher, open_router, directory):
     return paths
 
 
-def test_stream_is_durable_before_its_first_decision_returns(synced_sizes, open_router, directory, monkeypatch):
-    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 3600)
+@pytest.mark.usefixtures("disable_background_flush")
+def test_stream_is_durable_before_its_first_decision_returns(synced_sizes, open_router, directory):
     open_router().route(create_embeddings(1)[0])
     path = list_segments(directory)[0].get_path(directory)
     assert synced_sizes[path.stat().st_ino] == HEADER_SIZE
@@ -380,8 +386,8 @@ def test_decision_is_not_recorded_without_the_copy_of_its_blend(publisher, open_
 
 
 @pytest.mark.xfail(strict=True, reason="The log is flushed once a second, so a power loss takes the latest records.")
-def test_record_is_on_the_disk_before_its_reply(synced_sizes, open_router, directory, monkeypatch):
-    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 3600)
+@pytest.mark.usefixtures("disable_background_flush")
+def test_record_is_on_the_disk_before_its_reply(synced_sizes, open_router, directory):
     open_router().route(create_embeddings(1)[0])
     (status,) = [path.stat() for path in (directory / "audit").iterdir()]
     assert synced_sizes[status.st_ino] == status.st_size

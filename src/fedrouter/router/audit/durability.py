@@ -17,10 +17,10 @@ _logger = logging.getLogger(__name__)
 
 
 class SegmentFlusher:
-    """One per node flushes the segments of all its processes, so no writer waits for the disk."""
+    """Each writer runs one for its `stream_id`. The follower runs one for all streams, which covers killed writers."""
 
-    def __init__(self, data_directory: Path) -> None:
-        self._data_directory = data_directory
+    def __init__(self, data_directory: Path, stream_id: str = "") -> None:
+        self._data_directory, self._stream_id = data_directory, stream_id
         # Stream ID -> its last flushed segment, and that segment's flushed size.
         self._positions: dict[str, tuple[Segment, int]] = {}
         self._flushed_label_lists_size = 0
@@ -42,7 +42,7 @@ class SegmentFlusher:
         """Make every record durable that was written before this call."""
         positions, has_new_segment = {}, False
         self._flush_label_lists()
-        for segment in list_segments(self._data_directory):
+        for segment in list_segments(self._data_directory, self._stream_id):
             last_segment, flushed_size = self._positions.get(segment.stream_id, (None, 0))
             if last_segment is not None and segment < last_segment:
                 continue

@@ -7,6 +7,7 @@ import functools
 import logging
 import os
 import secrets
+import threading
 import time
 from collections.abc import Callable
 from io import FileIO
@@ -16,6 +17,7 @@ import numpy as np
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.durability import SegmentFlusher
 from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME, format_label_list
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
@@ -53,6 +55,8 @@ class AuditWriter:
         self._record_bytes, self._record_size = memoryview(b""), 0
         self._pending_label_lists = bytearray()
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
+        self._stop_event, flusher = threading.Event(), SegmentFlusher(settings.data_directory, self.stream_id)
+        threading.Thread(target=flusher.run, args=(self._stop_event,), name="fedrouter-audit", daemon=True).start()
 
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
         """Record the first `row_count` of `rows`, which start at `next_sequence`. Return whether that succeeded.
@@ -85,6 +89,7 @@ class AuditWriter:
             self.next_sequence += row_count
 
     def close(self) -> None:
+        self._stop_event.set()
         self._update_header(SegmentState.CLOSED)
         if self._file is not None:
             with contextlib.suppress(OSError):
