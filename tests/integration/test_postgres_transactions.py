@@ -102,6 +102,15 @@ def test_cancelled_replication_wait_is_not_a_success(server, url):
             future.result()
 
 
+def test_commits_that_time_out_without_a_standby_do_not_accumulate_backends(server, url, database):
+    with require_absent_standby(server, url):
+        for _ in range(8):
+            with pytest.raises(StoreUnavailableError):
+                run_statement(database, "SELECT 1", timeout_seconds=0.3)
+        assert len(server.execute_statement(f"SELECT 1 {WAITING_BACKENDS}")) <= 3
+    assert run_statement(database, "SELECT 1") == [1]
+
+
 def test_deadline_ends_a_transaction_on_a_paused_server(server, database):
     run_statement(database, "SELECT 1")
     with pause_processes(find_server_processes(server.data_path)), pytest.raises(StoreUnavailableError):

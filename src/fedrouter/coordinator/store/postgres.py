@@ -37,12 +37,15 @@ RETURNING CASE WHEN current_setting('synchronous_standby_names') = '' THEN EXIST
     ELSE sender.application_name !~ '^(pg_basebackup|pg_receivewal|barman_)' END
 ) END
 """
-# The idle timeout misses a client that is paused in the middle of a large parameter or result.
-_EVICTION_STATEMENT = """
+_TERMINATE_OVERDUE_STATEMENT = """
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-WHERE usename = current_user AND datname = current_database() AND wait_event_type = 'Client'
+WHERE usename = current_user AND datname = current_database()
   AND xact_start + substring(application_name FROM '^fedrouter timeout=([0-9]+ms)$')::interval < clock_timestamp()
 """
+# The idle timeout misses a client that is paused in the middle of a large parameter or result.
+_EVICTION_STATEMENT = f"{_TERMINATE_OVERDUE_STATEMENT} AND wait_event_type = 'Client'"
+# A backend that waits for a standby does not notice that its client has left, and keeps its connection slot.
+_ABANDONED_COMMIT_STATEMENT = f"{_TERMINATE_OVERDUE_STATEMENT} AND wait_event = 'SyncRep'"
 # InternalError includes a read-only server and a session that the idle timeout has ended.
 _OUTAGE_ERRORS = (OperationalError, InterfaceError, InternalError, psycopg.OperationalError)
 
@@ -163,6 +166,13 @@ class PostgresDatabase:
         record.info["endpoint"] = self._thread_state.endpoint = endpoint
         # SQLAlchemy runs queries of its own on a new connection.
         deadline.watch_connection(connection)
+        # Each timeout is followed by a new connection. The barrier covers the rows that this makes visible.
+        with contextlib.ExitStack() as stack:
+            stack.callback(connection.close)
+            with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+                connection.execute(_ABANDONED_COMMIT_STATEMENT)
+            connection.rollback()
+            stack.pop_all()
         return connection
 
     def _start_transaction(self, connection: sqlalchemy.Connection, statement: str, deadline: Deadline) -> None:
