@@ -13,6 +13,6 @@
 
 **Cost.** One more request for each admin command that changes something.
 
-**Still open.** A price that the operator sets while every copy of a lost price is unreachable replaces that model's price history. An entry does not say which part the operator meant to change, so it cannot be replayed on the lost one. The expected failure in `test_lost_history.py` shows it.
+**Prices that return later.** A price that the operator set while every copy of a lost price was unreachable replaced that model's whole history. The command behind an entry is the last change of its history. When a lost entry returns, the store now replays the later entries' commands on it, and logs the result. The operator's prices stay current, both of them: an entry does not say whether the command named only one.
 
-**Tests.** `test_change_before_recover_builds_on_the_lost_changes` in `tests/unit/coordinator/test_admin_commands.py`; `test_new_weight_on_the_restored_store_keeps_a_lost_token` and the one after it in `tests/unit/coordinator/test_lost_history.py`.
+**Tests.** `test_change_before_recover_builds_on_the_lost_changes` in `tests/unit/coordinator/test_admin_commands.py`; `test_new_weight_on_the_restored_store_keeps_a_lost_token` and the one after it, and those on prices on the restored store, in `tests/unit/coordinator/test_lost_history.py`.

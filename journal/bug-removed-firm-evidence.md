@@ -15,4 +15,6 @@
 
 **Review.** A second tester (a model) found three gaps in the first fix. The republish check used one mark for all firms, so a second removal allowed a barred table and barred a clean one; it now uses each firm's own entry in the change log. A removal after `recover` set no mark if the restore had lost the firm's uploads. And an adopted removal revoked a node that had moved to another firm; it now takes only the nodes that were added on the restored store. Each has a test in the same two files.
 
+**Enrolled again.** An independent tester (a model) suspected, and a test confirmed, that enrolling the firm again lifted the republish check, which looked only at firms whose state was `removed`. A second removal moved the barred range too. The check now reads every removal from the change log, through the firm's former tokens.
+
 **Tests.** Those on removed firms in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.

@@ -1,9 +1,12 @@
 """How a new price enters a model's price history, free of I/O."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import NewPrice
+from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec, PriceChange
 from fedrouter.policy.derivation import has_replaced_free_price
 
@@ -74,6 +77,33 @@ def decode_price_entry(key: str, value: str) -> ModelSpec:
 def get_initial_prices(model: ModelSpec) -> ModelSpec:
     """Return `model` before its first entry in the change log, which does not hold the prices of `coordinator init`."""
     return ModelSpec(model.name, None, (), *model.get_list_prices(_find_change(model, 0)))
+
+
+def replay_price_entries(lost_entry: Change, entries: Sequence[Change]) -> ModelSpec:
+    """Return the prices of `lost_entry`, followed by the commands that wrote the later of the store's `entries`.
+
+    An entry holds the whole history that its store knew, and its command is the last change of that history.
+    """
+    model = decode_price_entry(lost_entry.key, lost_entry.value)
+    previous = ModelSpec(model.name)
+    for entry in entries:
+        current = decode_price_entry(entry.key, entry.value)
+        if entry.version > lost_entry.version and (request := _infer_request(previous, current, entry.version)):
+            model = change_price(model, request, request.effective_time_ms or 0)
+        previous = current
+    return model
+
+
+def _infer_request(old: ModelSpec, new: ModelSpec, entry_time_ms: int) -> NewPrice | None:
+    """Return the request that changed `old` to `new`, or None if both end with the same change."""
+    if not new.price_changes or new.price_changes == old.price_changes:
+        prices = new.current_input_price, new.current_output_price
+        return None if new == old or prices == (None, None) else NewPrice(new.name, None, entry_time_ms, *prices)
+    change = new.price_changes[-1]
+    if old.price_changes[-1:] == (change,):
+        return None
+    prices = change.input_price, change.output_price
+    return NewPrice(new.name, change.factor if prices == (None, None) else None, change.effective_time_ms, *prices)
 
 
 def _find_change(model: ModelSpec, time_ms: int) -> PriceChange | None:

@@ -208,13 +208,43 @@ def test_unlogged_retirement_from_a_pending_upgrade_is_logged_when_it_finishes(d
     assert [model.name for model in read_snapshot(restored).state.models] == ["a", "b", "c"]
 
 
-@pytest.mark.xfail(strict=True, reason="an entry of the change log holds a model's whole price history")
 def test_price_on_the_restored_store_keeps_a_lost_price_change_that_returns_later(driver, restore_store):
     driver.run(tables.set_price, api.NewPrice("a", 2))
     restored = restore_store()
     restored.run(tables.set_price, api.NewPrice("a", 3))
     return_copy(driver, restored, "node")
     assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [2, 3]
+
+
+def list_price_history(driver):
+    model = read_snapshot(driver).state.models[0]
+    return [model.get_list_prices(change) for change in (None, *model.price_changes)]
+
+
+def test_list_prices_on_the_restored_store_follow_lost_ones_that_return_one_by_one(driver, restore_store):
+    for prices in ((1, 4), (2, 8)):
+        driver.run(tables.set_price, api.NewPrice("a", None, None, *prices))
+        driver.now_ms += 1000
+    restored = restore_store()
+    for prices in ((3, 12), (4, 16)):
+        restored.now_ms += 1000
+        restored.run(tables.set_price, api.NewPrice("a", None, None, *prices))
+    for change in read_snapshot(driver).change_log.changes:
+        restored.run(adopt_changes, [change])
+    assert list_price_history(restored) == [(1, 4), (2, 8), (3, 12), (4, 16)]
+    assert read_snapshot(restored).state.models[0].price_factor == 4
+    # The log holds the merged history, so another restore gets it back.
+    driver.run(adopt_changes, read_snapshot(restored).change_log.changes)
+    assert list_price_history(driver) == list_price_history(restored)
+
+
+def test_backdated_price_on_the_restored_store_replaces_later_lost_changes(driver, restore_store):
+    since_ms = driver.now_ms - 1
+    driver.run(tables.set_price, api.NewPrice("a", 2))
+    restored = restore_store()
+    restored.run(tables.set_price, api.NewPrice("a", 3, since_ms))
+    return_copy(driver, restored, "node")
+    assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [3]
 
 
 def test_removal_after_the_recovery_ends_the_carry_over_of_lost_uploads(driver, restore_store):

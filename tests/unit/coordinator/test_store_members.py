@@ -122,3 +122,17 @@ def test_each_removal_bars_only_the_tables_of_its_own_firm(driver):
         driver.run(tables.republish_table, with_x)
     driver.publish_round()
     driver.run(tables.republish_table, with_neither)
+
+
+@pytest.mark.parametrize("later_removals", ["", "y", "z"])
+def test_table_from_before_a_removal_stays_barred_after_the_firm_returns(driver, later_removals):
+    driver.add_firms(x=900, y=100, z=100)
+    with_firm = driver.publish_round()
+    remove_firm(driver, "y")
+    without_firm = driver.publish_round()
+    driver.run(members.add_members, api.NewMembers((api.NewMember("firm", "y", "1" * 64, 100),)))
+    for name in later_removals:
+        remove_firm(driver, name)
+    with pytest.raises(ConflictError, match="removed firm='y'"):
+        driver.run(tables.republish_table, api.TableSelector(with_firm.version))
+    driver.run(tables.republish_table, api.TableSelector(without_firm.version))

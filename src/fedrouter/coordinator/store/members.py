@@ -192,6 +192,17 @@ def _record_removal(transaction: Transaction) -> None:
         transaction.update_state(removal_round_id=latest.round_id - has_no_table)
 
 
+def list_removed_firms(transaction: Transaction, start_version: int, end_version: int) -> set[str]:
+    """Return the firms that were removed between two versions, including those that have been enrolled again."""
+    query = (
+        select(former_tokens.c.name, change_rows.c.value)
+        .join(change_rows, change_rows.c.key == TOKEN_KEY_PREFIX + former_tokens.c.token_digest)
+        .where(former_tokens.c.role == "firm", change_rows.c.version.between(start_version, end_version))
+    )
+    rows = transaction.execute(query)
+    return {row.name for row in rows if msgspec.json.decode(row.value, type=_Revocation).is_removed}
+
+
 def _remove_nodes(transaction: Transaction, firm: str, *conditions: ColumnElement[bool]) -> None:
     for node in _select_members(transaction, and_(members.c.firm == firm, members.c.state != "removed", *conditions)):
         remove_member(transaction, MemberName("node", node.name))

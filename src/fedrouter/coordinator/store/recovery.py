@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import msgspec
 from sqlalchemy import ColumnElement, func, select, update
 
+from fedrouter.coordinator.prices import replay_price_entries
 from fedrouter.coordinator.store.members import (
     MEMBER_KEY_PREFIX,
     TOKEN_KEY_PREFIX,
@@ -25,6 +26,7 @@ from fedrouter.coordinator.store.tables import (
     insert_table,
     publish_table,
     read_table_data,
+    replace_model,
     republish_latest_table,
 )
 from fedrouter.coordinator.store.transactions import (
@@ -153,6 +155,9 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
             transaction.write_state(transaction.state.apply_change(change))
             if change.key.startswith("setting ") and transaction.state.restore_alarm is None:
                 refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
+    for key, change in {change.key: change for change in sorted(lost)}.items():
+        if key.startswith("model ") and key.endswith(" price") and change != histories[key][-1]:
+            _merge_prices(transaction, change, [entry for entry in histories[key] if entry not in lost])
     # Firms sort before nodes, which need their firm.
     for key in sorted(member_keys):
         adopt_enrolment(transaction, histories[key], lost)
@@ -160,6 +165,13 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
     if transaction.state.restore_alarm is None and transaction.state.models != old_models:
         republish_latest_table(transaction, "recover")
     return len(lost)
+
+
+def _merge_prices(transaction: Transaction, lost_entry: Change, entries: Sequence[Change]) -> None:
+    """Keep both a lost price history and the prices that the operator has set on the restored store since."""
+    merged = replay_price_entries(lost_entry, entries)
+    models = {model.name: model for model in (*transaction.state.models, *transaction.state.retired_models)}
+    replace_model(transaction, msgspec.structs.replace(merged, context_tokens=models[merged.name].context_tokens))
 
 
 @procedure("read")

@@ -7,9 +7,9 @@ from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.prices import change_price, decode_price_entry, get_initial_prices, list_price_corrections
 from fedrouter.coordinator.rounds.rules import is_unfinished
-from fedrouter.coordinator.store.members import TOKEN_KEY_PREFIX
+from fedrouter.coordinator.store.members import list_removed_firms
 from fedrouter.coordinator.store.rounds import find_round, get_model_names, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import changes, members, participants, rounds, routing_tables
+from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import (
@@ -216,19 +216,10 @@ def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
     built_version = (row and row.table_version) or source.round_id
     latest_built_version = transaction.execute(select(func.max(rounds.c.table_version))).scalar() or 0
     has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
-    # A removed firm keeps its last token, whose latest change is the removal.
-    removal_version = func.max(changes.c.version)
-    query = (
-        select(members.c.name)
-        .join(changes, changes.c.key == TOKEN_KEY_PREFIX + members.c.token_digest)
-        .where(members.c.role == "firm", members.c.state == "removed")
-        .where(members.c.name.in_(select(participants.c.firm_id).where(has_uploaded)))
-        .group_by(members.c.name)
-        .having(removal_version > built_version, removal_version < latest_built_version)
-    )
-    if (name := transaction.execute(query.limit(1)).scalar()) is not None:
+    uploaders = set(transaction.execute(select(participants.c.firm_id).where(has_uploaded).distinct()).scalars())
+    if names := uploaders & list_removed_firms(transaction, built_version, latest_built_version):
         raise ConflictError(
-            f"table version={source.version} may hold evidence of the removed firm={name!r}; republish a table "
+            f"table version={source.version} may hold evidence of the removed firm={min(names)!r}; republish a table "
             "that was built after the removal, or run another round",
             "firm_removed",
         )
@@ -266,7 +257,7 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     """Change the price of a model, which may be retired, and publish."""
     retired = {model.name: model for model in transaction.state.retired_models}
     model = _change_price(transaction, retired.get(request.name) or _require_model(transaction, request.name), request)
-    _replace_model(transaction, model)
+    replace_model(transaction, model)
     return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
 
@@ -274,7 +265,7 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
 def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolChange:
     """Set the size of a model's context window and publish."""
     model = _require_model(transaction, request.name)
-    _replace_model(transaction, msgspec.structs.replace(model, context_tokens=request.context_tokens))
+    replace_model(transaction, msgspec.structs.replace(model, context_tokens=request.context_tokens))
     return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
 
 
@@ -299,7 +290,7 @@ def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, mode
         )
 
 
-def _replace_model(transaction: Transaction, new_model: ModelSpec) -> None:
+def replace_model(transaction: Transaction, new_model: ModelSpec) -> None:
     models, retired_models = (
         tuple(new_model if model.name == new_model.name else model for model in pool)
         for pool in (transaction.state.models, transaction.state.retired_models)
