@@ -12,4 +12,6 @@
 | One writer process for all coordinators | It can be paused too |
 | Kill the holder after a timeout | It works, but ends a process that the operator or a freezer has paused on purpose, may be a backup, and cannot cross containers. Not built |
 
+A write that survives any writer's pause needs a commit that can be fenced: the paused writer must find, on resuming, that its write is void. SQLite checks its lock before it writes the WAL and not afterwards, so only the writer's death fences it. A second store beside it, such as one file per upload, would need the seal's lock to acknowledge, and that is the lock that is held. The 503 is therefore the safe answer, and PostgreSQL is the store that has such fencing.
+
 **Test.** `test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store`, in `tests/faults/test_round_scenarios.py`, is expected to fail.

@@ -27,4 +27,6 @@ In the first, A and C see exactly what they would see if B had died before x was
 
 None was built. The last narrows the third case, but a disk from an earlier installation would then depose a healthy primary, and could win the election.
 
+**Both open cases reduce to the first.** A node that restarts is unreachable meanwhile. With a connected laggard, A and C resume in exactly the state that they had at the snapshot. Compare the history in which B died at that moment: until a message from B arrives, A and C see the same in both, and there they must commit y. The model may delay any message, so no rule passes its test. Real servers could wait a fixed time for B before each commit, which covers a B that answers in time. PostgreSQL has no such mode: the supervisor would have to switch `synchronous_standby_names` between one and two standbys, every fault of a standby would stop commits for that time, and a paused supervisor would stop them for good. That was not built.
+
 **Test.** `test_memory_snapshot_beside_a_lag_or_a_restart_loses_no_commit` in `tests/election_model/test_election_model.py`, a strict `xfail` for each open case.

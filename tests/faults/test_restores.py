@@ -3,11 +3,16 @@
 import json
 import shutil
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
+from fedrouter.coordinator.rounds.rules import RoundClock
+from fedrouter.coordinator.settings import open_store
+from fedrouter.coordinator.store.rounds import set_round_clock
 from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
 from fedrouter.formats.files import create_volatile_directory
@@ -15,7 +20,7 @@ from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import DIMENSION, Federation
-from tests.faults.processes import is_ready
+from tests.faults.processes import create_trigger_environment, is_ready, step_clocks
 from tests.support.cluster import run_command, wait_until
 
 
@@ -28,15 +33,18 @@ def federation(create_cluster, tmp_path, monkeypatch):
     return federation
 
 
-def reboot_coordinator_on_old_disk(federation):
-    control, public_key = federation.control, federation.admin.credentials.public_key
-    control.kill("coordinator-0")
-    control.restore_disk("coordinator-0")
-    directory = Path(control.get_info("coordinator-0").data_directory)
-    floor = open_second_floor(create_volatile_directory(), directory, public_key)
+def delete_volatile_state(federation):
+    directory = Path(federation.control.get_info("coordinator-0").data_directory)
+    floor = open_second_floor(create_volatile_directory(), directory, federation.admin.credentials.public_key)
     floor.path.unlink()
     get_change_copy_path(floor).unlink()
-    control.start("coordinator-0")
+
+
+def reboot_coordinator_on_old_disk(federation):
+    federation.control.kill("coordinator-0")
+    federation.control.restore_disk("coordinator-0")
+    delete_volatile_state(federation)
+    federation.control.start("coordinator-0")
 
 
 def stop_node_and_restore_its_disk(federation, tmp_path):
@@ -177,3 +185,28 @@ def test_rebooted_coordinator_resumes_without_an_operator_although_a_node_is_gon
     reboot_coordinator_on_old_disk(federation)
     download_table(federation.firms[0], version, retry_seconds=60)
     assert federation.admin.get_status().restore_alarm is None
+
+
+_SOLE_CLOCK_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a reboot, a sole coordinator has only its wall clock"
+)
+
+
+@pytest.mark.parametrize("coordinator_count", [pytest.param(1, marks=_SOLE_CLOCK_MARK), 2])
+def test_coordinator_that_reboots_with_its_clock_ahead_does_not_seal_the_round(
+    create_cluster, monkeypatch, tmp_path, coordinator_count
+):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(coordinator_count=coordinator_count, router_count=0, dimension=DIMENSION))
+    admin, control = federation.admin, federation.control
+    federation.publish_round()
+    report = admin.open_round()
+    with closing(open_store(Path(control.get_info("coordinator-0").data_directory))) as store:
+        store.run(set_round_clock, RoundClock(report.round_id, 0, "an earlier boot", 0))
+    control.kill("coordinator-0")
+    delete_volatile_state(federation)
+    with step_clocks(["coordinator-0"], 2 * 86400):
+        control.start("coordinator-0")
+        wait_until(lambda: is_ready(federation.cluster.coordinator_urls[0]))
+        assert not poll_until(lambda: admin.get_round().state != "open", 3 * CATCH_UP_SECONDS)

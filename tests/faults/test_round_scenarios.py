@@ -267,9 +267,6 @@ def test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store(create_clus
             control.resume("coordinator-0")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a starting coordinator has only its wall clock to tell a round's age"
-)
 def test_coordinator_that_starts_with_its_clock_ahead_does_not_seal_the_round(create_cluster, monkeypatch, tmp_path):
     for name, value in create_trigger_environment(tmp_path / "triggers").items():
         monkeypatch.setenv(name, value)

@@ -57,12 +57,27 @@ class RoundAge:
     age_ms: float
 
 
+class RoundClock(msgspec.Struct, frozen=True):
+    """The round had `age_ms` when the monotonic clock of the machine with `boot_id` showed `monotonic_time`."""
+
+    round_id: int
+    age_ms: float
+    boot_id: str
+    monotonic_time: float
+
+
 class RoundTimer:
     """Times the latest round on the monotonic clock, so that a wrong wall clock neither ends it nor opens the next."""
 
     def __init__(self) -> None:
         self._round_id, self._opening_time, self._previous_time = 0, 0.0, -math.inf
         self._was_clock_behind = False
+        self.relies_on_wall_clock = False
+
+    def set_age(self, age_ms: float, monotonic_time: float) -> None:
+        """Replace the wall clock's estimate by the age that a monotonic clock measured at `monotonic_time`."""
+        self._opening_time = monotonic_time - age_ms / 1000
+        self._was_clock_behind = self.relies_on_wall_clock = False
 
     def measure_age(self, progress: RoundProgress | None, now_ms: int, monotonic_time: float) -> RoundAge | None:
         """Call this for each read of the store. Only for a round that precedes the first read does `now_ms` count."""
@@ -75,12 +90,16 @@ class RoundTimer:
             self._opening_time, self._was_clock_behind = min(self._opening_time, monotonic_time - age_ms / 1000), False
         if progress.round_id != self._round_id:
             self._round_id, self._was_clock_behind = progress.round_id, previous_time == -math.inf and age_ms < 0
+            self.relies_on_wall_clock = previous_time == -math.inf
             # Whatever the clocks say, the round opened between the previous read and this one.
             self._opening_time = min(max(monotonic_time - age_ms / 1000, previous_time), monotonic_time)
             if previous_time == -math.inf and progress.state != "open" and age_ms < -MAX_CLOCK_SKEW_MS:
                 # A start in the future comes from a wrong clock. Each restart would postpone the next round again.
                 self._opening_time = -math.inf
-        return RoundAge(progress.round_id, 1000 * (monotonic_time - self._opening_time))
+        return self.get_age(monotonic_time)
+
+    def get_age(self, monotonic_time: float) -> RoundAge:
+        return RoundAge(self._round_id, 1000 * (monotonic_time - self._opening_time))
 
 
 def decide_round_action(

@@ -13,6 +13,8 @@ from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
     RoundAction,
+    RoundAge,
+    RoundClock,
     RoundTimer,
     decide_round_action,
     is_unfinished,
@@ -20,7 +22,7 @@ from fedrouter.coordinator.rounds.rules import (
 from fedrouter.coordinator.store.builds import claim_build, record_build_failure, renew_build_lease
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
-from fedrouter.coordinator.store.rounds import advance_round
+from fedrouter.coordinator.store.rounds import advance_round, read_boot_id, set_round_clock
 from fedrouter.coordinator.store.uploads import delete_expired_uploads
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.federation import get_time_ms
@@ -43,6 +45,7 @@ class RoundScheduler:
         self._owner = secrets.token_hex(8)
         self._worker: Process | None = None
         self._timer = RoundTimer()
+        self._initial_clocks: set[RoundClock | None] = set()
 
     async def run(self) -> None:
         try:
@@ -55,6 +58,9 @@ class RoundScheduler:
     async def _act(self, snapshot: Snapshot) -> None:
         age = self._timer.measure_age(snapshot.progress, get_time_ms(), time.monotonic())
         snapshot.state.check_alarm()
+        if age is not None and snapshot.progress is not None and snapshot.progress.state == "open":
+            await self._exchange_round_age(age, snapshot.state.round_clock)
+            age = self._timer.get_age(time.monotonic())
         self._follower.check_caught_up()
         progress, has_firm = snapshot.progress, any(caller.role == "firm" for caller in snapshot.callers.values())
         action = decide_round_action(progress, snapshot.state.schedule if has_firm else None, get_time_ms(), age)
@@ -70,6 +76,25 @@ class RoundScheduler:
         elif self._worker is None:
             # Starting early takes the worker's imports off the path from seal to publication.
             self._worker = await self._start_worker()
+
+    async def _exchange_round_age(self, age: RoundAge, clock: RoundClock | None) -> None:
+        """Get the age of a round that was open at the start without the wall clock, or give it to a starting peer.
+
+        Peers on other machines answer within the catch-up time, during which this coordinator seals nothing.
+        """
+        now = time.monotonic()
+        clock = clock if clock is not None and clock.round_id == age.round_id else None
+        self._initial_clocks = self._initial_clocks or {clock}
+        if not self._timer.relies_on_wall_clock:
+            if clock is None:
+                clock = RoundClock(age.round_id, age.age_ms, read_boot_id(), now)
+                await self._follower.run_procedure(set_round_clock, clock)
+        elif clock is not None and clock.boot_id == read_boot_id():
+            self._timer.set_age(clock.age_ms, min(clock.monotonic_time, now))
+        elif clock is not None and clock not in self._initial_clocks:
+            self._timer.set_age(clock.age_ms, now)
+        elif clock is not None:
+            await self._follower.run_procedure(set_round_clock, None)
 
     async def _finish_round(self, round_id: int) -> None:
         if not await self._follower.run_procedure(claim_build, round_id, self._owner):

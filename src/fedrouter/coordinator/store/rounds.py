@@ -1,5 +1,9 @@
 """Opening, sealing and reporting on rounds. At most one round is unfinished, and it is the latest."""
 
+import functools
+import secrets
+import time
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -7,7 +11,7 @@ from sqlalchemy import Row, func, insert, literal, select, update
 
 from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
-from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundProgress
+from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundClock, RoundProgress
 from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError
@@ -106,7 +110,23 @@ def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     firms = select(literal(round_id), members.c.name, members.c.sample_weight, literal(0)).where(_IS_ACTIVE_FIRM)
     columns = ["round_id", "firm_id", "registered_weight", "credited_weight"]
     transaction.execute(insert(participants).from_select(columns, firms))
+    set_round_clock(transaction, RoundClock(round_id, 0, read_boot_id(), time.monotonic()))
     return get_round(transaction, RoundSelector(round_id))
+
+
+@functools.cache
+def read_boot_id() -> str:
+    """Return a value that is equal only for processes that share a monotonic clock."""
+    try:
+        boot_id, offsets_path = Path("/proc/sys/kernel/random/boot_id").read_text(), Path("/proc/self/timens_offsets")
+        return " ".join((boot_id + (offsets_path.read_text() if offsets_path.exists() else "")).split())
+    except OSError:
+        return secrets.token_hex(16)
+
+
+@procedure("exclusive")
+def set_round_clock(transaction: Transaction, clock: RoundClock | None) -> None:
+    transaction.update_state(round_clock=clock)
 
 
 @procedure("exclusive")
