@@ -179,6 +179,30 @@ def test_all_machines_crash_and_one_has_no_space_for_etcd(store):
         subprocess.run(["umount", "--lazy", data_path], check=True)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a file system")
+def test_store_is_not_healthy_while_a_standby_has_a_full_disk(store):
+    index = store.wait_until_healthy()[1]
+    name = f"postgres-{index}"
+    store.kill_processes(name)
+    data_path = store.get_data_path(name)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", data_path], check=True)
+    try:
+        store.start_processes(name)
+        store.wait_until_healthy()
+        # Less than one WAL segment stays free, and the standby keeps streaming.
+        (data_path / "padding").write_bytes(bytes(shutil.disk_usage(data_path).free - 2**22))
+        wait_until(lambda: store.fetch_status().nodes[index].is_disk_full, 30, interval_seconds=0.5)
+        assert not store.fetch_status().is_healthy
+        store.write_records(1)
+        (data_path / "padding").unlink()
+        assert store.find_lost_ids() == set()
+    finally:
+        store.kill_processes(name)
+        subprocess.run(["umount", "--lazy", data_path], check=True)
+    store.start_processes(name)
+    store.wait_until_healthy()
+
+
 def test_etcd_leader_returns_on_an_old_disk_while_a_follower_lags(store):
     store.wait_until_healthy()
     with create_http_client(store.configuration) as http_client:

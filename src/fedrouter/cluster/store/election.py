@@ -48,6 +48,7 @@ class ServerState(msgspec.Struct, frozen=True, kw_only=True):
     term: int | None
     start_time: str
     clock_seconds: float
+    is_disk_full: bool = False
 
 
 class Upstream(NamedTuple):

@@ -16,6 +16,7 @@ from fedrouter.cluster.store.configuration import NodeConfiguration
 from fedrouter.cluster.store.coordination import Coordination, SharedState
 from fedrouter.cluster.store.data_directory import DataDirectory
 from fedrouter.cluster.store.election import (
+    MIN_FREE_BYTE_COUNT,
     NO_DATA,
     DiskState,
     ServerState,
@@ -184,6 +185,8 @@ class PostgresSupervisor:
             servers = {**peers, self._name: local} if local else peers
             matches = match_primaries(servers, {**self._peer_poller.monitors, self._name: monitor})
             free_byte_count = shutil.disk_usage(self._data.path.parent).free
+            if local and local.is_disk_full != (free_byte_count < MIN_FREE_BYTE_COUNT):
+                monitor.set_disk_full(not local.is_disk_full)
             poll = Poll(local, shared, peers, matches, self._detect_pause(peers), free_byte_count)
             result = decide_poll(tracker, upstream, poll, endpoints)
             if isinstance(result, StopReason):

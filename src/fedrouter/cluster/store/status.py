@@ -21,6 +21,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     etcd_has_quorum: bool
     role: Literal["primary", "standby", "down"]
     has_vote: bool
+    is_disk_full: bool = False
     timeline: int | None
     lsn: int | None
 
@@ -74,12 +75,13 @@ def _create_status(
                 etcd_has_quorum=has_quorum,
                 role="down" if server is None else "primary" if server.is_primary else "standby",
                 has_vote=server is not None and server.has_vote,
+                is_disk_full=server is not None and server.is_disk_full,
                 timeline=server.position.timeline if server else None,
                 lsn=server.position.lsn if server else None,
             )
         )
     is_healthy = (
-        all(node.etcd_has_quorum and node.has_vote for node in nodes)
+        all(node.etcd_has_quorum and node.has_vote and not node.is_disk_full for node in nodes)
         and [node.role for node in nodes].count("primary") == 1
         and len({node.timeline for node in nodes}) == 1
     )
