@@ -8,11 +8,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Routing continues, and rounds need one running coordinator."
       - alert: StoreUnavailable
-        expr: fedrouter_coordinator_store_up == 0
+        expr: min without (worker) (fedrouter_coordinator_store_up) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot commit. For a replicated store, run `fedrouter cluster status`."
+      - alert: StoreWritesFailing
+        expr: sum without (worker) (increase(fedrouter_coordinator_store_failures_total[3m])) > 0
+        for: 4m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can read its store, but transactions keep failing. Check the free disk space."
       - alert: StoreRestored
         expr: max(fedrouter_coordinator_restore_alarm) == 1
         labels: {severity: critical}

@@ -14,10 +14,11 @@ import pytest
 
 from fedrouter.cluster.info import ClusterError, load_cluster_info
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
+from fedrouter.cluster.layout import get_coordinator_directory
 from fedrouter.cluster.ports import is_port_free
 from fedrouter.cluster.processes import find_group_members, is_alive, kill_group
 from fedrouter.errors import ConflictError
-from tests.support.cluster import run_cluster, run_command, wait_until
+from tests.support.cluster import DEFAULT_MODELS, run_cluster, run_command, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -140,3 +141,17 @@ def test_invalid_command_creates_nothing(tmp_path, arguments, message):
     result = run_command("cluster", *arguments, "--directory", tmp_path / "new", "--json", expected_status=1)
     assert message in json.loads(result.stdout)["error"]["message"]
     assert list(Path(tmp_path).iterdir()) == []
+
+
+def test_cluster_starts_after_an_interrupted_initialization(tmp_path, monkeypatch):
+    def run_and_interrupt(*arguments, run_process=subprocess.run, **options):
+        run_process(*arguments, **options)
+        # `coordinator init` writes this file last.
+        (get_coordinator_directory(tmp_path) / "settings.json").unlink()
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(subprocess, "run", run_and_interrupt)
+        start_cluster(tmp_path, DEFAULT_MODELS)
+    with run_cluster(tmp_path) as cluster:
+        assert httpx.get(f"{cluster.coordinator_urls[0]}/healthz", timeout=60).is_success

@@ -81,3 +81,11 @@ def test_alerts_use_only_exported_series(create_cluster, tmp_path):
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not fetch_missing_series(), 30, interval_seconds=0.5)
     assert fetch_missing_series() == set()
+
+
+def test_alerts_on_the_metrics_of_a_coordinator_worker_drop_its_label():
+    """Each scrape reaches any worker, so a series with that label never lasts for an alert's `for`."""
+    rules = (DEPLOY_DIRECTORY / "prometheus" / "alerts.yml").read_text()
+    expressions = re.findall(r"expr: (.*fedrouter_coordinator_(?:store_|requests_).*)", rules)
+    assert expressions
+    assert all(re.match(r"\w+ (without \(worker\)|by \(instance\))", expression) for expression in expressions)

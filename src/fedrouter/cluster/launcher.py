@@ -188,8 +188,10 @@ def _wait_for_processes(cluster: ClusterInfo, leaders: dict[str, psutil.Process]
 def _start_missing_processes(cluster: ClusterInfo) -> None:
     if cluster.settings.replicated:
         start_store(cluster)
-    if not Path(cluster.admin_credentials).exists():
-        _initialize_coordinator(cluster)
+    # `coordinator init` writes the settings last, and can be repeated after an interruption.
+    for path in (Path(cluster.admin_credentials), Path(cluster.admin_credentials).with_name("settings.json")):
+        if not path.exists():
+            _initialize_coordinator(cluster, path)
     leaders = _spawn_missing_processes(cluster, cluster.get_processes("coordinator"))
     _enroll_routers(cluster, leaders)
     leaders |= _spawn_missing_processes(cluster, cluster.get_processes("router"))
@@ -221,11 +223,11 @@ def start_store(cluster: ClusterInfo) -> None:
         raise create_start_error(max(infos, key=lambda info: os.path.getmtime(info.log_path)), reason)
 
 
-def _initialize_coordinator(cluster: ClusterInfo) -> None:
+def _initialize_coordinator(cluster: ClusterInfo, missing_path: Path) -> None:
     directory, settings = Path(cluster.directory), cluster.settings
     if any(process.pid for process in cluster.get_processes("router")):
         raise ClusterError(
-            f"{cluster.admin_credentials} is missing although the cluster has run; restore "
+            f"{missing_path} is missing although the cluster has run; restore "
             f"{get_coordinator_directory(directory)} from a backup, because a new signing key would be refused"
         )
     arguments = ["coordinator", "init", "--directory", str(get_coordinator_directory(directory))]

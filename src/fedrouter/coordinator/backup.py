@@ -8,6 +8,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Sequence
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -21,7 +22,7 @@ from fedrouter.coordinator.store import migrations, schema
 from fedrouter.coordinator.store.federation import open_federation
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Store, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError
-from fedrouter.formats.files import lock_directory, write_file_atomically
+from fedrouter.formats.files import create_private_directory, lock_directory, write_file_atomically
 
 Rows = list[dict[str, Any]]
 
@@ -67,24 +68,35 @@ def restore_coordinator(backup_directory: Path, directory: Path, database_url: s
 
 def _copy_coordinator(source_directory: Path, target_directory: Path, database_url: str | None) -> CopyReport:
     settings: Settings = msgspec.structs.replace(load_settings(source_directory), database_url=database_url)
-    source = open_store(source_directory)
-    try:
-        if target_directory.exists() and any(target_directory.iterdir()):
-            raise ConflictError(f"directory={target_directory} is not empty; a copy never overwrites anything")
-        path = directories.prepare_directory(target_directory, settings)
-        try:
-            for name in (directories.KEY_FILE_NAME, directories.ADMIN_FILE_NAME):
-                if (source_directory / name).exists():
-                    write_file_atomically(path / name, (source_directory / name).read_bytes())
-            catalog = _copy_store(source, open_store(path, settings))
-        except BaseException:
-            shutil.rmtree(path, ignore_errors=True)
-            raise
-    finally:
-        source.close()
-    # The settings come last, so that an interrupted copy cannot be served or restored.
-    settings.save(path)
+    with closing(open_store(source_directory)) as source:
+        _check_target_directory(target_directory)
+        with lock_directory(path := create_private_directory(target_directory)):
+            # A concurrent copy may have finished meanwhile.
+            _check_target_directory(path)
+            (path / directories.INCOMPLETE_COPY_FILE_NAME).touch()
+            try:
+                for store_path in path.glob(f"{directories.STORE_FILE_NAME}*"):
+                    store_path.unlink()
+                directories.prepare_directory(path, settings)
+                for name in (directories.KEY_FILE_NAME, directories.ADMIN_FILE_NAME):
+                    (path / name).unlink(missing_ok=True)
+                    if (source_directory / name).exists():
+                        write_file_atomically(path / name, (source_directory / name).read_bytes())
+                catalog = _copy_store(source, open_store(path, settings))
+            except BaseException:
+                shutil.rmtree(path, ignore_errors=True)
+                raise
+            # The settings come last, so that an interrupted copy cannot be served or restored.
+            settings.save(path)
+            (path / directories.INCOMPLETE_COPY_FILE_NAME).unlink()
     return CopyReport(str(path), len(catalog.rounds), len(catalog.versions), len(catalog.upload_keys))
+
+
+def _check_target_directory(directory: Path) -> None:
+    """Accept an empty directory, and the remains of a copy that was killed."""
+    names = {path.name for path in directory.iterdir()} if directory.exists() else set()
+    if names and (directories.INCOMPLETE_COPY_FILE_NAME not in names or directories.SETTINGS_FILE_NAME in names):
+        raise ConflictError(f"directory={directory} is not empty; a copy never overwrites anything")
 
 
 def _copy_store(source: Store, target: Store) -> _Catalog:

@@ -56,7 +56,7 @@ class StoreFollower:
         self._catch_up = CatchUp(self.store, self._floor, is_local=settings.database_url is None)
         self._is_caught_up = False
         self.snapshot: Snapshot | None = None
-        self.read_count = 0
+        self.read_count = self.failed_transaction_count = 0
         self._snapshot_time = 0.0
         self._next_warning_time = 0.0
         self._failure: StoreUnavailableError | None = None
@@ -136,6 +136,7 @@ class StoreFollower:
             return await asyncio.get_running_loop().run_in_executor(self._executor, call_if_available)
         except StoreUnavailableError as error:
             # On a full disk only writes fail, so the snapshot's reads report nothing.
+            self.failed_transaction_count += self._failure is None
             if self._failure is None and time.monotonic() >= self._next_warning_time:
                 self._next_warning_time = time.monotonic() + WARNING_INTERVAL_SECONDS
                 logger.warning("transaction_failed", extra={"error": str(error)})

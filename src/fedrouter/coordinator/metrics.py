@@ -109,6 +109,11 @@ class CoordinatorMetrics:
         yield _create_gauge("store_up", "1 if the store answered within the last second.", self._follower.is_current)
         yield _create_gauge("waiting_polls", "Long polls in progress.", self._distributor.waiting_poll_count)
         yield CounterMetricFamily(f"{PREFIX}_snapshot_reads", "Shared store reads.", self._follower.read_count)
+        yield CounterMetricFamily(
+            f"{PREFIX}_store_failures",
+            "Transactions that failed while the store was readable.",
+            self._follower.failed_transaction_count,
+        )
 
     async def render_text(self) -> bytes:
         now_ms = self._follower.store.clock()

@@ -50,6 +50,8 @@ SETTINGS_FILE_NAME = "settings.json"
 KEY_FILE_NAME = "signing.key"
 ADMIN_FILE_NAME = "admin.json"
 STORE_FILE_NAME = "store.sqlite"
+# Marks a directory that `backup` or `restore` has not finished.
+INCOMPLETE_COPY_FILE_NAME = "incomplete-copy"
 STORE_RETRY_SECONDS = 60.0
 
 
@@ -148,6 +150,8 @@ def initialize_coordinator(
     coordinator_urls = tuple(parse_coordinator_url(url) for url in urls)
     settings = Settings(coordinator_urls=coordinator_urls, database_url=database_url, ca_certificate=ca_certificate)
     path = prepare_directory(directory, settings)
+    if (path / INCOMPLETE_COPY_FILE_NAME).exists():
+        raise ConflictError(f"directory={path} holds an interrupted `restore` or `backup`; repeat that command")
     if not (path / KEY_FILE_NAME).exists():
         write_file_atomically(path / KEY_FILE_NAME, generate_private_key().encode() + b"\n")
     store = open_store(path, settings)

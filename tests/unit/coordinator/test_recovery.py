@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
-from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token, rotate_signing_key
+from fedrouter.coordinator.settings import Settings, initialize_coordinator, rotate_admin_token, rotate_signing_key
 from fedrouter.coordinator.store import builds, federation, members, rounds, tables, uploads
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
@@ -283,3 +283,20 @@ def test_admin_token_stays_valid_if_its_successor_cannot_be_saved(driver, monkey
     with pytest.raises(OSError, match="No space"):
         rotate_admin_token(driver.directory)
     assert driver.run(federation.read_snapshot, None).callers == callers
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+def test_killed_restore_can_be_repeated_and_is_not_initialized(driver, open_driver, tmp_path, monkeypatch):
+    driver.add_firms(x=100)
+    record, directory = driver.publish_round(), tmp_path / "restored"
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    with monkeypatch.context() as patch:
+        # The files at this moment are those that a kill leaves.
+        patch.setattr(Settings, "save", lambda _, path: shutil.copytree(path, directory))
+        restore_coordinator(tmp_path / "backup", tmp_path / "killed")
+    with pytest.raises(ConflictError, match="interrupted"):
+        initialize_coordinator(directory, ["a"], ["http://127.0.0.1:1"])
+    restore_coordinator(tmp_path / "backup", directory)
+    assert open_driver(directory).list_tables() == [record]
+    with pytest.raises(ConflictError, match="not empty"):
+        restore_coordinator(tmp_path / "backup", directory)

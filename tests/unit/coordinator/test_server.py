@@ -21,12 +21,13 @@ from fedrouter.coordinator.rounds.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
 from fedrouter.coordinator.store.members import list_firms
 from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
-from fedrouter.formats.admin_messages import Request
+from fedrouter.formats.admin_messages import RETIRE_MODEL, Request
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import connect_to, encode_request_head, read_until_closed
+from tests.faults.processes import limit_file_size
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
 
@@ -187,3 +188,13 @@ def test_database_stores_every_name_or_is_refused(postgres_server, tmp_path, enc
     with contextlib.closing(driver.store):
         driver.add_firms(**{"Şahin Law": 100})
         assert [firm.name for firm in driver.run(list_firms, Request())] == ["Şahin Law"]
+
+
+def test_writes_that_fail_on_a_full_disk_are_counted(directory):
+    with run_coordinator(directory) as coordinator:
+        assert coordinator.get_metric("store_failures_total") == 0
+        limit_file_size([psutil.Process(coordinator.process.pid)], 0)
+        headers = {"authorization": f"Bearer {coordinator.admin.credentials.token}"}
+        response = coordinator.http.post(RETIRE_MODEL.path, json={"name": "a"}, headers=headers)
+        assert response.json()["error"]["code"] == "store_unavailable"
+        assert coordinator.get_metric("store_failures_total") >= 1

@@ -1,0 +1,12 @@
+# An interrupted `restore`, `backup` or first `cluster up` could not be repeated
+
+**Found by** an independent tester (a model), on real processes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After SIGTERM, `restore` and `backup` refused their own directory as not empty. `init` accepted it, and made an empty federation with the real signing key | Only an exception cleaned up, and nothing marked a partial copy | The file `incomplete-copy` exists until the settings are saved. A repeat replaces such a copy, and `init` refuses it |
+| After Ctrl-C, every `cluster up` failed with "settings.json does not exist" | It took `admin.json`, which `init` writes first, for a finished `init` | It also requires `settings.json` |
+
+**Cost.** None.
+
+**Tests.** `test_killed_restore_can_be_repeated_and_is_not_initialized` in `tests/unit/coordinator/test_recovery.py`, and `test_cluster_starts_after_an_interrupted_initialization` in `tests/integration/test_cluster_launcher.py`.
