@@ -67,10 +67,7 @@ def test_backdated_factor_that_makes_costs_invalid_does_not_fail_the_upload():
     [
         ("cost", 0.2, 0, 5),
         ("quality", 0.5, 0.5, 2),
-        pytest.param(
-            *("cost", 0.2, 0, 4),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding exceeds the 2% tolerance"),
-        ),
+        ("cost", 0.2, 0, 4),
     ],
 )
 def test_rescaling_and_rounding_all_values_of_a_cell_but_one_retires_it(name, slope, intercept, digits):
@@ -79,6 +76,22 @@ def test_rescaling_and_rounding_all_values_of_a_cell_but_one_retires_it(name, sl
         summarize_rows(ROWS.replace_columns(**{name: values}), ledger := Ledger())
         values[15:20] = np.round(slope * values[15:20] + intercept, digits)
         assert summarize_rows(ROWS.replace_columns(**{name: values}), ledger).counts.sum() == 15
+
+
+def test_rescaling_and_rounding_all_costs_but_a_far_smaller_one_retires_the_cell():
+    for seed in range(20):
+        cost = np.append(50 * create_rows(20, seed).cost, 0.001).round(3)
+        summarize_rows(ROWS.replace_columns(cost=cost), ledger := Ledger())
+        cost[15:20] = np.round(0.2 * cost[15:20], 3)
+        assert summarize_rows(ROWS.replace_columns(cost=cost), ledger).counts.sum() == 15
+
+
+def test_rescaling_and_rounding_all_costs_corrects_every_cell():
+    summarize_rows(ROWS.replace_columns(cost=ROWS.cost.round(5)), ledger := Ledger())
+    cost = np.round(0.92 * ROWS.cost.round(5), 5)
+    assert summarize_rows(ROWS.replace_columns(cost=cost), ledger).cost_sums.sum() == pytest.approx(
+        cost.sum(), rel=1e-3
+    )
 
 
 def test_cell_that_spans_a_price_change_takes_no_independent_costs():

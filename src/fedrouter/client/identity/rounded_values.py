@@ -11,13 +11,13 @@ _FLOAT16_TOLERANCE = 2.0**-11
 _MAX_STEP_SHARE = 0.99
 
 
-def compute_decimal_steps(values: Array) -> NDArray[np.float64]:
-    """Return the unit of the last nonzero decimal digit of each float32 value >= 0, or 1 for the value 0."""
+def compute_rounding_errors(values: Array) -> NDArray[np.float64]:
+    """Return just under the unit of the last nonzero decimal digit of each float32 value >= 0. That of 0 is 1."""
     values = values.astype(np.float64)
     steps = 10.0 ** np.floor(np.log10(np.where(values > 0, values, 1) * (1 + _FLOAT32_TOLERANCE)))
     for _ in range(_FLOAT32_DIGIT_COUNT):
         steps[np.abs(np.rint(values / steps) * steps - values) > _FLOAT32_TOLERANCE * values] /= 10
-    return np.asarray(steps)
+    return np.asarray(_MAX_STEP_SHARE * steps)
 
 
 class LabeledValues:
@@ -31,14 +31,12 @@ class LabeledValues:
 
     def match_values(self, labels: Array, values: Array) -> NDArray[np.bool_]:
         """Return which `values` equal a stored value of their label, up to the rounding of either."""
-        positions, steps = (
-            np.searchsorted(self._keys, self._compute_keys(labels, values)),
-            compute_decimal_steps(values),
-        )
+        positions = np.searchsorted(self._keys, self._compute_keys(labels, values))
+        new_errors = compute_rounding_errors(values)
         is_match = np.zeros(len(values), np.bool_)
         for neighbors in (positions - 1, positions % len(self._keys)):
             old_labels, old_values, max_errors = (column[neighbors] for column in self._columns)
-            errors = np.minimum(_MAX_STEP_SHARE * np.maximum(steps, compute_decimal_steps(old_values)), max_errors)
+            errors = np.minimum(np.maximum(new_errors, compute_rounding_errors(old_values)), max_errors)
             is_near = np.abs(values - old_values) <= np.maximum(errors, _FLOAT16_TOLERANCE * old_values)
             is_match |= is_near & (labels == old_labels)
         return is_match

@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.rounded_values import compute_rounding_errors
 from fedrouter.client.ledger.cells import CurrentValues
 from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE
@@ -16,7 +17,7 @@ _RELATIVE_COST_TOLERANCE = 0.02
 _ABSOLUTE_COST_TOLERANCE = 1e-6
 _RATIO_TOLERANCE = 1e-3
 _FLOAT32_TOLERANCE = 5e-7
-# Rounding moves a rescaled value by up to this share of the largest edited value of its cell.
+# Rounding moves a rescaled value by up to this share of the largest edited value of its cell, or by its last digit.
 _ROUNDING_TOLERANCE = 0.02
 # A cell is left out if its common ratio would misstate a member's cost by more than this factor.
 _MAX_FACTOR_ERROR = 1.5
@@ -200,6 +201,11 @@ def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDA
     starts, member_cells = np.cumsum(sizes) - sizes, np.repeat(np.arange(len(sizes)), sizes)
     tolerances = _RATIO_TOLERANCE * np.maximum(new_values, _RATIO_TOLERANCE * old_values)
     np.maximum.at(max_values, member_cells[is_edited], new_values[is_edited])
+    rounding_errors = np.ones(len(sizes))
+    np.minimum.at(rounding_errors, member_cells[is_edited], compute_rounding_errors(new_values[is_edited]))
+    min_errors, max_errors = np.sort([_ROUNDING_TOLERANCE * max_values, rounding_errors], axis=0)[:, member_cells]
+    # Any other value kept its exact amount. If it is small, it is near the line without following it.
+    may_be_rounded = is_edited | (old_values == 0)
     for position, step in itertools.product(range(sizes.max(initial=0)), range(MIN_CELL_SIZE)):
         first, second = starts + position % sizes, starts + (position + step) % sizes
         # At step 0, the line passes through the origin.
@@ -207,9 +213,11 @@ def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDA
         slopes = new_spans / np.where(old_spans == 0, np.nan, old_spans.astype(np.float64))
         intercepts = new_values[first] - slopes * old_values[first]
         distances = np.abs(new_values - slopes[member_cells] * old_values - intercepts[member_cells])
-        is_on_line, is_near_line = distances <= tolerances, distances <= _ROUNDING_TOLERANCE * max_values[member_cells]
+        is_on_line = distances <= tolerances
+        is_rounded, is_near_line = (may_be_rounded & (distances <= errors) for errors in (min_errors, max_errors))
         has_rule |= np.bincount(member_cells, is_on_line & is_edited) > 1 + bool(step)
-        has_common_rule |= np.bincount(member_cells, is_on_line) == sizes
+        for is_following in (is_on_line, is_rounded):
+            has_common_rule |= np.bincount(member_cells, is_following) == sizes
         has_rounded_rule |= np.bincount(member_cells, is_near_line & is_edited) >= MIN_CELL_SIZE
         has_common_rounded_rule |= np.bincount(member_cells, is_near_line) == sizes
-    return np.asarray((has_rule & ~has_common_rule) | (has_rounded_rule & ~has_common_rounded_rule))
+    return np.asarray((has_rule | (has_rounded_rule & ~has_common_rounded_rule)) & ~has_common_rule)
