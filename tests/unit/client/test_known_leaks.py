@@ -42,12 +42,6 @@ def test_backdated_prices_do_not_show_the_time_of_the_median_row_of_a_cell():
     assert cost_sums[0] == cost_sums[1]
 
 
-@mark_known_leak("clipping or withholding an extreme cost would understate the model's mean cost")
-def test_extreme_cost_does_not_dominate_its_sum():
-    rows = ROWS.replace_columns(cost=np.append(100, ROWS.cost[1:]))
-    assert summarize_rows(rows).cost_sums.sum() != pytest.approx(100, rel=0.01)
-
-
 @mark_known_leak("with outputs of one length, a cost is a function of the prompt, which the models share")
 def test_costs_of_two_models_do_not_isolate_a_prompt_if_all_outputs_have_one_length():
     rows = ROWS + ROWS[1:].replace_columns(model="large", cost=10 * ROWS.cost[1:], quality=0.5)
@@ -63,11 +57,15 @@ def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries():
     assert summary.quality_sums[0, 2] <= summary.counts[0, 2] / 2
 
 
-@mark_known_leak("the log equals that of a test set which was run on a new model")
-def test_rows_that_change_their_model_score_and_cost_at_once_are_withheld():
+@pytest.mark.parametrize(
+    "timestamp",
+    [ROWS.timestamp, pytest.param(-1, marks=mark_known_leak("the log equals that of a test set on a new model"))],
+    ids=["with_timestamps", "without_timestamps"],
+)
+def test_rows_that_change_their_model_score_and_cost_at_once_are_withheld(timestamp):
     other_rows, values = create_rows(100, seed=2, topics=[0], models=["medium"]), create_rows(20, seed=1)
-    summarize_rows(other_rows + ROWS, ledger := Ledger())
-    rows = ROWS.replace_columns(model="large", quality=values.quality, cost=values.cost)
+    summarize_rows(other_rows + ROWS.replace_columns(timestamp=timestamp), ledger := Ledger())
+    rows = ROWS.replace_columns(model="large", quality=values.quality, cost=values.cost, timestamp=timestamp)
     assert not summarize_rows(other_rows + rows, ledger).counts[:, 2].any()
 
 

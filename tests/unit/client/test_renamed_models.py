@@ -77,8 +77,9 @@ def test_rows_that_are_renamed_at_a_change_of_the_embedder_keep_their_cells():
         {"quality": 1 - ROWS.quality, "cost": 0.5},
         {"quality": create_rows(21, seed=1).quality},
         {"quality": np.where(np.arange(21) % 5, ROWS.quality, 0), "cost": 0.5},
+        {"quality": create_rows(21, seed=1).quality, "cost": 0.92 * ROWS.cost},
     ],
-    ids=["scaled", "inverted_with_new_cost", "regraded", "partly_regraded_with_new_cost"],
+    ids=["scaled", "inverted_with_new_cost", "regraded", "partly_regraded_with_new_cost", "regraded_with_cost_factor"],
 )
 def test_rows_that_are_renamed_and_regraded_at_once_are_withheld(columns):
     other_rows = create_rows(100, seed=2, topics=[0], models=["huge"])

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute_max_copy_distance, find_cell_roles
+from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.price_factors import compute_price_bands
 from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
@@ -146,7 +147,11 @@ class CellCutter:
         # NumPy uses a radix sort for keys of up to 16 bits.
         order = order[np.argsort(buckets[order].astype(np.min_scalar_type(buckets.max())), kind="stable")]
         members, roles = members[order], roles[order]
-        member_cells = np.cumsum(roles == CELL_START) - 1
+        costs = self._values.cost[members] * (roles != CELL_COPY)
+        member_cells, is_kept = merge_dominated_cells(costs, np.cumsum(roles == CELL_START) - 1, buckets[order])
+        if not is_kept.any():
+            return
+        members, roles, member_cells = members[is_kept], roles[is_kept], member_cells[is_kept]
         evaluations["cell"][members] = ledger.cells.count + member_cells
         # A copy has row_count=0 and zero values. With votes, many copies would outweigh the other members.
         for name in VALUE_FIELDS:

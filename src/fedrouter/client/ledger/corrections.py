@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.rounded_values import compute_rounding_errors
 from fedrouter.client.ledger.cells import CurrentValues
+from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE
 from fedrouter.numerics.arrays import Array
@@ -139,6 +140,9 @@ def _correct_cells(ledger: Ledger, name: str, current_values: Array, is_edited: 
     new_values[is_scaled] = (old_values * ratios.repeat(sizes))[is_scaled]
     is_safe = ~is_proportional
     is_safe[is_safe.copy()] = ~_has_partial_rule(old_values[~is_scaled], new_values[~is_scaled], sizes[is_safe])
+    if field == _COST_FIELD:
+        member_cells = np.arange(len(sizes)).repeat(sizes)
+        is_safe[member_cells[find_dominant_members(new_values, member_cells)]] = False
     # A second correction could revert all but one value of the first. A common factor reveals nothing new.
     is_first = (cells["corrected_fields"][candidates] & field) == 0
     is_accepted = is_proportional | (is_safe & is_first)

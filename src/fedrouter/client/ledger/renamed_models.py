@@ -83,12 +83,21 @@ def _find_replaced_rows(new: Array, old: Array) -> NDArray[np.bool_]:
     if (
         has_same_score.mean() >= min(_MIN_AGREEMENT_SHARE, has_chance_score.mean() + _MIN_UNEDITED_SHARE)
         or has_same_cost.mean() >= has_chance_cost.mean() + _MIN_UNEDITED_SHARE
+        or _compute_common_ratio_share(new, old) >= _compute_common_ratio_share(new, other_rows) + _MIN_UNEDITED_SHARE
+        or has_same_time.mean() >= (new["time_ms"] == other_rows["time_ms"]).mean() + _MIN_UNEDITED_SHARE
         or (has_same_score & has_same_time).mean() >= _MIN_UNEDITED_SHARE
         or abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(old_scores)
     ):
         return np.ones(len(new), np.bool_)
     # If scores often agree by chance, withholding only the rows that agree would bias the others.
     return np.asarray(has_same_score & (has_same_cost | has_same_time) & (has_chance_score.mean() < _MAX_CHANCE_SHARE))
+
+
+def _compute_common_ratio_share(new: Array, old: Array) -> float:
+    """Return the share of pairs whose logged costs have the median ratio, as after a change of the currency."""
+    is_paid = (old["logged_cost"] > 0) & (new["logged_cost"] > 0)
+    ratios = new["logged_cost"][is_paid] / old["logged_cost"][is_paid].astype(np.float64)
+    return float(np.isclose(ratios, np.median(ratios), _COST_TOLERANCE, 0).sum() / len(old)) if len(ratios) else 0.0
 
 
 def _list_frozen_siblings(ledger: Ledger, indices: Array) -> Array:

@@ -6,6 +6,7 @@ could be subtracted, so the cells that have a token sum hold either the same que
 
 import numpy as np
 
+from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.state import Ledger
 
 
@@ -21,3 +22,6 @@ def mark_shared_queries(ledger: Ledger) -> None:
     reference_cells[member_cells] = member_first_cells
     cells["has_shared_queries"][member_cells[member_first_cells != reference_cells[member_cells]]] = True
     cells["has_shared_queries"][cells["size"] != cells["size"][reference_cells]] = True
+    # A token sum that one prompt dominates gets the same mark.
+    is_dominant = find_dominant_members(evaluations["input_tokens"][has_vote], member_cells)
+    cells["has_shared_queries"][member_cells[is_dominant]] = True
