@@ -9,7 +9,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.formats.embedder import EmbedderSpec
-from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
 
 UNKNOWN_TIMESTAMP = -1
@@ -46,6 +46,11 @@ class LogBatch:
 
 def hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode(errors="replace"))
+
+
+def list_free_periods(model: ModelSpec) -> list[bool]:
+    """Return whether both list prices are 0, before the first price change and after each."""
+    return [model.get_list_prices(change) == (0, 0) for change in (None, *model.price_changes)]
 
 
 class LogSource(Protocol):
@@ -135,6 +140,25 @@ class DescribedLogSource(LogSource, Protocol):
     def delete_erased_embeddings(self) -> None:
         """Delete the cached vectors of erased rows, once the ledger has saved the pass that read them."""
         ...
+
+
+@runtime_checkable
+class FileLogSource(LogSource, Protocol):
+    """A log whose cells can be ambiguous: a cost of 0 may be unknown, and a last row may be cut."""
+
+    def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
+        """Accept a cost of 0 for a row whose model had list prices of 0 at the row's time."""
+        ...
+
+    def take_cut_embeddings(self) -> list[NDArray[np.float32]]:
+        """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""
+        ...
+
+
+def set_model_pool(source: LogSource, pool: Sequence[ModelSpec]) -> None:
+    """Give the list prices to a source that can hold unknown costs."""
+    if isinstance(source, FileLogSource):
+        source.set_model_pool(pool)
 
 
 def set_default_embedder(

@@ -11,10 +11,13 @@ import pytest
 
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.evaluation.sampling import read_rows
+from fedrouter.client.logs import open_log
+from fedrouter.client.logs.check import check_log
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
 from tests.support.logs import MODELS, create_frame, read_log, write_config, write_json_lines
@@ -199,12 +202,32 @@ def test_model_column_that_names_the_judges_is_ignored(tmp_path):
     assert (rows.quality.tolist(), problems) == ([0.5, 0.75], {"ambiguous_score": 2})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a cost of 0 always means unknown")
 def test_model_with_list_prices_of_0_needs_no_default_cost(tmp_path):
     create_frame(200, 64, models="ab").assign(cost=[0.01, 0] * 100).to_parquet(path := tmp_path / "log.parquet")
     models = [ModelSpec("a"), ModelSpec("b", input_price=0, output_price=0)]
     summary = fedrouter.summarize_log(path, firm_id="f", models=models, state_directory=tmp_path / "state")
     assert summary.counts[:, 1].sum() > 0
+
+
+def test_unchanged_log_is_read_again_when_its_model_gets_list_prices_of_0(tmp_path):
+    create_frame(200, 64, models="ab").assign(cost=[0.01, 0] * 100).to_parquet(path := tmp_path / "log.parquet")
+    for price in (None, 0):
+        models = [ModelSpec("a"), ModelSpec("b", input_price=price, output_price=price)]
+        summary = fedrouter.summarize_log(path, firm_id="f", models=models, state_directory=tmp_path / "state")
+        assert summary.counts[:, 1].any() == (price == 0)
+        assert check_log(open_log(path), models).models == {"a": 100, "b": 100 * (price == 0)}
+
+
+def test_cost_of_0_is_known_only_within_a_free_period(tmp_path):
+    start_ms = 1_700_000_000_000
+    changes = PriceChange(start_ms, 1e-6, 0, 0), PriceChange(start_ms + 1000, 1, 3, 15)
+    times = [start_ms - 1, start_ms, start_ms + 999, start_ms + 1000, None]
+    rows = [*(ROW | {"model": "a", "quality": 1, "cost": 0, "timestamp": time} for time in times)]
+    log = open_log(write_json_lines(tmp_path / "log.jsonl", [*rows, rows[0] | {"cost": 0.5}]))
+    log.set_model_pool(pool := [ModelSpec("a", None, changes, 3, 15)])
+    (batch,) = log.read_batches(["a"], space := log.detect_embedding_space())
+    assert (batch.timestamps_ms.tolist(), batch.cost.tolist()) == ([*times[1:3], times[0]], [0, 0, 0.5])
+    assert [part.cost.tolist() for part in read_rows(log, pool, space)] == [[0.5]]
 
 
 def test_ungraded_answer_leaves_the_other_models_their_scores(tmp_path):

@@ -10,10 +10,12 @@ import pytest
 
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
-from tests.support.logs import MARKER, MODELS, serve_embeddings, write_config, write_json_lines
+from tests.support.logs import MARKER, MODELS, create_frame, serve_embeddings, write_config, write_json_lines
 
 EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
 ROW = {"query": "A question", "model": "a", "quality": 0.5, "cost": 0.01, "client": "Beta"}
@@ -213,11 +215,33 @@ def test_note_before_a_name_with_brackets_is_no_list():
     assert split_label("(Closed) Acme (UK)") == ["(Closed) Acme (UK)", "Acme (UK)"]
 
 
+def count_released_queries(server, directory, last_cell):
+    """Summarize a CSV log of 100 queries that ends with `last_cell`, the last row's client."""
+    rows = [ROW | {"query": f"Question {index}"} for index in range(100)]
+    content = pd.DataFrame(rows).to_csv(index=False).removesuffix("Beta\n")
+    (path := directory / "log.csv").write_text(content + last_cell)
+    options = {"state_directory": directory / "state", "log_config": write_config(directory, server.config)}
+    return fedrouter.summarize_log(path, firm_id="f", models=MODELS, **options).sizes.sum()
+
+
 def test_erased_label_of_a_last_row_without_a_line_break_reaches_the_ledger(tmp_path, server):
-    (path := tmp_path / "log.csv").write_text("embedding,model,quality,cost,client\n[1 0],a,1,1,Acme")
-    log = open_log(path, erased_hashes=[hash_identifier("client", "Acme")])
-    ((_, rows),) = log.read_segments(MODELS, log.detect_embedding_space(), None)
-    assert rows.client_hashes.tolist() == [hash_identifier("client", "Acme")]
+    assert count_released_queries(server, tmp_path, "Beta") == 100
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    assert count_released_queries(server, tmp_path, "Acme") <= 80
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["is_barred"].nonzero()[0].tolist() == [99]
+    assert not list(read_cached_embeddings(tmp_path / "state", [hash_identifier("client", "Acme")], 12))
+    assert count_released_queries(server, tmp_path, "Acme\n") <= 80
+    assert len(server.inputs) == 100
+
+
+def test_label_that_is_cut_to_an_erased_one_is_not_erased(tmp_path):
+    frame = create_frame(100, 64).assign(embedding=lambda rows: rows.embedding.map(lambda row: row.tolist()))
+    content, path = frame.assign(matter=2041).to_csv(index=False), tmp_path / "log.csv"
+    for text in (content[: content.rindex("\n", 0, -1) + 1], content.removesuffix("41\n"), content):
+        path.write_text(text)
+        fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=tmp_path / "state")
+        assert erase_rows(tmp_path / "state", {"matter": ["20"]}).query_count == 0
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["is_barred"].tolist() == [0] * 100
 
 
 def test_new_file_may_lack_the_label_column_of_the_other_files(tmp_path, server):

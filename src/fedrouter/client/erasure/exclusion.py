@@ -10,11 +10,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
-from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.ledger.cells import count_current_rows
-from fedrouter.client.ledger.retirement import erase_frozen_sums, find_tagged_queries, find_unlabeled_evaluations
-from fedrouter.client.ledger.state import NO_INDEX, Ledger
-from fedrouter.client.log_source import DescribedLogSource
+from fedrouter.client.ledger.retirement import (
+    erase_frozen_sums,
+    find_tagged_queries,
+    find_unlabeled_evaluations,
+    withhold_queries,
+)
+from fedrouter.client.ledger.state import NO_INDEX, BarCause, Ledger
+from fedrouter.client.log_source import DescribedLogSource, FileLogSource, LogSource
 from fedrouter.numerics.arrays import Array
 
 _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
@@ -56,6 +61,16 @@ def retire_excluded_queries(
         queries = candidates.match_rows(compute_signatures(embeddings, ledger.origin.values))
         matches.append(queries[queries != NO_INDEX])
     erase_frozen_sums(ledger, np.concatenate(matches))
+
+
+def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
+    """Call after a pass. A last row whose erased label may be cut counts only for a query that has lost a row."""
+    if isinstance(source, FileLogSource) and (embeddings := source.take_cut_embeddings()) and ledger.queries.count:
+        is_candidate = _find_queries_with_lost_rows(ledger, np.empty(0, np.uint64))
+        candidates = MissingQueries(ledger.signatures.values, is_candidate, None)
+        signatures = compute_signatures(np.stack(embeddings), ledger.origin.values)
+        queries = candidates.find_nearest_queries(signatures, MAX_MISSING_DISTANCE)
+        withhold_queries(ledger, queries[queries != NO_INDEX], BarCause.ERASED)
 
 
 def _find_queries_with_lost_rows(ledger: Ledger, old_row_keys: Array) -> NDArray[np.bool_]:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from fedrouter.client.evaluation.sampling import encode_queries
-from fedrouter.client.log_source import LogBatch, LogSource, set_default_embedder
+from fedrouter.client.log_source import LogBatch, LogSource, set_default_embedder, set_model_pool
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
@@ -36,6 +36,7 @@ def create_blend(
     if not hasattr(source, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
     set_default_embedder(source, table.header.embedder)
+    set_model_pool(source, table.header.models)
     header = BlendHeader(table.models, table.embedding_space, _parse_prices(prices, table.header.models))
     no_embeddings = np.zeros((0, table.embedding_space.dimension), np.float32)
     parts = [_convert_batch(LogBatch(no_embeddings, np.zeros(0, np.int32), np.zeros(0), np.zeros(0)))]

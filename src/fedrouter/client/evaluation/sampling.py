@@ -8,7 +8,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource, list_free_periods, set_model_pool
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.table import TableData
@@ -58,7 +58,12 @@ def encode_queries(embeddings: NDArray[np.float32]) -> tuple[NDArray[np.int8], N
 
 
 def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> Iterator[Rows]:
-    """Yield the log's rows. A row without a timestamp counts as being at the latest price."""
+    """Yield the log's rows. A row without a timestamp counts as being at the latest price.
+
+    A cost of 0 says nothing about the price that followed a free period, so those rows are left out.
+    """
+    set_model_pool(source, pool)
+    has_ended_free_period = np.array([any(periods) and not periods[-1] for periods in map(list_free_periods, pool)])
     for batch in source.read_batches([model.name for model in pool], space):
         queries, keys = encode_queries(batch.embeddings)
         times = np.full(len(keys), UNKNOWN_TIMESTAMP) if batch.timestamps_ms is None else batch.timestamps_ms
@@ -70,7 +75,9 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
                 factors = np.array(model.list_paid_factors())[np.searchsorted(change_times, times[is_dated], "right")]
                 cost[is_dated] *= model.price_factor / factors
         lengths = np.zeros_like(times) if batch.input_tokens is None else np.maximum(batch.input_tokens, 0)
-        yield Rows(queries, keys, batch.model_indices, batch.quality, cost, times, lengths)
+        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, times, lengths)
+        if (is_priced := (cost > 0) | ~has_ended_free_period[batch.model_indices]).any():
+            yield rows if is_priced.all() else rows.select(is_priced)
 
 
 class RowSampler:

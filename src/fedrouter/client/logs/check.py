@@ -75,6 +75,7 @@ def check_log(
     # Names from the log are unvalidated cells, which must reach no error message.
     pool_names = names if models else [f"model-{index}" for index in range(max(len(names), 1))]
     pool = [specs.get(name) or ModelSpec(name) for name in pool_names]
+    log.set_model_pool(pool)
     follow_embedding_space(ledger, log, pool, space, settings)
     trial, can_release = _TrialSource(log, None if models else names, specs), True
     try:

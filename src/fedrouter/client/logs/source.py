@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedrouter.client.erasure.cache_locations import record_cache_directory
-from fedrouter.client.log_source import LogBatch, hash_text
+from fedrouter.client.log_source import LogBatch, hash_text, list_free_periods
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
@@ -35,7 +35,7 @@ from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.embedder import EmbedderSpec
-from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace
+from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind
 
@@ -89,6 +89,8 @@ class FileLog:
         self._paths, self._cache_directory, self._accepts_any_model = paths, cache_directory, False
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
+        self._free_models: list[ModelSpec] = []
+        self._cut_embeddings: list[NDArray[np.float32]] = []
         self._listed_parts = self._list_parts()
 
     def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
@@ -97,6 +99,10 @@ class FileLog:
             self.embedder_spec, self._fetch_file = spec, fetch_file
             for name in ("embedder", "cached_texts"):
                 vars(self).pop(name, None)
+
+    def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
+        """Accept a cost of 0 for a row whose model had list prices of 0 at the row's time."""
+        self._free_models = [model for model in pool if any(list_free_periods(model))]
 
     @cached_property
     def embedder(self) -> Embedder | None:
@@ -189,6 +195,7 @@ class FileLog:
             erased_hashes = list(self.erased_hashes) if config.exclude.get_labels() else []
             settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
             context = msgspec.json.encode(settings, enc_hook=str)
+            context += b"".join(map(msgspec.json.encode, self._free_models))
             context += b"".join(readers.compute_fingerprints(readers.list_segments(part.list_joined_files())))
             digest = xxhash.xxh3_128_digest(context)
             for index, content in enumerate(readers.compute_fingerprints(part.segments, in_background=in_background)):
@@ -295,7 +302,17 @@ class FileLog:
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
             if self.cached_texts and batch.texts:
                 self.cached_texts.embed_rows(batch)
+            if self.erased_hashes and not self._accepts_any_model:
+                # Such a row is still usable only if its label is an erased one, which may be the start of another.
+                rows = np.flatnonzero((batch.row_numbers == batch.unterminated_row) & (batch.problems == Problem.NONE))
+                self._cut_embeddings += list(batch.rows.embeddings[rows])
+                batch.omit_rows(rows.tolist(), Problem.INCOMPLETE_LINE)
             yield index, batch
+
+    def take_cut_embeddings(self) -> list[NDArray[np.float32]]:
+        """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""
+        embeddings, self._cut_embeddings = self._cut_embeddings, []
+        return embeddings
 
     def convert_batches(
         self,
@@ -362,6 +379,7 @@ class FileLog:
             score_join=score_join,
             embedding_join=embedding_join,
             langfuse_index=index,
+            free_models=self._free_models,
             accepts_any_model=self._accepts_any_model,
         )
 

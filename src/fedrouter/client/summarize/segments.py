@@ -8,7 +8,7 @@ import msgspec
 import xxhash
 
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, LedgerSegment, get_bytes
-from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource, SegmentedLogSource
+from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource, SegmentedLogSource, set_model_pool
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
 # Replaces the fingerprint of a segment that changed while it was read. No content has it, so the rows are read again.
@@ -81,6 +81,7 @@ def _compute_fingerprints(
 ) -> Iterable[bytes]:
     prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
     context = msgspec.json.encode((header.models, prices))
+    set_model_pool(source, pool)
     parts = source.list_segments(header.models, space, in_background=not header.segments)
     return (xxhash.xxh3_128_digest(context + part) for part in parts)
 

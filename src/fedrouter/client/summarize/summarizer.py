@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import msgspec
 import numpy as np
 
-from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries
+from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries, withhold_cut_queries
 from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
@@ -217,6 +217,7 @@ def create_summary(
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
     old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
+    withhold_cut_queries(ledger, source)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
         withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
     move_renamed_cells(ledger, old_evaluation_count)
