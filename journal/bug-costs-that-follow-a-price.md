@@ -14,7 +14,7 @@ row's cost divided by the unlimited factor, only for this comparison. The cell's
 **First attempt.** It allowed 0.1% and knew only the limited factor. In 12 seeded histories with 19,200 rows, where one input price
 fell to a tenth, the last uploads lacked 5,142 rows. The unlimited factor alone made that 5,001, because half the logs had costs with
 4 decimals. With 2% it is 2,822, about as many as wait for a floor anyway (0.3.0: 3,056). If the costs follow a round after the price,
-it went from 5,341 to 3,146 (0.3.0: 5,707).
+it went from 5,341 to 3,187 (0.3.0: 5,707).
 
 **Cost.** 4 bytes per row.
 

@@ -14,7 +14,10 @@ unlabeled row, unless `unlabeled_rows` is `keep`. The sum returns with the row.
 Having `erase` read the log was rejected: the firm may delete the rows first.
 
 **What no rule can fix.** A row that was uploaded as Beta's, relabeled as Acme's and deleted looks like a deleted row of Beta. Only
-withholding every deleted or rotated row at each erasure would cover it.
+withholding every deleted or rotated row at each erasure would cover it, and for good, because no later log holds the label. We tried
+that on 3,000 labeled rows. With 5% of them deleted earlier, one erasure of another client cut the upload from 3,000 queries to 965. After
+a rotation, it removed all expired sums, which nothing can replace. So it was not kept, and
+`test_erasure_finds_a_row_that_was_relabeled_and_then_deleted` is expected to fail. Erasing such a row by `--query-id` works.
 
 **Cost.** A firm loses the sums of its unlabeled, rotated rows at its first erasure by client or matter.
 

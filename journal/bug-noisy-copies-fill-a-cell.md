@@ -17,7 +17,8 @@ beyond the limit.
 | **The fourth** | 0 | 19 | 560, 585, 583 |
 
 **What no rule can fix.** Copies at cosine 0.99 to a query are at 0.98 to each other. Draw a compact topic's distinct queries from the same
-distribution, and the two logs are equal, but one must be withheld and the other released. A `query_id` separates them. The test is an
+distribution, and the two logs are equal, but one must be withheld and the other released. Withholding both drops such a topic
+for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them. The test is an
 expected failure in `tests/unit/client/test_known_leaks.py`.
 
 **Cost.** One firm of the anisotropic world has 0.1% fewer votes at 20,000 rows, and 0.4% fewer at 100,000. The default world has as many

@@ -11,7 +11,7 @@ factors differ with each row's token counts, and such an edit is refused if it c
 
 **Fix.** The ledger keeps the logged cost from which each frozen cost was computed, so the two causes are handled apart:
 
-- Changed factors scale a cell by one rounded ratio, their median. That adds no equation on its costs. The cell is left out only if the
+- Changed factors scale a cell by one rounded ratio, at first their median and [now their geometric mean](bug-backdated-price-shows-token-ratio.md). That adds no equation on its costs. The cell is left out only if the
   ratio would misstate a member by more than a factor of 1.5.
 - An edit is a change of the logged cost, and keeps the row's factor. So prices can no longer probe the tolerance for small costs.
 

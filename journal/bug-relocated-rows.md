@@ -14,7 +14,7 @@ the log after rounding and is zero for a near copy.
 | Evidence | Covers |
 |---|---|
 | Its timestamp belonged to one query only, and that query is absent | Any edit |
-| A run of neighbors repeats the scores, or the costs, or both in coarse bins | Regrading, new costs, renaming, rounding |
+| A run of neighbors repeats the scores, or the costs, or both up to rounding | Regrading, new costs, renaming, rounding |
 | Reused IDs or timestamps agree in score or cost far more often than neighboring rows of the same model do | The same, in a shuffled log |
 
 The last two also search the rows that are still in the log. The first attempt left one or two rounded rows at the ends of a log

@@ -1,6 +1,6 @@
 # What sums still reveal about one row
 
-**Found by** a review of the docs (by a model). The last row of the table came from fixing the token sums.
+**Found by** a review of the docs (by a model). The last leak came from fixing the token sums.
 
 ## Fixed: a pooled cell had no bound on one member
 
@@ -12,11 +12,26 @@ on regret was not measured. Members of released clusters are unaffected.
 
 ## Open
 
-Each has an expected failure in `tests/unit/client/test_known_leaks.py`. None of the options was built.
+Each has an expected failure in `tests/unit/client/test_known_leaks.py`. [Extreme costs](bug-extreme-cost-dominates-sum.md) are fixed.
 
-| Leak | Why it stays |
-|---|---|
-| A crafted table shows whether a known query is in a sum | An offset that no member can move is a constant, and corrects no selection bias. A trimmed mean hides one extreme member, but not a pair of known queries. The centroid allows the same test without any table. Only noise would bound it, and the uploads have none by design. |
-| Backdated prices show the time of a cell's median row | Whether a cell is rescaled must depend on which side of the change its rows are. Never rescaling leaves their costs wrong by the whole factor. Rounding the rows' times to days would blur the answer, but misprice the rows of that day. |
-| One extreme cost dominates its sum | Clipping it, or waiting for enough other rows, understates the mean cost of exactly the models with a heavy tail. The sum does not show whether one row or all five were expensive. |
-| With outputs of one length, two models' cost sums give one prompt's length | Costs cannot be omitted like token sums. Cells would need the same queries on every model, which withholds each cell with one unscored answer and cannot be applied to frozen ones. |
+**A crafted table shows whether a known query is in a sum.** Any two sets of queries are linked by a chain of single replacements. So if no
+replacement can move an offset, the offset is a constant, and corrects no selection bias. Without offsets, regret
+[was 20.7 in place of 10.8](learning-in-operation.md#what-each-part-gains). That would not even close the leak: someone who has the exact
+embedding can test the centroid for it, without any table. Only noise in every sum would bound it, and the uploads have none by design.
+
+**Backdated prices show the times of a cell's rows.** A change dated before all rows must rescale the cell, and one dated after them must
+not. So some date between its first and last row changes the answer, and bisection finds it. Withholding the cell is an answer too.
+Never rescaling leaves costs wrong by the whole factor, and withholding every cell at any backdating erases the model's evidence. Rounding
+times to days would blur the answer, but misprice the rows of that day; it was not built.
+
+**With outputs of one length, two models' cost sums give one prompt's length.** Costs cannot be omitted like token sums, so a later
+model's cells would have to hold exactly the queries of the first model's. We counted what two such rules keep, in a ledger with 3,000
+queries on a first model:
+
+| The second model has | Released now | Without its cells that overlap partly | With cells cut along the first model's |
+|---|---|---|---|
+| 97% of the queries | 2,909 | 1,455 | 2,554 |
+| A sample of 10%, as from `calibrate` | 315 | 0 | 0 |
+
+Both end the grading of samples on untried models, so neither was kept. Limiting them to costs that follow the prompt does not help,
+because all costs of long prompts do.

@@ -63,11 +63,17 @@ def test_median_ratio_does_not_expose_the_token_ratio_of_a_row(release_cost):
     assert np.abs(output_share - 4e-6 * TOKENS[:5, 1] / COSTS[:5]).min() > 2e-4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cell's ratio is that of its median row")
 def test_large_backdated_price_change_does_not_expose_the_token_ratio_of_a_row(release_cost):
     first_sum, second_sum = release_cost(MODEL), release_cost(change_prices(MODEL, (0, 0.5, 4.0)))
     output_share = 2 * first_sum / second_sum - 1
     assert np.abs(output_share - 4e-6 * TOKENS[:5, 1] / COSTS[:5]).min() > 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other rows' ratios are known")
+def test_list_price_for_the_time_of_one_row_does_not_expose_its_token_ratio(release_cost):
+    model = change_prices(MODEL, (0, 0.7, 2.8), (2, 0.5, 4.0), (3, 0.7, 2.8))
+    output_share = 2 * (release_cost(MODEL) / release_cost(model)) ** 5 / 0.7**4 - 1
+    assert output_share != pytest.approx(4e-6 * TOKENS[2, 1] / COSTS[2], abs=0.04)
 
 
 def test_retirements_under_small_price_changes_do_not_bisect_a_cost(release_cost):

@@ -22,7 +22,7 @@ _FLOAT32_TOLERANCE = 5e-7
 _ROUNDING_TOLERANCE = 0.02
 # A cell is left out if its common ratio would misstate a member's cost by more than this factor.
 _MAX_FACTOR_ERROR = 1.5
-# The median of ratios that differ is rounded, because it is the ratio of one row.
+# The median or mean of ratios that differ is rounded, because its further digits would show single rows.
 _RATIO_DIGIT_COUNT = 3
 _QUALITY_FIELD, _COST_FIELD = 1, 2
 _FIELDS_BY_NAME = {"quality": _QUALITY_FIELD, "cost": _COST_FIELD}
@@ -165,14 +165,15 @@ def _follow_price_factors(ledger: Ledger, current_costs: Array, is_comparable: A
     is_changed, cell_ratios = np.append(2 * changed_counts > cell_sizes, False), np.ones(len(cell_sizes) + 1)
     if not is_changed.any():
         return np.zeros(len(evaluations), np.bool_)
-    order = np.flatnonzero(is_changed[member_cells])
-    order = order[np.argsort(member_cells[order], kind="stable")]
-    ratios, member_cells = ratios[order], member_cells[order]
-    sizes = np.unique(member_cells, return_counts=True)[1]
-    cell_ratios[is_changed] = _find_median_ratios(np.ones(len(ratios)), ratios, sizes)[0]
+    ratios, member_cells = ratios[is_changed[member_cells]], member_cells[is_changed[member_cells]]
+    # The median would be the ratio of one row, and show that row's share of output tokens.
+    indices = np.cumsum(is_changed)[member_cells] - 1
+    means = np.exp(np.bincount(indices, np.log(ratios)) / np.bincount(indices))
+    is_inexact = np.bincount(indices, np.abs(ratios - means[indices]) > _FLOAT32_TOLERANCE * ratios) > 0
+    cell_ratios[is_changed] = np.where(is_inexact, _round_ratios(means), means)
     is_misfit = np.zeros_like(is_changed)
     is_misfit[member_cells[np.abs(np.log(ratios / cell_ratios[member_cells])) > np.log(_MAX_FACTOR_ERROR)]] = True
-    # Scaling again by the remainder of the rounding would show further digits of the median ratio.
+    # Scaling again by the remainder of the rounding would show further digits of the mean ratio.
     is_unscaled = is_misfit | (np.abs(cell_ratios - 1) <= _RELATIVE_COST_TOLERANCE)
     evaluations["cost"] *= np.where(is_unscaled, 1, cell_ratios)[evaluations["cell"]]
     return np.asarray(is_misfit[evaluations["cell"]])
@@ -189,8 +190,12 @@ def _find_median_ratios(old_values: Array, new_values: Array, sizes: Array) -> t
         np.bincount(member_cells, deviations > tolerance * new_values) > 0
         for tolerance in (_FLOAT32_TOLERANCE, _RATIO_TOLERANCE)
     )
-    steps = 10.0 ** (np.floor(np.log10(np.where(medians > 0, medians, 1))) + 1 - _RATIO_DIGIT_COUNT)
-    return np.where(is_inexact, np.rint(medians / steps) * steps, medians), ~is_different & (medians > 0)
+    return np.where(is_inexact, _round_ratios(medians), medians), ~is_different & (medians > 0)
+
+
+def _round_ratios(ratios: Array) -> Array:
+    steps = 10.0 ** (np.floor(np.log10(np.where(ratios > 0, ratios, 1))) + 1 - _RATIO_DIGIT_COUNT)
+    return np.asarray(np.rint(ratios / steps) * steps)
 
 
 def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDArray[np.bool_]:
