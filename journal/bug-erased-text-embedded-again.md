@@ -9,7 +9,7 @@
 **Fix.** If the firm has erased anything, a first pass collects the texts of the erased rows in memory, and no row with such a text is embedded. Calibration's reader
 had the same gap, and has the same pass. Keeping a hash of the text in the cache was rejected, because it would confirm a guess of the erased text.
 
-**Cost.** After an erasure, a firm with a hosted or transformer embedder parses its whole log in each upload. Once the erased row has left the log, nothing links
-another row's text to it, and that text is embedded.
+**Cost.** After an erasure, a firm with a hosted or transformer embedder parses its whole log in each upload. Rows that have left the log
+needed [those hashes after all](bug-erased-text-outlives-its-row.md).
 
 **Tests.** `test_erased_text_is_not_embedded_again_for_another_row` and `test_erased_text_is_no_query_for_calibration` in `tests/unit/logs/test_withheld_text.py`.

@@ -60,6 +60,7 @@ def calibrate_models(
         calibration = Calibration(
             source, settings, node, status, state_directory=state_directory, max_spend=max_spend,
             query_count=query_count, max_output_tokens=max_output_tokens, models=split_names(models),
+            is_dry_run=is_dry_run,
         )  # fmt: skip
         if calibration.job_count and not is_dry_run:
             with Progress(*Progress.get_default_columns(), MofNCompleteColumn(), console=Console(stderr=True)) as bar:

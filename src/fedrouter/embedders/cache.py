@@ -63,13 +63,33 @@ def _compute_key(space: EmbeddingSpace, text: str) -> bytes:
     return blake2b(f"{space.name}\n{text}".encode(errors="replace"), digest_size=16).digest()
 
 
+def hash_cached_text(space: EmbeddingSpace, text: str) -> int:
+    """Return the value that `list_cached_text_hashes` gives for `text`."""
+    return _shorten_key(_compute_key(space, text))
+
+
+def list_cached_text_hashes(directory: Path, hashes: Iterable[int]) -> set[int]:
+    """Return a 64-bit hash of each text that the cache has recorded with an identifier in `hashes`."""
+    if not (directory / FILE_NAME).exists():
+        return set()
+    with _open_database(directory / FILE_NAME) as connection:
+        return set(map(_shorten_key, _find_keys(connection, hashes)))
+
+
+def _shorten_key(key: bytes) -> int:
+    return int.from_bytes(key[:8])
+
+
+def _find_keys(connection: sqlite3.Connection, hashes: Iterable[int]) -> set[bytes]:
+    query = "SELECT key FROM identifiers WHERE hash = ?"
+    return {key for value in hashes for (key,) in connection.execute(query, (value.to_bytes(8),))}
+
+
 def erase_cached_embeddings(directory: Path, hashes: Iterable[int]) -> None:
     """Delete from the cache in `directory`, if there is one, the vectors recorded with an identifier in `hashes`."""
     if (directory / FILE_NAME).exists():
         with _open_database(directory / FILE_NAME) as connection:
-            query = "SELECT key FROM identifiers WHERE hash = ?"
-            keys = {key for value in hashes for (key,) in connection.execute(query, (value.to_bytes(8),))}
-            _delete_keys(connection, keys)
+            _delete_keys(connection, _find_keys(connection, hashes))
 
 
 def _delete_keys(connection: sqlite3.Connection, keys: set[bytes]) -> None:

@@ -7,6 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
+import fedrouter
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
@@ -17,6 +19,7 @@ from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
 from tests.support.gateway import format_toml, read_feedback_rows, run_federation, run_server_command
+from tests.support.logs import create_text_frame, write_json_lines
 from tests.support.mock_upstream import reply_with_error, reply_with_json, run_mock_upstream
 
 MODELS = "model-01", "model-05", "model-14"
@@ -111,6 +114,30 @@ def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale
     # The judge gives 0.8 where the firm gave 0.4, so its grades are halved.
     rows = read_feedback_rows(tmp_path / "data")
     assert {(row["model"], round(row["quality"], 6)) for row in rows} == {(MODELS[2], 0.5)}
+
+
+def test_unlabeled_copy_of_an_erased_query_is_not_sent(calibrate, tmp_path):
+    texts = [f"What does clause {index} mean for {client}?" for index, client in enumerate(CLIENTS * 50)]
+    other_rows = create_text_frame(100).assign(model=MODELS[0]).to_dict("records")
+    rows = [*other_rows, *(other_rows[0] | {"query": text, "matter": 7} for text in texts[::3])]
+    log = open_log(write_json_lines(tmp_path / "uploaded.jsonl", rows))
+    log.set_default_embedder(get_test_spec())
+    fedrouter.summarize_log(log, firm_id="firm-000", models=MODELS, state_directory=tmp_path / "state")
+    erase_rows(tmp_path / "state", {"matter": ["7"]})
+    with run_mock_upstream() as upstream:
+        handler = reply_with_json({"choices": [{"message": {"content": '{"score": 1}'}}]})
+        upstream.handlers = dict.fromkeys((*MODELS, "judge"), handler)
+        logged = {"model": MODELS[1], "quality": 1}
+        calibrate("--max-spend=50", f"--models={MODELS[0]}", base_url=upstream.url, logged=logged)
+    assert set(upstream.requested_models) == {*MODELS[:2], "judge"}
+    assert not any(b"for Acme" in body for _, body in upstream.requests)
+
+
+def test_linked_file_of_calibration_rows_is_read_in_the_standard_units(calibrate, tmp_path):
+    calibrate("--queries=5", "--max-spend=50", f"--models={MODELS[0]}")
+    log = open_log(tmp_path / "data" / "feedback", LogConfig(score_range=(0, 10), cost_factor=0.01))
+    (batch,), rows = log.read_batches(MODELS, get_test_spec().embedding_space), read_feedback_rows(tmp_path / "data")
+    assert [*zip(batch.quality, batch.cost, strict=True)] == [(row["quality"], row["cost"]) for row in rows]
 
 
 @pytest.mark.parametrize("change", ["ledger_erasure", "node_erasure", "exclusion", "block"])

@@ -12,6 +12,7 @@ import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
@@ -170,6 +171,21 @@ def test_erased_text_is_not_embedded_again_for_another_row(tmp_path, server):
     write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": "Question 5"}, ROW])
     fedrouter.summarize_log(tmp_path / "logs", firm_id="f", models=MODELS, **options)
     assert server.inputs == [ROW["query"]]
+
+
+def test_erased_text_stays_withheld_after_its_row_has_left_the_log(tmp_path, server):
+    rows = [ROW | {"query": f"Question {index}", "query_id": f"q{index}"} for index in range(100)]
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
+    path = write_json_lines(tmp_path / "log.jsonl", rows)
+    fedrouter.summarize_log(path, firm_id="f", models=MODELS, **options)
+    erase_rows(tmp_path / "state", {"query_id": ["q0"]})
+    server.inputs.clear()
+    write_json_lines(path, [*rows[1:], rows[0] | {"query_id": "retry"}, ROW])
+    fedrouter.summarize_log(path, firm_id="f", models=MODELS, **options)
+    assert server.inputs == [ROW["query"]]
+    log = open_source(path, options["log_config"], LedgerStore(tmp_path / "state"))
+    texts = [query.text for query in log.read_queries(MODELS, log.detect_embedding_space())]
+    assert texts == [row["query"] for row in (*rows[1:], ROW)]
 
 
 def test_erased_text_is_no_query_for_calibration(tmp_path, server):

@@ -21,7 +21,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, get_excluded_hashes, open_source
 from fedrouter.client.upload.session import LedgerSession, open_session
-from fedrouter.embedders.cache import erase_cached_embeddings, read_cached_embeddings
+from fedrouter.embedders.cache import erase_cached_embeddings, list_cached_text_hashes, read_cached_embeddings
 from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
@@ -120,6 +120,9 @@ def erase_rows(
         report = _erase_identifiers(ledger, store, identifiers, decision_hashes)
         if dry_run:
             return report
+        # Once the erased rows have left the log, only these hashes keep a repeat of their text from a hosted embedder.
+        text_hashes = (list_cached_text_hashes(directory, hashes) for directory in cache_directories)
+        ledger.header.erased_decision_hashes = sorted(set(ledger.header.erased_decision_hashes).union(*text_hashes))
         ledger.header.append_release("erasure")
         # Saved before any request, so that the erasure holds even if the coordinator is down.
         store.save_ledger(ledger)

@@ -9,14 +9,14 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.embedders import Embedder
-from fedrouter.embedders.cache import EmbeddingCache
+from fedrouter.embedders.cache import EmbeddingCache, hash_cached_text
 
 
 class CachedTexts:
     """The text of an excluded or erased row never reaches `embedder`, which may be another company's service."""
 
     def __init__(self, embedder: Embedder, directory: Path | None, erased_hashes: Sequence[int]) -> None:
-        self._embedder, self._directory, self._erased_hashes = embedder, directory, erased_hashes
+        self._embedder, self._directory, self._erased_hashes = embedder, directory, frozenset(erased_hashes)
         self._erased_texts: set[str] = set()
 
     def find_erased_texts(self, batches: Iterable[ConvertedBatch]) -> None:
@@ -24,6 +24,12 @@ class CachedTexts:
         for batch in batches:
             rows = batch.texts.keys() & batch.list_identifiers().find_rows(self._erased_hashes).tolist()
             self._erased_texts.update(batch.texts[row] for row in rows)
+            self._erased_texts.update(filter(self.has_erased_hash, batch.texts.values()))
+
+    def has_erased_hash(self, text: str) -> bool:
+        """Return whether an erasure has deleted the cached vector of `text`."""
+        hashes = self._erased_hashes
+        return bool(hashes) and hash_cached_text(self._embedder.embedding_space, text) in hashes
 
     def get_erased_texts(self) -> frozenset[str]:
         return frozenset(self._erased_texts)

@@ -8,8 +8,9 @@ from fedrouter.client.logs.file_errors import translate_errors
 from fedrouter.client.logs.json_reader import MAX_LINE_LENGTH
 
 _FILE_NAME_PATTERN = re.compile(r"\d{4}-\d\d-\d\d\.jsonl")
-# Every release writes these keys first, in this order, and `embedding` last. Later ones add `grader` among them.
+# Every release writes these keys first, in this order, and `embedding` last.
 _LEADING_KEYS = ["query_id", "model", "quality", "cost", "timestamp", "embedding_space"]
+_OPTIONAL_KEYS = ("grader", "possible_labels")
 
 
 def is_feedback_file(path: Path) -> bool:
@@ -21,5 +22,5 @@ def is_feedback_file(path: Path) -> bool:
         while (line := file.readline(MAX_LINE_LENGTH)).isspace():
             pass
     row = decode_json_cell(line)
-    keys = [key for key in row if key != "grader"] if isinstance(row, dict) else []
+    keys = [key for key in row if key not in _OPTIONAL_KEYS] if isinstance(row, dict) else []
     return keys[: len(_LEADING_KEYS)] == _LEADING_KEYS and keys[-1] == "embedding"

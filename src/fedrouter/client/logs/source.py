@@ -254,6 +254,8 @@ class FileLog:
         erased_texts = {text for *_, texts in (read_batches() if self.erased_hashes else ()) for text in texts}
         for queries, excluded_ids, _ in read_batches():
             self.report.excluded_query_id_hashes += excluded_ids
+            if self.cached_texts:
+                erased_texts.update(filter(self.cached_texts.has_erased_hash, (query.text for query in queries)))
             yield from (query for query in queries if query.text not in erased_texts)
 
     def read_in_two_spaces(

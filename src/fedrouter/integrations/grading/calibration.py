@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import functools
+import itertools
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
@@ -12,6 +13,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
@@ -38,6 +40,7 @@ from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList
 
 _CONCURRENT_JOB_COUNT = 8
+_EMBEDDED_QUERY_COUNT = 256
 # A model, or the judge, is left out for the rest of the run after this many failures in a row.
 _MAX_FAILURE_COUNT = 5
 _RATE_LIMIT_DELAYS_SECONDS = (1.0, 5.0, 20.0)
@@ -86,6 +89,7 @@ class Calibration:
     def __init__(
         self, source: FileLog, config: GatewayConfig, node: NodeSettings, status: FederationStatus, *,
         state_directory: Path, max_spend: float, query_count: int, max_output_tokens: int, models: Sequence[str] | None,
+        is_dry_run: bool = False,
     ) -> None:  # fmt: skip
         if config.judge is None:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
@@ -104,6 +108,9 @@ class Calibration:
         )
         plan = plan_calibration(source.read_queries(pool, status.embedding_space), query_count, names, erased_hashes)
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
+        # A dry run sends no text to a hosted embedder.
+        if source.erased_hashes and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
+            plan = plan.omit_queries(self._find_erased_queries([*plan.queries, *plan.anchors]))
         if not plan.queries:
             raise InvalidLogError("the log has no query text that may be sent; check its exclusions and unlabeled_rows")
         self._models, self._query_count = list(dict.fromkeys(models or plan.untried_models)), len(plan.queries)
@@ -156,6 +163,18 @@ class Calibration:
         except FedRouterError:  # The next run reports the unreadable file.
             self._is_outdated = True
         return not self._is_outdated
+
+    def _find_erased_queries(self, queries: Sequence[LoggedQuery]) -> set[int]:
+        """Return the ID hashes of the `queries` that the ledger knows under an erased identifier, by their vectors."""
+        with self._ledger_store.hold_lock():
+            ledger = self._ledger_store.load_ledger()
+        erased_queries, id_hashes = ErasedQueries(ledger, ledger.header.list_erased_hashes()), set[int]()
+        for start in range(0, len(queries), _EMBEDDED_QUERY_COUNT):
+            if self._is_plan_current():
+                part = queries[start : start + _EMBEDDED_QUERY_COUNT]
+                is_erased = erased_queries.match_embeddings(self._embedder.embed_texts([query.text for query in part]))
+                id_hashes.update(query.query_id_hash for query in itertools.compress(part, is_erased))
+        return id_hashes
 
     def _find_prices(self, model: str) -> Prices:
         spec = next((spec for spec in self._status.models if spec.name == model), ModelSpec(model))
