@@ -23,6 +23,8 @@ lint: install
 # Each test process would otherwise keep one spinning thread per core.
 test test-lowest test-replicated: export OPENBLAS_NUM_THREADS := 1
 test test-lowest test-replicated: export OMP_WAIT_POLICY := passive
+# An inherited value above 24 days overflows epoll's timeout in httpcore2, which fails a model's download.
+test test-lowest test-replicated: export HF_HUB_ETAG_TIMEOUT := 3600
 
 test: lint
 	$(PYTEST) --numprocesses $(CORE_COUNT) -m "not replicated"
