@@ -46,7 +46,7 @@ class ReceiverGate:
         threading.Thread(target=self._answer_attempts, name="receiver-gate", daemon=True).start()
 
     def check_files(self) -> None:
-        """Raise RetryLaterError if a FIFO was deleted, because the receiver could never connect again."""
+        """Raise RetryLaterError if a FIFO was deleted. The receiver could not reconnect until a restart."""
         if not all(os.fstat(descriptor).st_nlink for descriptor in self._descriptors):
             raise RetryLaterError(f"a file in directory={str(self._path.parent)!r} was deleted, so PostgreSQL restarts")
 
