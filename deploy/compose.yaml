@@ -48,7 +48,7 @@ services:
     # The coordinator keeps a copy of the node's blocked models under --name, so that must outlast the container.
     command: [router, serve, --name, router-0, --credentials, /credentials/node.json, --data-directory, /data,
               --floor-directory, /floor]
-    # Lets the node prepare tables and flush its audit log in idle time only.
+    # Lets the node prepare tables in idle time only.
     ulimits: {nice: 10}
     # Never restore the volume `floor` from a backup: it detects a restored data directory.
     volumes: ["router:/data", "credentials:/credentials:ro", "floor:/floor", "cache:/cache"]

@@ -1,5 +1,7 @@
 # The audit log under a power loss
 
+The background flush described here was later [replaced by a flush before each reply](bug-power-loss-takes-audit-records.md).
+
 ## Problem
 
 Records reached the operating system before each reply, but nothing flushed them. Reading the code against that showed

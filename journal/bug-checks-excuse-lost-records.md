@@ -15,11 +15,7 @@ of `fsync`, so the harness now records those of the audit log without waiting fo
 **A bug behind the 10 s.** The flusher waited one interval before its first flush. So the last records of a killed process stayed in the page cache for
 a further second after the restart. It now flushes at once.
 
-**Still open.** One process flushes the segments of all. While only that one is paused, the others answer and nothing is flushed but by the kernel's
-writeback. A flusher in each process would close that, and was not built. Flushing before each reply, which alone would lose nothing, would put a disk
-write into every decision.
+**Since then.** Each record is flushed before its reply, and the check excuses none
+([bug-power-loss-takes-audit-records.md](bug-power-loss-takes-audit-records.md)).
 
-**Cost.** One more flush at a node's start.
-
-**Tests.** `test_records_of_a_killed_process_are_flushed_at_the_next_start`, `tests/faults/test_audit_durability.py`, whose second case is an
-expected failure, and the violating histories of the three checks in `tests/faults/test_checker.py`.
+**Tests.** `tests/faults/test_audit_durability.py`, and the violating histories of the three checks in `tests/faults/test_checker.py`.

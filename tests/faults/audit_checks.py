@@ -21,7 +21,7 @@ from tests.faults.node_requests import RAW_BATCH_ROW_COUNT
 from tests.faults.replay_checks import FULL_DISK_KINDS, compare_decisions
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
-# docs/audit.md: a power loss takes one second of records, and those written during one flush.
+# docs/spend.md: a power loss takes one second of unfinished calls, and those written during one flush.
 _SYNC_INTERVAL_SECONDS, _FLUSH_SECONDS = 1, 0.5
 # This bound includes the time in which other faults may have stopped the node.
 _MAX_UNFLUSHED_SECONDS = 10
@@ -98,11 +98,8 @@ def check_decisions_are_audited(history):
             is_equal = compare_decisions(recorded, {name: records[name] for name in names})
             if not is_equal.all():
                 yield f"{node_name}: decision {recorded[~is_equal][0]} has the record {records[~is_equal][0]}"
-            last_time = np.concatenate([recorded, missing])["start_time"].max()
-            is_rotated, is_lost = (
-                missing["start_time"] < rotation_time,
-                _is_lost(history, node_name, missing, last_time),
-            )
+            is_rotated = missing["start_time"] < rotation_time
+            is_lost = overlaps_fault(history, node_name, missing, FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
             is_explained = np.zeros(len(missing), bool)
             for gap in gaps_by_stream.get(stream, ()):
                 # Rotation also deletes the segments that showed another gap.
@@ -137,20 +134,12 @@ def _get_rotation_time(history, node_name, streams):
     return times[-count] if count < len(times) else -np.inf
 
 
-def _is_lost(history, node_name, decisions, last_time):
-    """Return whether a full disk or a power loss explains each record of a stream that ran until `last_time`."""
-    is_lost = overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_RETRY_SECONDS)
-    return is_lost | _is_unflushed(history, node_name, decisions, last_time)
-
-
-def _is_unflushed(history, node_name, decisions, last_time=-np.inf):
+def _is_unflushed(history, node_name, decisions):
     """Return whether a power loss followed each decision within one flush interval. A stopped node flushes nothing."""
     faults = [fault for fault in history.get_events(Fault) if fault.target == node_name]
     is_unflushed = np.zeros(len(decisions), bool)
     for loss in (fault for fault in faults if fault.kind == "power_loss"):
-        # The fault may wait for a lock before it cuts the power.
-        loss_time = max(loss.start_time, last_time) if last_time <= loss.end_time else loss.start_time
-        running_seconds = loss_time - decisions["end_time"]
+        running_seconds = loss.start_time - decisions["end_time"]
         for fault in faults:
             if fault.kind not in HARMLESS_KINDS and fault.end_time <= loss.start_time:
                 running_seconds -= np.maximum(fault.end_time - np.maximum(fault.start_time, decisions["end_time"]), 0)

@@ -1,8 +1,7 @@
-"""What a power loss takes from the audit log of a running server."""
+"""A power loss takes no answered decision from the audit log of a running server."""
 
 import pytest
 
-from fedrouter.cluster.processes import poll_until
 from fedrouter.router.audit.segments import list_segments
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.processes import create_trigger_environment, get_synced_size
@@ -24,6 +23,6 @@ def test_records_are_flushed_while_the_workers_serve(create_cluster, monkeypatch
     try:
         federation.route_query()
         path = max(list_segments(directory)).get_path(directory)
-        assert poll_until(lambda: get_synced_size(path) == path.stat().st_size, 10)
+        assert get_synced_size(path) == path.stat().st_size
     finally:
         federation.control.resume("router-0")

@@ -79,7 +79,6 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "refusal of an old version": lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX),
     "retirement on a full disk": lambda h: omit_retired_model(h, "full_disk"),
     "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
-    "record lost with the power": lambda h: h.lose_audit_record("power_loss", "crash", time=28.5),
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
     "retired model": lambda h: h.add_table(30, 40, 20, cause="retire c", models=parse_model_pool(("a", "b", "d"))),
     "republished table": lambda h: h.add_table(30, 40, parent_version=20, cause="republish 10"),
@@ -131,10 +130,6 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     ),
     "rotated key": lambda h: h.add_table(30, 40, 20, cause="rotate-key", private_key=SUCCESSOR_KEY),
     "rotated audit log": lambda h: h.rotate_audit_record(capacity=4),
-    "record lost after a pause": lambda h: (
-        h.events.append(Fault(kind="pause", role="router", target="node-0", **during(26, 29.5))),
-        h.lose_audit_record("power_loss", "crash", time=25),
-    ),
     "usage of a stream that a power loss has cut": lambda h: h.lose_usage_record("power_loss", is_cut=True),
     "counter ID after a reboot": lambda h: (
         h.add_fault("node-0", "reboot"),
@@ -362,6 +357,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.rotate_audit_record(capacity=4, is_listed=False),
         lambda h: h.rotate_audit_record(capacity=1200, later_count=800),
         lambda h: h.lose_audit_record("power_loss", "crash", time=27.5),
+        lambda h: h.lose_audit_record("power_loss", "crash", time=29.9),
         lambda h: (
             h.events.append(Fault(kind="old_disk", role="router", target="node-0", **during(17, 29.9))),
             h.lose_audit_record("power_loss", "crash", time=17),

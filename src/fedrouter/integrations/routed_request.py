@@ -1,5 +1,6 @@
 """One request through its attempts."""
 
+import asyncio
 import time
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
@@ -135,7 +136,12 @@ class RoutedRequest:
         estimate = self._create_record(report, Answer(self._api))
         estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
         owner.usage.start_call(estimate)
-        call = owner.stalls.start_call(model, "stream" in self.profile.features, now)
+        try:
+            await asyncio.to_thread(owner.node.flush_decision, decision)
+        except BaseException:
+            owner.usage.end_call(estimate.decision_id, may_be_billed=False)
+            raise
+        call = owner.stalls.start_call(model, "stream" in self.profile.features, time.monotonic())
         return Attempt(report, call, probed_scopes, estimate)
 
     def end_attempt(self, attempt: Attempt, may_be_billed: bool) -> None:

@@ -19,6 +19,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, create_parameters, set_row_parameters
+from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.audit.writer import AuditWriter
 from fedrouter.router.context import pack_context, set_input_tokens
@@ -143,6 +144,7 @@ class DecisionEngine:
         """Decide, record and count the first `row_count` rows, at most MAX_TOKEN_ROW_COUNT.
 
         All arrays are C-contiguous. The result is valid until the next call, and its first `row_count` rows are filled.
+        Call `flush_records` before replying.
         """
         buffers = self._buffers
         if self._is_exploring:
@@ -153,7 +155,7 @@ class DecisionEngine:
     def route_query(
         self, table: RoutingTable, embedding: NDArray[np.float32] | None, options: RouteOptions
     ) -> Decision:
-        """Without `embedding`, the cooperative-wide estimates decide."""
+        """Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before replying."""
         parameters, (content, context) = self._query_parameters, self.pack_options(table, options)
         self._query_parameter_bytes[:] = set_input_tokens(content, options.input_tokens)
         if embedding is None:
@@ -189,11 +191,26 @@ class DecisionEngine:
             yield batch, [b"[]"]
             return
         rows, id_parts = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
+        self.flush_records(rows.first_sequence, row_count)
         for part in self.token_encoder.encode_ids(rows):
             id_parts.append(part)
             yield None
         first_decision_id = f"{self.audit_writer.stream_id}-{rows.first_sequence}"
         yield msgspec.structs.replace(batch, first_decision_id=first_decision_id), id_parts
+
+    def flush_records(self, first_sequence: int, row_count: int) -> None:
+        """Wait until the audit records of one call are durable. This is thread-safe."""
+        if not self.audit_writer.flush_records(first_sequence):
+            self._report_audit_failure(row_count)
+
+    def flush_decision(self, decision: Decision) -> Decision:
+        self.flush_records(parse_decision_id(str(decision.decision_id))[1], 1)
+        return decision
+
+    def _report_audit_failure(self, row_count: int) -> None:
+        self._counters[AUDIT_FAILURE_COUNT] += row_count
+        if self._settings.on_audit_failure == "block":
+            raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
 
     def _check_files(self) -> None:
         self._is_key_stored = self._is_key_stored or store_key(self._settings.data_directory, self._key)
@@ -245,9 +262,7 @@ class DecisionEngine:
     ) -> DecisionRows:
         rows = DecisionRows(self.audit_writer.next_sequence, get_time_ms(), parameters, contexts, decisions, queries)
         if not self.audit_writer.append_records(table, rows, row_count):
-            self._counters[AUDIT_FAILURE_COUNT] += row_count
-            if self._settings.on_audit_failure == "block":
-                raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
+            self._report_audit_failure(row_count)
         self._count_decisions(decisions, row_count)
         return rows
 

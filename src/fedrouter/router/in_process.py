@@ -188,20 +188,28 @@ class Router:
             engine = self._get_engine()
             table = engine.get_table()
             engine.check_vector_options(options)
-            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
+            decision = engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
+        return self.flush_decision(decision)
 
     def route_with_table_options(
         self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions]
     ) -> Decision:
         """Call `get_options` with the table that makes the decision. It must not call this Router.
 
-        Without `embedding`, the cooperative-wide estimates decide.
+        Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before acting on the result.
         """
         with self._mutex:
             engine = self._get_engine()
             table = engine.get_table()
             embedding = None if embedding is None else table.convert_embeddings(embedding, axis_count=1)
             return engine.route_query(table, embedding, get_options(table))
+
+    def flush_decision(self, decision: Decision) -> Decision:
+        """Wait until the audit record is durable. Concurrent calls share a flush."""
+        if (member := self._member) is not None:
+            return member.engine.flush_decision(decision)
+        with self._mutex:  # `close` holds it until the log is flushed.
+            return decision
 
     def route_text(
         self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
@@ -215,7 +223,7 @@ class Router:
             input_tokens = token_counts[0] if options.input_tokens is None else options.input_tokens
             return engine.route_query(table, embeddings[0], msgspec.structs.replace(options, input_tokens=input_tokens))
 
-        return self._route_texts([check_text(text)], route_row)
+        return self.flush_decision(self._route_texts([check_text(text)], route_row))
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,

@@ -93,6 +93,7 @@ def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
     async def answer_request():
         routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
         routing.record_turn(attempt := await routing.start_attempt(MESSAGES), ["call_0123456789"])
+        assert sum(path.endswith(".audit") for path in flushed_paths) == 2  # The header, and then the record.
         routing.record_usage(attempt, Answer(CHAT_API))
         await text_router.flush_records()
 

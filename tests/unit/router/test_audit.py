@@ -3,6 +3,7 @@ import dataclasses
 import os
 import shutil
 import stat
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -13,15 +14,17 @@ from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit import durability, writer
+from fedrouter.router.audit import writer
 from fedrouter.router.audit.explanation import explain_decision
-from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
+from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, create_counters
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
+from tests.support.embedder import get_test_spec
 from tests.support.routing import create_blend, create_embeddings, fail_writing
 from tests.support.samples import add_input_costs, change_table, create_table_data
 
@@ -215,12 +218,6 @@ def synced_sizes(monkeypatch):
     return sizes
 
 
-@pytest.fixture
-def disable_background_flush(monkeypatch):
-    """A long interval is not enough, because the first flush is immediate and can follow the first decision."""
-    monkeypatch.setattr(durability.SegmentFlusher, "flush_segments", lambda flusher: None)
-
-
 def write_two_segments(publisher, open_router, directory):
     """Return the paths of two segments with 10 records each, as their running writer leaves them."""
     with open_router() as router:
@@ -232,35 +229,6 @@ def write_two_segments(publisher, open_router, directory):
         content = paths[1].read_bytes()
     paths[1].write_bytes(content)
     return paths
-
-
-@pytest.mark.usefixtures("disable_background_flush")
-def test_stream_is_durable_before_its_first_decision_returns(synced_sizes, open_router, directory):
-    open_router().route(create_embeddings(1)[0])
-    path = list_segments(directory)[0].get_path(directory)
-    assert synced_sizes[path.stat().st_ino] == HEADER_SIZE
-    assert path.parent.stat().st_ino in synced_sizes
-
-
-def test_records_of_a_killed_process_are_flushed_at_the_next_start(synced_sizes, open_router, directory, monkeypatch):
-    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 3600)
-    with open_router() as router:
-        router.route_batch(create_embeddings(10))
-    status = list_segments(directory)[0].get_path(directory).stat()
-    synced_sizes.clear()
-    open_router()
-    wait_until(lambda: synced_sizes.get(status.st_ino) == status.st_size, timeout_seconds=20)
-
-
-def test_open_and_rotated_segments_are_flushed(synced_sizes, open_router, directory, monkeypatch):
-    monkeypatch.setattr(durability, "SYNC_INTERVAL_SECONDS", 0.05)
-    router = open_router(audit_size_mib=4)
-    for _ in range(3):
-        for _ in range(3):
-            router.route_batch(create_embeddings(120))
-        statuses = [path.stat() for path in (directory / "audit").iterdir()]
-        wait_until(lambda expected=statuses: all(synced_sizes.get(s.st_ino) == s.st_size for s in expected))
-    assert len(statuses) == 5
 
 
 @pytest.mark.parametrize("content", [b"", b"FRAUDIT", bytes(4096)], ids=["empty", "short", "zeros"])
@@ -385,9 +353,43 @@ def test_decision_is_not_recorded_without_the_copy_of_its_blend(publisher, open_
     assert (replay().is_verified, replay().replayed_count) == (True, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="The log is flushed once a second, so a power loss takes the latest records.")
-@pytest.mark.usefixtures("disable_background_flush")
-def test_record_is_on_the_disk_before_its_reply(synced_sizes, open_router, directory):
-    open_router().route(create_embeddings(1)[0])
-    (status,) = [path.stat() for path in (directory / "audit").iterdir()]
-    assert synced_sizes[status.st_ino] == status.st_size
+def test_record_is_on_the_disk_before_its_reply(synced_sizes, publisher, open_router, directory):
+    table = publisher.publish_table(6, embedder=get_test_spec())
+    router, embeddings = open_router(audit_size_mib=1), create_embeddings(120, table.embedding_space.dimension)
+    calls = [(router.route, embeddings[0]), (router.route_batch, embeddings)]
+    calls += [(router.route_text, "Draft a lease"), (router.route_text_batch, ["Draft a lease"] * 120)]
+    for index, (method, argument) in enumerate(calls * 2):
+        old_paths = set((directory / "audit").iterdir())
+        synced_sizes.pop((directory / "audit").stat().st_ino, None)
+        method(argument, client=f"Acme; Beta {index}")
+        paths = set((directory / "audit").iterdir())
+        assert all(synced_sizes[path.stat().st_ino] == path.stat().st_size for path in paths)
+        assert paths == old_paths or (directory / "audit").stat().st_ino in synced_sizes
+    assert len(paths) == 5
+
+
+def test_threads_that_share_flushes_get_durable_records_across_segments(synced_sizes, open_router, replay, directory):
+    def is_record_durable(embedding):
+        _, sequence, _ = parse_decision_id(router.route(embedding).decision_id)
+        sizes = dict(synced_sizes)
+        segment = max(entry for entry in list_segments(directory) if entry.first_sequence <= sequence)
+        size = sizes[segment.get_path(directory).stat().st_ino]
+        return size >= HEADER_SIZE + (sequence - segment.first_sequence + 1) * RECORD_SIZE
+
+    router = open_router(audit_size_mib=1)
+    with ThreadPoolExecutor(8) as executor:
+        assert all(executor.map(is_record_durable, create_embeddings(300)))
+    assert (replay().replayed_count, replay().gaps) == (300, [])
+
+
+@pytest.mark.parametrize("policy", ["drop", "block"])
+def test_failed_flush_counts_as_an_audit_failure(open_router, replay, monkeypatch, policy):
+    monkeypatch.setattr(writer, "_RETRY_SECONDS", 0)
+    counters, embedding = create_counters(1)[0], create_embeddings(1)[0]
+    (router := open_router(on_audit_failure=policy, counters=counters)).route(embedding)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_writing)
+        with pytest.raises(RetryLaterError) if policy == "block" else contextlib.nullcontext():
+            router.route(embedding)
+    router.route(embedding)
+    assert (counters[AUDIT_FAILURE_COUNT], replay().is_verified) == (1, True)

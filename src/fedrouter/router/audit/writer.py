@@ -17,7 +17,6 @@ import numpy as np
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit.durability import SegmentFlusher
 from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME, format_label_list
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
@@ -34,7 +33,7 @@ _logger = logging.getLogger(__name__)
 
 
 class AuditWriter:
-    """A record reaches the kernel before its reply is sent, so only a failure of the machine or disk loses one."""
+    """Call `flush_records` between `append_records` and the reply. Only `flush_records` is thread-safe."""
 
     def __init__(self, settings: NodeSettings, store_blend_copy: Callable[[str], None]) -> None:
         """`store_blend_copy` takes a blend's digest, and raises OSError if a replay would lack that blend."""
@@ -55,8 +54,9 @@ class AuditWriter:
         self._record_bytes, self._record_size = memoryview(b""), 0
         self._pending_label_lists = bytearray()
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
-        self._stop_event, flusher = threading.Event(), SegmentFlusher(settings.data_directory, self.stream_id)
-        threading.Thread(target=flusher.run, args=(self._stop_event,), name="fedrouter-audit", daemon=True).start()
+        # The ends of the records that were written, that a flush has covered, and that a failed flush has covered.
+        self._written_sequence = self._flushed_sequence = self._failed_sequence = 0
+        self._flush_mutex = threading.Lock()
 
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
         """Record the first `row_count` of `rows`, which start at `next_sequence`. Return whether that succeeded.
@@ -76,25 +76,27 @@ class AuditWriter:
                 end = min(start + _WRITE_RECORD_COUNT, row_count)
                 pack_records(self._records, *rows, start, end)
                 self._size += _write_content(self._file, self._record_bytes[: (end - start) * self._record_size])
-            self._retry_time = None
+            self._retry_time, self._written_sequence = None, self.next_sequence + row_count
             return True
         except OSError as error:
-            if self._retry_time is None:
-                _logger.error("audit log cannot be written", extra={"error": str(error)})
-            # A record's position must match its sequence number, so the stream continues in a new segment.
-            self._table, self._retry_time = None, time.monotonic() + _RETRY_SECONDS
+            self._record_failure(error)
             self._update_header(SegmentState.OPEN)
             return False
         finally:
             self.next_sequence += row_count
 
+    def flush_records(self, first_sequence: int) -> bool:
+        """Make the records durable that were appended at `first_sequence`. Return False if the flush failed.
+
+        Threads that wait during one flush share the next.
+        """
+        with self._flush_mutex:
+            if self._flushed_sequence <= first_sequence < self._written_sequence:
+                self._flush_segment()
+            return first_sequence >= self._failed_sequence
+
     def close(self) -> None:
-        self._stop_event.set()
-        self._update_header(SegmentState.CLOSED)
-        if self._file is not None:
-            with contextlib.suppress(OSError):
-                os.fsync(self._file.fileno())
-        self.abandon_segment()
+        self._end_segment(SegmentState.CLOSED)
 
     def abandon_segment(self) -> None:
         """Close the file without changing it, as a forked child must do with its parent's segment."""
@@ -102,6 +104,29 @@ class AuditWriter:
             with contextlib.suppress(OSError):
                 self._file.close()
         self._file = self._table = None
+
+    def _end_segment(self, state: SegmentState) -> None:
+        with self._flush_mutex:
+            self._update_header(state)
+            self._flush_segment()
+            self.abandon_segment()
+
+    def _flush_segment(self) -> None:
+        sequence = self._written_sequence
+        try:
+            if self._file is not None:
+                os.fsync(self._file.fileno())
+        except OSError as error:
+            # Linux reports a failed writeback once, so a second attempt would prove nothing.
+            self._failed_sequence = sequence
+            self._record_failure(error)
+        self._flushed_sequence = sequence
+
+    def _record_failure(self, error: OSError) -> None:
+        if self._retry_time is None:
+            _logger.error("audit log cannot be written", extra={"error": str(error)})
+        # A record's position must match its sequence number, so the stream continues in a new segment.
+        self._table, self._retry_time = None, time.monotonic() + _RETRY_SECONDS
 
     def _note_labels(self, client: str | None, matter: str | None) -> None:
         """Call this, through `note_labels`, before a record with these labels is appended."""
@@ -112,6 +137,8 @@ class AuditWriter:
         with FileIO(os.open(f"{self._directory}/{LABEL_LISTS_FILE_NAME}", flags, 0o600), "a") as file:
             inherit_owner(f"{self._directory}/{LABEL_LISTS_FILE_NAME}")
             _write_content(file, bytes(self._pending_label_lists))
+            os.fsync(file.fileno())
+        sync_directory(self._directory)
         self._pending_label_lists.clear()
 
     def _open_segment(self, table: RoutingTable) -> None:
@@ -132,19 +159,16 @@ class AuditWriter:
         try:
             fcntl.flock(file, fcntl.LOCK_EX)
             _write_content(file, header.to_bytes())
+            os.fsync(file.fileno())
+            sync_directory(self._directory)
             if self._header is None:
-                # Otherwise a power loss could erase a whole stream without a gap. A later segment needs no wait,
-                # because its predecessor shows that it is missing.
-                os.fsync(file.fileno())
-                sync_directory(self._directory)
                 sync_directory(os.path.dirname(self._directory))
         except OSError:
             file.close()
             if sequence > 0:
                 os.unlink(self._get_path(sequence, table.version))
             raise
-        self._update_header(SegmentState.ROTATED)
-        self.abandon_segment()
+        self._end_segment(SegmentState.ROTATED)
         self._file, self._header, self._table, self._size = file, header, table, 0
 
     def _get_path(self, sequence: int, table_version: int) -> str:

@@ -116,6 +116,7 @@ class QueryQueue:
         errors = decoder.decode_bodies(bodies)
         if row_count := len(bodies) - len(errors):
             rows = self._engine.decide_rows(table, decoder.embeddings, decoder.parameters, decoder.contexts, row_count)
+            self._engine.flush_records(rows.first_sequence, row_count)
             content, ends, failure_count = self._encoder.encode_replies(rows, row_count)
             if not errors and not failure_count:
                 return content, ends
@@ -174,7 +175,7 @@ class QueryQueue:
             if request.input_tokens is None:
                 request = msgspec.structs.replace(request, input_tokens=token_count)
             table = engine.get_table()
-        return encode_json_reply(engine.route_query(table, embeddings[0], request))
+        return encode_json_reply(engine.flush_decision(engine.route_query(table, embeddings[0], request)))
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
         self._counters.count_error(error.http_status, request_count)

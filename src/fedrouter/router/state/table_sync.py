@@ -12,7 +12,6 @@ from io import FileIO
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, SignatureError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit.durability import SegmentFlusher
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import open_private_file, try_lock_file
@@ -98,9 +97,6 @@ class TableFollower:
         with self._lock_changes():
             self._state.repair_words()
             if self._threads or self._try_locks():
-                self._ensure_thread(
-                    "flush", lambda: SegmentFlusher(self._settings.data_directory).run(self._stop_event)
-                )
                 self._ensure_thread("poll", self._follow_coordinator)
                 self._delete_old_files()
                 if not self._synchronizer.block_list.update_copies():
