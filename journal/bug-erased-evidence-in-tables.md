@@ -1,21 +1,38 @@
 # Erased evidence stayed in later tables
 
-**Found by** a review of the docs (by a model), and reproduced on a real cluster. **Partly fixed.**
+**Found by** a review of the docs (by a model), and reproduced on a real cluster. **Fixed for erased topics; two cases stay open.**
 
-**How it showed.** Three firms erased a client whose questions made up one topic. Every firm then uploaded, and the next table still had the topic's region.
+**How it showed.** Three firms erased a client whose questions made up one topic, and the next table still had the topic's region.
 
-**Cause.** The builder saw only the number of uploads. It took any region that had lost half of its evidence for one of absent firms, and carried it for 3 rounds.
+**Cause.** The builder took any region that had lost half of its evidence for one of absent firms, and carried it for 3 rounds. A sequential table kept every
+region for good.
 
-**Fix.** The coordinator tells the builder whether any firm of the round is absent. If none is, nothing is carried over.
+**Fix.**
 
-**Still open.** If a firm is absent, a carried region can hold erased evidence for 3 rounds, and a sequential table holds it until a firm is removed. A table names
-no firm, so it cannot give back one firm's part. Discarding the previous table after each erasure would end the protection of absent firms, because among 400
-firms one may erase in every round. A fix would build from the absent firms' last uploads instead of carrying estimates; we did not attempt that redesign.
+- If no firm of the round is absent, nothing is carried over.
+- Otherwise the coordinator compares each upload with that firm's upload behind the previous table. A firm has erased rows if its ledger has skipped a sequence
+  number and one model's count up to some period has decreased. No region in which such a firm has fewer samples is carried, even if it lost only one cell.
+- A sequential table drops such a region at once if no centroid is left in it, and any other region after 3 rounds without a centroid. The second rule also
+  reaches a topic that had left the uploads before its erasure.
 
-The same conflict is why a carried region expires: an absent firm that has erased rows and one that has not look the same, and the expiry bounds how long its
-erased rows have an effect.
+Neither sign suffices alone. A failed upload skips a number too, and centroids move between regions as a log grows. A log that drops old rows has lower counts in
+every round. Acting on either would end the protection of absent firms.
 
-**Cost.** After `reset-ledger` or a revocation, a firm's regions leave a complete round's table at once.
+**Not built.** Building from the absent firms' last uploads would count an upload in a second round, outside that round's manifest. Discarding the previous table
+after each erasure would end the protection of absent firms, because among 400 firms one may erase in every round.
 
-**Tests.** `test_erased_topic_leaves_the_next_table` in `tests/integration/test_policy_safeguards.py`. Its case with an absent firm, and
-`test_erased_topic_leaves_a_sequential_table` in `tests/unit/policy/test_learning.py`, are expected to fail.
+**Still open.**
+
+- A region is still carried, for at most 3 rounds, if the uploads do not show the erasure: rows of the same periods were released in its place, or the earlier
+  upload is no longer retained. The first case has the uploads of a firm that erased nothing and had one failed upload. Only a mark in the upload could separate
+  them, and a coordinator of release 0.3.0 refuses an unknown field. A firm that is itself absent has not yet replaced the upload that it sent.
+- In a sequential region that other queries still support, erased scores stay in the estimate and fade. A Kalman update cannot give back one firm's part. The only
+  other estimate is a new fit to routed rows alone, whose regret was 2.4 to 3.4 times as high ([expiring logs](expiring-logs.md)).
+
+**Cost.** A build with absent firms, or a sequential one, reads the previous round's uploads too, 32 at a time. After `reset-ledger`, a firm's regions are not carried.
+With logs of 2 rounds and `--expired-rounds 0` (seed 1, 60 firms, no blend), the mean regret of rounds 6 to 10 went from 14.0 to 14.1 thousandths in `default`, and
+from 22.3 to 23.4 in `rare-topics`. Tables of rounds without an erasure are otherwise unchanged.
+
+**Tests.** `test_erased_topic_leaves_the_next_table` (real processes), `test_erased_topic_leaves_a_sequential_table`,
+`test_topic_without_centroids_expires_from_a_sequential_table`, and those on erasure in `tests/unit/policy/test_carry_over.py`. Expected to fail:
+`test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over` and `test_erased_scores_leave_a_sequential_region_that_other_firms_share`.

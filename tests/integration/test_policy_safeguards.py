@@ -73,10 +73,7 @@ def test_node_trusts_neither_lucky_samples_nor_an_estimate_without_samples(feder
     assert federation.node.route(CENTERS[2], min_quality=QUALITY[2, 2] - 0.1).model == "large"
 
 
-@pytest.mark.parametrize(
-    "absent_count",
-    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a carried region keeps erased evidence"))],
-)
+@pytest.mark.parametrize("absent_count", [0, 1])
 def test_erased_topic_leaves_the_next_table(federation, absent_count):
     logs = [create_log(firm, range(firm >= 3, TOPIC_COUNT)) for firm in range(FIRM_COUNT)]
     federation.run_round(logs)

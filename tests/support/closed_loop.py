@@ -26,7 +26,7 @@ class ClosedLoop:
         self.quality = np.tile([0.65, 0.65, 0.58, 0.0], (TOPIC_COUNT, 1))
         self.cost_factors, self.topics = np.ones(len(MODELS)), list(range(TOPIC_COUNT - 1))
         self.pool = [ModelSpec(name, input_price=1.0, output_price=2.0) for name in MODELS[:3]]
-        self.table, self._rng = None, np.random.default_rng(0)
+        self.table, self._summaries, self._rng = None, [], np.random.default_rng(0)
         self._settings = ReleaseSettings(thread_count=1, **settings)
         self.ledgers = [Ledger() for _ in range(FIRM_COUNT)]
         self.logs = [self._grade_rows(firm, self._create_rows(2400)) for firm in range(FIRM_COUNT)]
@@ -52,9 +52,9 @@ class ClosedLoop:
             for firm, log in enumerate(self.logs)
         ]
         previous, version = (self.table.data, self.table.version + 10) if self.table else (None, 10)
-        self.table = RoutingTable(
-            build_table_data(summaries, self.pool, previous if has_previous else None, version=version).data
-        )
+        previous, pairs = (previous, zip(self._summaries, summaries, strict=False)) if has_previous else (None, ())
+        result = build_table_data(summaries, self.pool, previous, version=version, summary_pairs=pairs)
+        self.table, self._summaries = RoutingTable(result.data), summaries
 
     def measure_share(self, model, topics=None):
         rows = self._create_rows(2000, topics)

@@ -144,3 +144,37 @@ def test_round_without_absent_firms_carries_no_withdrawn_evidence(cooperative, s
     summaries[37:] = [cooperative.create_summary(index, topics=range(1, 12)) for index in range(37, 40)]
     table = RoutingTable(build_table_data(summaries, MODELS, first, version=2, has_absent_firms=False).data)
     assert not table.data.arrays.region_ages.any() and table.route(cooperative.centers[0]).is_unfamiliar
+
+
+def rebuild_after_change(cooperative, summaries, changed_summary, sequence_step):
+    """Return the age of each topic's region after firm 0 uploads `changed_summary` and the last 8 firms are absent."""
+    changed_summary = replace(changed_summary, ledger_sequence=summaries[0].ledger_sequence + sequence_step)
+    previous, pairs = build_table(summaries, MODELS).data, [(summaries[0], changed_summary)]
+    result = build_table_data([changed_summary, *summaries[1:32]], MODELS, previous, version=2, summary_pairs=pairs)
+    return [get_age(RoutingTable(result.data), center) for center in cooperative.centers]
+
+
+@pytest.mark.parametrize(("sequence_step", "expected_age"), [(2, 0), (1, 1)], ids=["erasure", "rotation"])
+def test_only_the_region_of_an_erased_cell_is_not_carried(cooperative, summaries, sequence_step, expected_age):
+    counts = np.full((11, 3), 100)
+    counts[0, 0] = 95
+    changed = cooperative.create_summary(0, counts, range(1, 12))
+    assert rebuild_after_change(cooperative, summaries, changed, sequence_step) == [1, expected_age, *[1] * 10]
+
+
+def test_rows_of_a_later_period_do_not_hide_an_erasure(cooperative, summaries):
+    changed = cooperative.create_summary(0, 100, range(1, 12))
+    entries = changed.list_entries()[:1]
+    entries["period"] = 1
+    assert rebuild_after_change(cooperative, summaries, replace(changed, period_sums=entries), 2)[:3] == [1, 0, 1]
+
+
+def test_centroid_that_moves_after_a_failed_upload_is_no_erasure(cooperative, summaries):
+    changed = cooperative.create_summary(0, 100, [2, *range(2, 12)])
+    assert rebuild_after_change(cooperative, summaries, changed, 2) == [1] * 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a firm that erased nothing")
+def test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over(cooperative, summaries):
+    changed = cooperative.create_summary(0, 100, range(1, 12))
+    assert rebuild_after_change(cooperative, summaries, changed, 2)[1] == 0

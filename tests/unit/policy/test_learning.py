@@ -229,9 +229,38 @@ def test_scan_extends_a_shift_to_the_unobserved_neighbor():
     assert scan.compute_log_bayes_factor(contrast._replace(differences=np.zeros(16))) < 0
 
 
-@pytest.mark.xfail(strict=True, reason="a sequential table keeps evidence that has left the uploads")
 def test_erased_topic_leaves_a_sequential_table(loop):
     drop_first_logs(loop, has_fresh_ledgers=True)
     loop.logs, loop.ledgers = [log[log.client != "client-0"] for log in loop.logs], [Ledger() for _ in loop.logs]
     loop.publish_table()
     assert loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar
+
+
+def test_topic_without_centroids_expires_from_a_sequential_table():
+    loop = ClosedLoop(expired_round_count=0)
+    loop.topics.remove(0)
+    loop.route_period()
+    loop.logs = [log[log.table_version > 0] for log in loop.logs]
+    loop.publish_table()
+    for _ in range(3):
+        assert not loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar
+        loop.publish_table()
+    assert loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar
+    assert loop.table.header.is_sequential and loop.measure_share("unused") < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequential estimate does not separate its firms")
+def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    qualities = []
+    for score in (0.0, 1.0):
+        branch = copy.deepcopy(loop)
+        branch.route_period()
+        branch.logs[0] = loop.logs[0] + branch.logs[0][-600:].replace_columns(
+            quality=np.where(branch.logs[0][-600:].model == "first", score, 0.65)
+        )
+        branch.publish_table()
+        branch.logs[0], branch.ledgers[0] = loop.logs[0], Ledger()
+        branch.publish_table()
+        qualities.append(branch.table.estimate_models(None)["first"].quality)
+    assert qualities[0] == pytest.approx(qualities[1], abs=1e-4)

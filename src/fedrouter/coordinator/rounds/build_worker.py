@@ -59,6 +59,7 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         manifest_digest=manifest.manifest_digest,
         sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
         has_absent_firms=build_input.has_absent_firms,
+        summary_pairs=_read_summary_pairs(store, build_input.earlier_uploads, summaries),
     )
     build_time = time.monotonic()
 
@@ -110,6 +111,21 @@ def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[s
             if (digest := compute_digest(content)) != entry.upload_digest:
                 raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
             yield digest, Summary.from_bytes(content)
+
+
+def _read_summary_pairs(
+    store: Store, earlier_uploads: dict[int, list[str]], summaries: list[Summary]
+) -> Iterator[tuple[Summary, Summary]]:
+    """Yield the earlier and the current summary of each firm whose earlier upload is still retained and valid."""
+    summaries_by_firm = {summary.firm_id: summary for summary in summaries}
+    for round_id, uploader_ids in earlier_uploads.items():
+        firm_ids = [firm_id for firm_id in uploader_ids if firm_id in summaries_by_firm]
+        for start_index in range(0, len(firm_ids), READ_BATCH_SIZE):
+            batch = firm_ids[start_index : start_index + READ_BATCH_SIZE]
+            contents = retry_while_unavailable(partial(store.run, read_upload_contents, round_id, batch), math.inf)
+            for firm_id, content in contents.items():
+                with suppress(InvalidSummaryError):
+                    yield Summary.from_bytes(content), summaries_by_firm[firm_id]
 
 
 def _exit_at_end_of_input() -> None:

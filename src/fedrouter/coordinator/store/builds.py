@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 import msgspec
-from sqlalchemy import update
+from sqlalchemy import func, select, update
 
 from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
@@ -12,7 +12,7 @@ from fedrouter.coordinator.rounds.rules import (
     has_lease_expired,
 )
 from fedrouter.coordinator.store.rounds import change_state, get_manifest, list_participants, require_round
-from fedrouter.coordinator.store.schema import rounds
+from fedrouter.coordinator.store.schema import participants, rounds
 from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.coordinator.store.uploads import get_round_models
@@ -29,6 +29,8 @@ class BuildInput:
     previous: TableData | None
     removal_round_id: int
     has_absent_firms: bool
+    # Round ID -> the firms whose latest upload behind `previous` is from that round.
+    earlier_uploads: dict[int, list[str]]
 
 
 class FirmRemovedError(ConflictError):
@@ -73,7 +75,22 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
         removal_round_id=transaction.state.removal_round_id,
         has_absent_firms=any(entry.upload_digest is None for entry in list_participants(transaction, round_id)),
+        earlier_uploads={} if previous is None else _list_published_uploads(transaction, previous.round_id),
     )
+
+
+def _list_published_uploads(transaction: Transaction, max_round_id: int) -> dict[int, list[str]]:
+    query = (
+        select(participants.c.firm_id, func.max(participants.c.round_id))
+        .join(rounds, rounds.c.round_id == participants.c.round_id)
+        .where(rounds.c.round_id <= max_round_id, rounds.c.state == "published")
+        .where(participants.c.upload_digest.is_not(None))
+        .group_by(participants.c.firm_id)
+    )
+    firm_ids: dict[int, list[str]] = {}
+    for firm_id, round_id in transaction.execute(query):
+        firm_ids.setdefault(round_id, []).append(firm_id)
+    return firm_ids
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

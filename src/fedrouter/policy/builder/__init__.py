@@ -33,6 +33,7 @@ from fedrouter.policy.builder.screening.prices import compute_list_prices, separ
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.succession import Succession
 from fedrouter.policy.builder.succession.carry_over import carry_over_regions
+from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -72,13 +73,15 @@ def build_table_data(
     manifest_digest: str = "",
     sample_weights: Mapping[str, int] | None = None,
     has_absent_firms: bool = True,
+    summary_pairs: SummaryPairs = (),
     settings: PolicySettings = DEFAULT_SETTINGS,
 ) -> BuildResult:
     """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
 
     `previous` supplies the warm start and the regions to carry over; one from another embedding space is ignored.
     `sample_weights` are the firms' registered weights, by firm ID. Unless `has_absent_firms`, no region is carried
-    over: evidence that the summaries lack was then withdrawn, for example by an erasure.
+    over: evidence that the summaries lack was then withdrawn, for example by an erasure. `summary_pairs` show which
+    regions of `previous` hold erased evidence. They are read only if the table can take regions from `previous`.
     """
     pool: Sequence[ModelSpec] = parse_model_pool(models)
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
@@ -97,14 +100,14 @@ def build_table_data(
         )
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
-            previous = _fit_table(evidence, None, header, has_absent_firms, settings, executor).data
-        result = _fit_table(evidence, previous, header, has_absent_firms, settings, executor)
+            previous = _fit_table(evidence, None, header, has_absent_firms, (), settings, executor).data
+        result = _fit_table(evidence, previous, header, has_absent_firms, summary_pairs, settings, executor)
     return BuildResult(round_table(result.data), result.flagged_firms)
 
 
 def _fit_table(
     evidence: Evidence, previous: TableData | None, header: TableHeader, has_absent_firms: bool,
-    settings: PolicySettings, executor: Executor,
+    summary_pairs: SummaryPairs, settings: PolicySettings, executor: Executor,
 ) -> BuildResult:  # fmt: skip
     pool = header.models
     succession = Succession(evidence, previous, pool, header.version, executor)
@@ -128,6 +131,7 @@ def _fit_table(
             regions.metric,
             (quality, cost),
             succession.has_new_change,
+            find_erased_regions(previous.arrays, summary_pairs),
             settings,
             executor,
         )
@@ -135,4 +139,4 @@ def _fit_table(
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
     flags = describe_flags(evidence.firm_ids, pool, is_inverted, screening, quality, cost)
     fitted = TableData(header, complete_input_costs(arrays, pool))
-    return BuildResult(succession.complete_table(fitted, regions.metric), flags)
+    return BuildResult(succession.complete_table(fitted, regions.metric, summary_pairs, settings), flags)

@@ -13,10 +13,12 @@ from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
 from fedrouter.policy.builder.regions import Metric
+from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.succession.changes import ChangeAnalysis
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import TableResiduals
-from fedrouter.policy.builder.succession.sequential import add_new_estimates, update_scores
+from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
+from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
 _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3
@@ -57,7 +59,9 @@ class Succession:
         self.has_new_change = np.array([model.name in changed_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
 
-    def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
+    def complete_table(
+        self, fitted: TableData, metric: Metric, summary_pairs: SummaryPairs, settings: PolicySettings
+    ) -> TableData:
         changes, arrays = tuple(self._analysis.changes if self._analysis else ()), fitted.arrays
         header = msgspec.structs.replace(fitted.header, model_changes=changes, latest_period=self._latest_period)
         if self._analysis and self.is_sequential:
@@ -68,7 +72,10 @@ class Succession:
             is_adopted = (arrays.unrouted_strengths == 0) & (
                 fitted.arrays.sample_counts[-1] >= arrays.sample_counts[-1]
             )
-            arrays = add_new_estimates(TableData(header, arrays), fitted.arrays, is_adopted, metric)
+            arrays = replace(arrays, region_ages=compute_region_ages(previous, self.evidence.centroids))
+            max_ages = np.where(find_erased_regions(arrays, summary_pairs), 0, settings.max_region_age)
+            is_kept = arrays.region_ages <= max_ages
+            arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, is_adopted, metric)
             provisional_models = tuple(
                 model.name
                 for model, is_new in zip(header.models, is_adopted, strict=True)

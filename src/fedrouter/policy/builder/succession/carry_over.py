@@ -46,15 +46,17 @@ def carry_over_regions(
     metric: Metric,
     regressions: tuple[Regression, Regression],
     has_new_change: NDArray[np.bool_],
+    is_erased: NDArray[np.bool_],
     settings: PolicySettings,
     executor: Executor,
 ) -> TableArrays:
     """Return `current` with each weakened region of `previous_table` added, in place of the regions that match it.
 
     `regressions` are this round's fits of quality and of cost. `has_new_change` [M] is from the change analysis.
+    A region that `is_erased` [K] holds erased evidence, and is not carried.
     """
     previous = split_costs(select_models(previous_table, models), current)
-    is_carried = previous.region_ages < settings.max_region_age
+    is_carried = (previous.region_ages < settings.max_region_age) & ~is_erased
     labels = _assign_centroids(previous, evidence.centroids, executor)
     # Absent small firms take few samples with them. If many are absent and little is new, every region is weakened.
     has_lost_firms = len(evidence.firm_ids) < _RETAINED_SHARE * previous_table.header.firm_count

@@ -47,13 +47,23 @@ def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: i
     )
 
 
-def add_new_estimates(table: TableData, fitted: TableArrays, is_adopted: Array, metric: Metric) -> TableArrays:
-    """Return the arrays of `table` with the new topics and the `is_adopted` models of this round's `fitted` table."""
+def compute_region_ages(table: TableData, centroids: Array) -> Array:
+    """Return the number of consecutive rounds [K], including this one, without a centroid in each region."""
+    ages = table.arrays.region_ages + 1
+    ages[find_regions(table.arrays, centroids)] = 0
+    return ages
+
+
+def add_new_estimates(
+    table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, metric: Metric
+) -> TableArrays:
+    """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`."""
     arrays, fitted = split_costs(table.arrays, fitted), project_features(fitted, table.arrays.feature_vectors)
     centers = fitted.region_centers.astype(np.float32)
-    is_added = find_new_topics(table, centers, find_regions(arrays, centers))
-    is_added &= len(arrays.region_ages) + is_added.cumsum() <= _MAX_REGION_COUNT
-    joined = join_tables(fitted, arrays, is_added, np.ones(len(arrays.region_ages), bool), is_adopted, metric)
+    regions = find_regions(arrays, centers)
+    is_added = find_new_topics(table, centers, regions) | ~is_kept[regions]
+    is_added &= is_kept.sum() + is_added.cumsum() <= _MAX_REGION_COUNT
+    joined = join_tables(fitted, arrays, is_added, is_kept, is_adopted, metric)
     for name in CELL_ARRAYS:
         np.copyto(getattr(joined, name)[-1], getattr(arrays, name)[-1], where=~is_adopted)
     return joined
