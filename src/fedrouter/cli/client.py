@@ -260,7 +260,8 @@ def erase_queries(
         find_erased_decisions,
         list_blend_paths,
     )
-    from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows
+    from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, hash_identifiers
+    from fedrouter.client.erasure.pending_erasures import add_pending_decisions, delete_pending_decisions
     from fedrouter.formats.files import BLEND_FILE_NAME
     from fedrouter.router.erasure import delete_partial_files
 
@@ -277,8 +278,9 @@ def erase_queries(
     if not (state_directory or data_directory or blend):
         raise typer.BadParameter("give --state-directory, --data-directory or --blend")
     report, copies = ErasureReport(), None
+    hashes_by_directory = find_erased_decisions(identifiers, data_directory or ())
+    decision_hashes = set().union(*hashes_by_directory.values())
     if state_directory:
-        decision_hashes = find_erased_decisions(identifiers, data_directory or ())
         report = erase_rows(
             state_directory,
             identifiers,
@@ -287,6 +289,11 @@ def erase_queries(
             cache_directory=cache_directory,
             decision_hashes=decision_hashes,
         )
+    for directory, hashes in () if dry_run else hashes_by_directory.items():
+        if state_directory:
+            delete_pending_decisions(directory, hash_identifiers(identifiers))
+        else:
+            add_pending_decisions(directory, hash_identifiers(identifiers), hashes)
     blend = list_blend_paths(state_directory, blend or ())
     if data_directory or blend:
         copies, unmatched_count = erase_copies(
@@ -295,7 +302,7 @@ def erase_queries(
         report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
     if state_directory and not dry_run:
         delete_partial_files(state_directory, BLEND_FILE_NAME)
-    if report.query_count == 0 and copies in (None, CopyReport()):
+    if report.query_count == 0 and not (state_directory and decision_hashes) and copies in (None, CopyReport()):
         raise NotFoundError(
             "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
             "the log's query_id, client and matter columns"
@@ -306,7 +313,7 @@ def erase_queries(
     if not data_directory:
         text += "\nRouting nodes and blends may hold these queries too: repeat this with --data-directory and --blend."
     elif not state_directory:
-        text += "\nUploads may hold these queries too: repeat this with --state-directory."
+        text += "\nUploads may hold these queries too: repeat this command, and add --state-directory."
     print_result(fields, as_json, text)
 
 

@@ -10,6 +10,7 @@ import typer
 
 from fedrouter.client.erasure.erase import Identifiers, find_unmatched_identifiers, hash_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.erasure.pending_erasures import find_pending_decisions
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import ConflictError, NotFoundError
@@ -48,14 +49,17 @@ def check_data_directories(data_directories: Sequence[Path]) -> None:
             raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
 
 
-def find_erased_decisions(identifiers: Identifiers, data_directories: Sequence[Path]) -> set[int]:
-    """Return the hashes of the decision IDs that the nodes attribute to `identifiers`.
+def find_erased_decisions(identifiers: Identifiers, data_directories: Sequence[Path]) -> dict[Path, set[int]]:
+    """Return the hashes of the decision IDs that each node attributes to `identifiers`.
 
     The ledger may have released such a decision before a grade labeled it, and the erasure deletes that grade.
     """
     hashes = hash_identifiers(identifiers)
     hashes |= _find_label_lists(data_directories, hashes)
-    return {value for directory in data_directories for value in erasure.find_decision_hashes(directory, hashes)}
+    return {
+        directory: find_pending_decisions(directory, hashes).union(erasure.find_decision_hashes(directory, hashes))
+        for directory in data_directories
+    }
 
 
 def erase_copies(

@@ -212,7 +212,13 @@ def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: P
 
     header = LedgerStore(state_directory).load_header() if state_directory else LedgerHeader()
     check_log_config(header, log_config)
-    return open_log(paths, log_config, cache_directory=state_directory, erased_hashes=header.list_erased_hashes())
+    return open_log(
+        paths,
+        log_config,
+        cache_directory=state_directory,
+        erased_hashes=header.list_erased_hashes(),
+        earlier_models=header.models,
+    )
 
 
 def split_names(names: str | None) -> list[str] | None:

@@ -23,7 +23,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.files import BLEND_FILE_NAME, lock_directory, sync_directory, write_file_atomically
-from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
+from fedrouter.formats.identifiers import HASH_PREFIX, MULTIPLE_LABELS_HASH, IdentifierKind
 from fedrouter.formats.label_pairs import find_label_pairs
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.blend import load_blend
@@ -95,6 +95,10 @@ class _Chunk(NamedTuple):
     embeddings: NDArray[np.float32]
     erase_record: Callable[[int], None]
 
+    def find_decisions(self) -> NDArray[np.bool_]:
+        """Return which records have a decision's ID. A calibration row has the log's, which other queries may reuse."""
+        return np.array([not value.startswith(HASH_PREFIX) for value in self.decision_ids])
+
 
 def read_feedback_labels(data_directory: Path) -> set[tuple[str | None, str | None]]:
     """Return the distinct pairs of client and matter."""
@@ -114,7 +118,8 @@ def find_decision_hashes(data_directory: Path, hashes: Collection[int]) -> Itera
     """Yield the hashes of the decision IDs of the records that name one of `hashes`."""
     erased_hashes = np.array(list(hashes), np.uint64)
     for chunk in itertools.chain(_read_feedback(data_directory, False), _read_audit_log(data_directory, False)):
-        yield from chunk.hashes[np.isin(chunk.hashes, erased_hashes).any(axis=1), _KINDS.index("query_id")].tolist()
+        is_selected = np.isin(chunk.hashes, erased_hashes).any(axis=1) & chunk.find_decisions()
+        yield from chunk.hashes[is_selected, _KINDS.index("query_id")].tolist()
 
 
 def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest, dry_run: bool) -> NodeErasureReport:
@@ -157,9 +162,10 @@ class _Erasure:
         """
         id_hashes: list[int] = []
         for chunk in feedback_chunks:
-            is_erased = np.isin(chunk.hashes, self._hashes)
-            id_hashes += chunk.hashes[is_erased.any(axis=1), _KINDS.index("query_id")].tolist()
-            for index in np.flatnonzero(is_erased.any(axis=1) | self._request.match_embeddings(chunk.embeddings)):
+            is_erased, is_decision = np.isin(chunk.hashes, self._hashes), chunk.find_decisions()
+            id_hashes += chunk.hashes[is_erased.any(axis=1) & is_decision, _KINDS.index("query_id")].tolist()
+            is_candidate = is_erased.any(axis=1) | self._request.match_embeddings(chunk.embeddings)
+            for index in np.flatnonzero(is_candidate & is_decision):
                 hashes = self._hashes_by_decision_id.setdefault(chunk.decision_ids[index], chunk.hashes[index].copy())
                 np.copyto(hashes, chunk.hashes[index], where=is_erased[index] | (hashes == 0))
         self._refuse_feedback(id_hashes)

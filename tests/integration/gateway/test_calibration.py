@@ -140,6 +140,20 @@ def test_linked_file_of_calibration_rows_is_read_in_the_standard_units(calibrate
     assert [*zip(batch.quality, batch.cost, strict=True)] == [(row["quality"], row["cost"]) for row in rows]
 
 
+def test_reused_query_id_joins_no_calibration_row_to_other_queries(calibrate, tmp_path):
+    create_text_frame(100).assign(model=MODELS[0], query_id=7, client="Gamma").to_csv(tmp_path / "uploaded.csv")
+    (log := open_log(tmp_path / "uploaded.csv")).set_default_embedder(get_test_spec())
+    fedrouter.summarize_log(log, firm_id="firm-000", models=MODELS, state_directory=tmp_path / "state")
+    for expected_count in (10, 0):
+        report = calibrate(
+            "--queries=10", "--max-spend=50", f"--models={MODELS[0]}", logged={"query_id": 7}, log_config="exclude = {}"
+        )
+        assert (report["graded_count"], report["remaining_count"]) == (expected_count, 0)
+    options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data", "--json"
+    report = json.loads(run_command("client", "erase", *(f"--client={name}" for name in CLIENTS), *options).stdout)
+    assert (report["feedback_row_count"], report["query_count"]) == (10, 0)
+
+
 @pytest.mark.parametrize("change", ["ledger_erasure", "node_erasure", "exclusion", "block"])
 def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, change):
     def apply_change():

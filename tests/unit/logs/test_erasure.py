@@ -7,8 +7,11 @@ import pandas as pd
 import pytest
 
 import fedrouter
+from fedrouter.cli.client_logs import open_firm_log
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.upload.preview import preview_offline
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.errors import InvalidLogError
@@ -235,3 +238,31 @@ def test_erasure_deletes_the_temporary_file_of_a_killed_blend_write(tmp_path):
     for arguments in (["--dry-run"], []):
         run_command("client", "erase", "--state-directory", tmp_path / "state", "--client", "Acme", *arguments)
         assert temporary_path.exists() == bool(arguments)
+
+
+@pytest.mark.parametrize("fields", [{"tags": ["Acme"]}, {"user_id": "Acme"}])
+def test_exclusion_by_a_trace_finds_a_generation_that_has_left_the_export(tmp_path, fields):
+    frame = create_frame(ROW_COUNT, 64).assign(id=range(ROW_COUNT), trace_id=range(ROW_COUNT), type="GENERATION")
+    trace_path = write_json_lines(tmp_path / "export/traces/0.jsonl", [{"id": 0} | fields])
+    (path := tmp_path / "export/observations/0.parquet").parent.mkdir()
+    frame.to_parquet(path)
+    first_summary = summarize_log(
+        tmp_path / "export", config := 'preset = "langfuse"\ncolumns = {quality = "quality", cost = "cost"}\n'
+    )
+    frame[1:].to_parquet(path)
+    write_json_lines(trace_path, [{"id": 1}])
+    assert is_retired(summarize_log(tmp_path / "export", config + EXCLUSION), first_summary)
+
+
+def test_retired_model_does_not_fall_to_the_alias_of_another(tmp_path):
+    create_frame(ROW_COUNT, 64, models=(models := ("a", "a-mini"))).to_parquet(path := tmp_path / "log.parquet")
+    config, state_directory = write_config(tmp_path, 'aliases = {"a*" = "a"}'), tmp_path / "state"
+    summary = fedrouter.summarize_log(
+        path, firm_id="f", models=models, state_directory=state_directory, log_config=config
+    )
+    table = fedrouter.build_table([summary], ["a"])
+    for log in (
+        open_firm_log([path], config, state_directory),
+        open_source(path, config, LedgerStore(state_directory)),
+    ):
+        assert len(fedrouter.create_blend(log, table).quality) == ROW_COUNT // 2

@@ -28,7 +28,7 @@ from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.segments import list_segments
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
-from tests.support.logs import serve_embeddings, write_config, write_json_lines
+from tests.support.logs import create_frame, serve_embeddings, write_config, write_json_lines
 from tests.support.routing import fail_writing, read_feedback_rows
 
 EMBEDDING = create_rows(1).embedding[0]
@@ -72,6 +72,23 @@ def test_label_from_a_later_grade_reaches_the_uploaded_sums(open_router, publish
         report = erase_matter(tmp_path / "data", "--state-directory", state_directory, *arguments)
         assert (report["query_count"], len(report["uploads"])) == (1, 1)
     assert fedrouter.summarize_log(tmp_path / "data/feedback", **options).sizes.sum() <= 80
+
+
+def test_erasure_from_a_node_keeps_its_decisions_for_the_ledger(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, frame, state_directory = open_router(), create_frame(100, 256), tmp_path / "state"
+    frame["query_id"] = [
+        router.route(vector, matter=f"M-{index // 2}").decision_id for index, vector in enumerate(frame.embedding)
+    ]
+    frame.to_parquet(log_path := tmp_path / "log.parquet")
+    options = {"firm_id": "f", "models": sorted(set(frame.model)), "state_directory": state_directory}
+    fedrouter.summarize_log(log_path, **options)
+    assert erase_matter(tmp_path / "data")["audit_record_count"] == 2
+    for arguments in (["--dry-run"], []):
+        report = erase_matter(tmp_path / "data", "--state-directory", state_directory, *arguments)
+        assert (report["query_count"], len(report["uploads"])) == (2, 1)
+    assert fedrouter.summarize_log(log_path, **options).sizes.sum() <= 80
+    assert not (tmp_path / "data/pending-erasures.json").exists()
 
 
 def test_unattributed_records_need_a_decision(open_router, publisher, tmp_path):

@@ -66,14 +66,13 @@ def list_label_columns(config: LogConfig, kind: IdentifierKind) -> list[str]:
     return [config.columns[kind]] if kind in config.columns else [kind + suffix for suffix in _NAME_SUFFIXES]
 
 
-def request_label_fields(config: LogConfig, needs_possible_labels: bool = False) -> dict[str, tuple[str, ...]]:
+def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
     """Return the candidates of the fields that `read_labels` needs."""
     preset = PRESETS[config.preset]
     columns: dict[str, Sequence[str]] = {kind: list_label_columns(config, kind) for kind in LABEL_KINDS}
     columns["metadata"] = preset.metadata_columns
-    if needs_possible_labels or config.exclude.list_hashes():
-        replaced_columns = [kind + end for kind in LABEL_KINDS if kind in config.columns for end in _NAME_SUFFIXES]
-        columns["possible"] = [*preset.owner_columns, *replaced_columns]
+    replaced_columns = [kind + end for kind in LABEL_KINDS if kind in config.columns for end in _NAME_SUFFIXES]
+    columns["possible"] = [*preset.owner_columns, *replaced_columns]
     return {f"{role}:{name}": (name,) for role, names in columns.items() for name in names}
 
 

@@ -39,13 +39,12 @@ class LangfuseIndex:
         names = ("id", "trace_id", "type", "updated_at")
         request = FieldRequest({name: (name,) for name in names} | request_label_fields(config), ["id"])
         file_indices = {path: index for index, path in enumerate(observation_files)}
-        excluded_hashes = np.array(config.exclude.list_hashes(), np.uint64)
         observation_parts = [np.empty(0, _OBSERVATION_DTYPE)]
         label_parts: dict[tuple[str, bool], list[NDArray[Any]]] = {}
 
         def add_labels(key: tuple[str, bool], traces: NDArray[np.uint64], hashes: NDArray[np.uint64]) -> None:
             records = np.rec.fromarrays([traces, hashes], _LABEL_DTYPE)
-            label_parts.setdefault(key, []).append(records[traces != 0])
+            label_parts.setdefault(key, []).append(np.unique(records[traces != 0]))
 
         segments = list_segments([*observation_files, *trace_files])
         for batch in map_batches(segments, request, config.encoding, lambda batch: batch):
@@ -54,10 +53,7 @@ class LangfuseIndex:
             labels, traces = read_labels(batch), hash_identifiers(batch.get_cells("id" if is_trace else "trace_id"))
             for kind, (rows, hashes) in labels.by_kind.items():
                 add_labels((kind, is_trace), traces[rows], hashes)
-            is_excluded = np.isin(labels.possible.hashes, excluded_hashes)
-            add_labels(
-                ("possible", True), traces[labels.possible.rows[is_excluded]], labels.possible.hashes[is_excluded]
-            )
+            add_labels(("possible", True), traces[labels.possible.rows], labels.possible.hashes)
             if not is_trace:
                 observation_parts.append(_describe_observations(batch, traces, file_indices[batch.path]))
         self._labels = {key: _sort_labels(np.concatenate(parts)) for key, parts in label_parts.items()}
@@ -84,7 +80,9 @@ class LangfuseIndex:
             unlabeled_traces = traces.copy()
             unlabeled_traces[own_labels.rows] = 0
             by_kind[kind] = join_labels([own_labels, self._look_up_labels((kind, False), unlabeled_traces)])
-        return RowLabels(by_kind, join_labels([labels.possible, self._look_up_labels(("possible", True), traces)]))
+        rows, hashes = join_labels([labels.possible, self._look_up_labels(("possible", True), traces)])
+        indices = np.unique(hashes + rows.astype(np.uint64), return_index=True)[1]
+        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]))
 
     def _look_up_labels(self, key: tuple[str, bool], traces: NDArray[np.uint64]) -> Labels:
         sorted_traces, hashes = self._labels.get(key, (traces[:0], traces[:0]))

@@ -114,9 +114,7 @@ class ConvertedBatch:
 def create_field_request(config: LogConfig, has_embedder: bool = False) -> FieldRequest:
     """Return the fields that `RowConverter` needs."""
     preset = PRESETS[config.preset]
-    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | request_label_fields(
-        config, needs_possible_labels=True
-    )
+    candidates: dict[str, tuple[str, ...]] = dict(preset.columns) | request_label_fields(config)
     candidates |= {role: (name,) for role, name in config.columns.items()}
     if config.embeddings:
         del candidates["embedding"]

@@ -89,6 +89,7 @@ class FileLog:
         self._paths, self._cache_directory, self._accepts_any_model = paths, cache_directory, False
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
+        self.earlier_models: Sequence[str] = ()
         self._free_models: list[ModelSpec] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._listed_parts = self._list_parts()
@@ -244,9 +245,7 @@ class FileLog:
         self._check_embedding_space(embedding_space)
         part = self._listed_parts[0]
         candidates = create_field_request(part.config, has_embedder=True).candidates
-        request = FieldRequest(
-            {**candidates, **request_label_fields(part.config, needs_possible_labels=True)}, ["query"]
-        )
+        request = FieldRequest({**candidates, **request_label_fields(part.config)}, ["query"])
         _check_label_fields(part, request)
         convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
@@ -359,6 +358,9 @@ class FileLog:
 
     def _create_converter(self, part: _Part, models: Sequence[str], space: EmbeddingSpace) -> RowConverter:
         config, embedding_join = part.config, part.create_embedding_join()
+        # The name of a retired model must not fall to another model's alias with `*`.
+        retired_aliases = {name: name for name in self.earlier_models if name not in models}
+        config = replace(config, aliases=retired_aliases | config.aliases)
         if embedding_join:
             space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
         index = langfuse.LangfuseIndex(part.files, part.trace_files, config) if config.preset == "langfuse" else None
@@ -467,11 +469,13 @@ def open_log(
     cache_directory: PathLike | None = None,
     embedding_space_name: str | None = None,
     erased_hashes: Sequence[int] = (),
+    earlier_models: Sequence[str] = (),
 ) -> FileLog:
     """Open files or directories as one log.
 
     `cache_directory` holds the embeddings of query texts, and `embedding_space_name` declares the space of the
-    log's vectors. The log config's own settings take precedence over both. `erased_hashes` are the ledger's.
+    log's vectors. The log config's own settings take precedence over both.
+    `erased_hashes` and `earlier_models` are the ledger's.
     """
     config = log_config or LogConfig()
     if not isinstance(config, LogConfig):
@@ -482,4 +486,6 @@ def open_log(
         paths = [Path(entry) for entry in ([path] if isinstance(path, str | os.PathLike) else path)]
     except TypeError:
         raise InvalidLogError(f"log has type={type(path).__name__}, expected a path or a list of paths") from None
-    return FileLog(paths, config, Path(cache_directory) if cache_directory else None, erased_hashes)
+    log = FileLog(paths, config, Path(cache_directory) if cache_directory else None, erased_hashes)
+    log.earlier_models = earlier_models
+    return log

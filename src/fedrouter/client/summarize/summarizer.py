@@ -170,6 +170,7 @@ def open_source(
             cache_directory=store.directory,
             embedding_space_name=embedding_space_name,
             erased_hashes=header.list_erased_hashes(),
+            earlier_models=header.models,
         )
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")

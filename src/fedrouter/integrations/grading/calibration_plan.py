@@ -25,6 +25,17 @@ class CalibrationPlan(NamedTuple):
         queries, anchors = ([query for query in group if query.query_id_hash not in id_hashes] for group in self[:2])
         return CalibrationPlan(queries, anchors if len(anchors) >= MIN_GRADED_COUNT else [], self.untried_models)
 
+    def replace_repeated_ids(self) -> "CalibrationPlan":
+        """A node stores one grade per ID and model, so each further query with an ID gets the hash of its text."""
+        first_texts = {query.query_id_hash: query.text for query in reversed(self.queries)}
+        queries = [
+            query
+            if first_texts[query.query_id_hash] == query.text
+            else query._replace(query_id_hash=hash_identifier("query_id", query.text))
+            for query in self.queries
+        ]
+        return self._replace(queries=queries)
+
 
 class _Sample:
     """The distinct texts with the highest hashes: a uniform sample that a resumed or larger run finds again."""
