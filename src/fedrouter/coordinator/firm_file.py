@@ -19,12 +19,13 @@ MAX_FILE_SIZE = 32 << 20
 # In order of preference, in lower case and without separators.
 _NAME_COLUMNS = ("name", "firm", "firmid", "firmname")
 _WEIGHT_COLUMNS = ("sampleweight", "weight")
+_TOTALS_NAME = re.compile("(grand|sub)?totals?|sum")
 _DELIMITERS = ",;\t|"
 _PLAIN_NUMBER = re.compile(r"\+?\d+(?:[.,]\d+)?(?:[eE]\+?\d{1,2})?", re.ASCII)
 _GROUPED_NUMBER = re.compile(r"\+?([1-9]\d{0,2}([., '\u2019_])(?:\d{2,3}\2)*\d{3})(?:(?!\2)[.,]0+)?", re.ASCII)
 
-# (line number, cells)
-_Row = tuple[int, list[str]]
+# (number of the last line, cells, lines)
+_Row = tuple[int, list[str], list[str]]
 
 
 def read_firm_file(path: Path) -> dict[str, int]:
@@ -56,8 +57,12 @@ def check_name_spellings(names: Iterable[str], enrolled_names: Set[str]) -> None
 def _parse_firms(text: str) -> dict[str, int]:
     delimiter, header, rows = _find_table(text)
     name_index, weight_index = _find_column(header, _NAME_COLUMNS), _find_column(header, _WEIGHT_COLUMNS)
+    if "name" in header and {"firm", "firmname"} & set(header):
+        raise InvalidInputError("the header has both `name` and `firm`; rename the one that is not the firm's name")
     entries: dict[str, tuple[int, str]] = {}
-    for line_number, cells in rows:
+    for line_number, cells, lines in rows:
+        if len(lines) > 1:
+            _check_quoted_lines(line_number - len(lines) + 1, lines, delimiter, len(header), weight_index)
         if any(cells[len(header) :]):
             raise InvalidInputError(
                 f"line {line_number} has more cells than the header; quote a value with {delimiter!r}"
@@ -66,7 +71,7 @@ def _parse_firms(text: str) -> dict[str, int]:
         name = cells[name_index]
         if name in entries:
             raise InvalidInputError(f"line {line_number} repeats name={name!r} of line {entries[name][0]}")
-        if name.casefold() in ("total", "totals", "sum", "grand total"):
+        if _TOTALS_NAME.fullmatch(_normalize_cell(name)):
             raise InvalidInputError(f"line {line_number} with name={name!r} looks like a totals row; delete it")
         try:
             entries[msgspec.convert(name, Name)] = line_number, " ".join(cells[weight_index].split())
@@ -86,18 +91,41 @@ def _find_table(text: str) -> tuple[str, list[str], Iterator[_Row]]:
     """Return the delimiter that gives a row with both columns, that row normalized, and the rows below it."""
     for delimiter in _DELIMITERS:
         rows = _read_rows(text, delimiter)
-        for _, cells in rows:
-            header = [re.sub(r"[\W_]", "", cell.casefold()) for cell in cells]
+        for _, cells, _ in rows:
+            header = list(map(_normalize_cell, cells))
             if set(header) & set(_NAME_COLUMNS) and set(header) & set(_WEIGHT_COLUMNS):
                 return delimiter, header, rows
     raise InvalidInputError("no header row has the columns `name` and `sample_weight`")
 
 
 def _read_rows(text: str, delimiter: str) -> Iterator[_Row]:
-    reader = csv.reader(io.StringIO(text, newline=None), delimiter=delimiter, skipinitialspace=True)
+    lines, start = io.StringIO(text, newline=None).readlines(), 0
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     for cells in reader:
         if any(stripped_cells := [cell.strip() for cell in cells]):
-            yield reader.line_num, stripped_cells
+            yield reader.line_num, stripped_cells, lines[start : reader.line_num]
+        start = reader.line_num
+
+
+def _check_quoted_lines(
+    line_number: int, lines: list[str], delimiter: str, column_count: int, weight_index: int
+) -> None:
+    """Refuse a row of several `lines` if a stray quote has joined them, which would drop their firms."""
+    subject = f"line {line_number} opens a quote"
+    try:
+        next(csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True))
+    except csv.Error as error:
+        raise InvalidInputError(f"{subject} that is not closed at the end of a cell") from error
+    first_cells, *other_rows = (line.split(delimiter) for line in lines)
+    # If the line break precedes the weight, a later line holds the row's own weight.
+    if len(first_cells) > weight_index and any(
+        len(cells) == column_count and _PLAIN_NUMBER.fullmatch(cells[weight_index].strip()) for cells in other_rows
+    ):
+        raise InvalidInputError(f"{subject}, and that cell holds another firm's row; remove the quote")
+
+
+def _normalize_cell(cell: str) -> str:
+    return re.sub(r"[\W_]", "", cell.casefold())
 
 
 def _find_column(header: list[str], candidates: tuple[str, ...]) -> int:

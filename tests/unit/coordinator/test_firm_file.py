@@ -20,6 +20,7 @@ def read_text(tmp_path, text, encoding="utf-8"):
         "sep=;\nMembers 2027;;\n\nCity;Firm;Weight\nBonn;Müller, Roe & Co;20.000\n;firm-2;1.234.567,00\n",
         "SAMPLE-WEIGHT\tfirm_id\t\r2.0E+04\t Müller, Roe & Co \t\r1\u00a0234\u00a0567\tfirm-2\t\r",
         ',name,sample_weight\n0, "Mu\u0308ller, Roe & Co", 20000.0\n1, firm-2, 1234567.0\n',
+        '"name";"weight";"address"\n"Müller, Roe & Co" ;20000;\nfirm-2;1234567;"Suite 4\nMain Street; 12"\n',
     ],
 )
 def test_spreadsheet_forms_give_the_same_firms(tmp_path, text):
@@ -36,6 +37,11 @@ def test_spreadsheet_forms_give_the_same_firms(tmp_path, text):
         ("name,sample_weight\nx,20,000\n", "line 2 has more cells"),
         ("name,sample_weight\nx,1\n\nx,2\n", "line 4 repeats name='x' of line 2"),
         ("name,sample_weight\nx,1\nTotal,1\n", "totals row"),
+        ("name,sample_weight\nx,1\nSub-total:,1\n", "totals row"),
+        ("name,firm,sample_weight\nAnn,x,1\n", "both"),
+        ('name,sample_weight,notes\nx,1,"see email\ny,2,\n', "line 2 opens a quote"),
+        ('name,sample_weight,notes\nx,1,"see email\ny,2\nz,3,"new"\n', "line 2 opens a quote"),
+        ('name,sample_weight,notes\nx,1,"\ny,2,"\n', "holds another firm's row"),
         ("name,sample_weight\n,5\n", "line 2 needs a name"),
         *(
             (f"name,sample_weight\nx,{value}\n", "expected an integer")
