@@ -267,3 +267,26 @@ def test_price_that_is_backdated_into_the_open_round_applies_once(driver):
     driver.seal_round()
     publish_costs(driver, compute_cost((2, 8)) + 0.01, round_id)
     assert read_cost(driver) == pytest.approx(compute_cost((2, 8)), rel=1e-3)
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+@pytest.mark.parametrize("factor", [3, 1 / 3])
+@pytest.mark.parametrize(
+    "has_version",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="known issue: nothing dates these rows"))],
+)
+def test_routed_rows_without_timestamps_do_not_undo_a_price_change(driver, monkeypatch, factor, has_version):
+    def create_routed_rows(seed, prices):
+        rows = create_priced_rows(driver, seed, prices, OUTPUT_TOKENS)
+        return rows.replace_columns(timestamp=-1, table_version=driver.list_tables()[0].version if has_version else -1)
+
+    monkeypatch.setattr("fedrouter.client.summarize.summarizer.get_time_ms", lambda: driver.now_ms)
+    set_prices(driver, "a", (3, 15))
+    ledger, rows = Ledger(), create_priced_rows(driver, 0, (3, 15), OUTPUT_TOKENS)
+    publish_rows(driver, ledger, rows)
+    rows += create_routed_rows(1, (3, 15))
+    set_prices(driver, "a", prices := (3 * factor, 15 * factor))
+    for seed in (2, 3):
+        rows += create_routed_rows(seed, prices)
+        publish_rows(driver, ledger, rows)
+        assert read_cost(driver) == pytest.approx(compute_cost(prices), rel=0.02)

@@ -55,7 +55,11 @@ def register_rows(
     records["logged_cost"] = records["unclipped_cost"] = window.cost
     records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
     new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = 0
-    versions = window.table_versions[find_first_rows(records, old_evaluation_count)]
+    first_rows = find_first_rows(records, old_evaluation_count)
+    versions = window.table_versions[first_rows]
+    # A version is a Unix time, and each price change publishes one, so it tells which price a routed row has paid.
+    is_undated = (window.timestamps_ms[first_rows] < 0) & (versions != NOT_ROUTED)
+    new_evaluations["time_ms"][is_undated] = np.minimum(versions[is_undated], now_ms)
     new_evaluations["is_routed"], new_evaluations["offsets"] = versions != NOT_ROUTED, np.nan
     new_evaluations["period"] = np.where(versions == NOT_ROUTED, period, np.clip(versions, INITIAL_PERIOD + 1, 2**53))
     return records, is_new
