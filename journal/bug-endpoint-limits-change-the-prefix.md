@@ -23,6 +23,14 @@ Both rules that give one vector per text lose four to five times as much as the 
 rename every existing space. Putting a probed limit into the name turns the case into a refusal of the firm's whole upload,
 and also renames the spaces of federations whose servers all agree. None was kept.
 
+A further attempt embedded every piece of a refused text and took their mean. With all-MiniLM-L6-v2 and 500 RouterBench texts above that limit, the median cosine
+to the whole text's vector rose from 0.82 to 0.92, but none reached 0.99. It would also give a firm other vectors than it has cached and uploaded. It was not kept.
+
+**Why only a refusal can remove it.** The firm with the higher limit sees the same replies whether or not another firm's server has a lower one. If none has, its vectors
+must stay those of its earlier uploads, so it must embed the whole text in both cases. The firm with the lower limit cannot get that vector from its server. It can only
+use another or refuse the text. It cannot tell either whether all servers share its limit, in which case halving is consistent, so it would have to refuse there too.
+That is the fourth row of the table, and it takes every long text from such a federation at the upgrade. A server that cuts texts silently gives no refusal to act on.
+
 **What users can do.** Agree on a `max_bytes` that fits every firm's server, or use a named embedder, which runs locally.
 
 **Test.** `test_endpoints_with_different_limits_give_one_vector_in_one_space` in `tests/unit/embedders/test_embedders.py`, a strict `xfail`.
