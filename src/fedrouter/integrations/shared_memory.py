@@ -1,18 +1,18 @@
 """The storage in which all processes of one data directory share circuits and conversations."""
 
 import contextlib
-import mmap
 import os
 import time
 import uuid
 import weakref
+from io import FileIO
 from pathlib import Path
 
 import numpy as np
 
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
-from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_WORD_COUNT, SharedMap
+from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_SIZE, SharedMap
 from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.locks import open_private_file
 
@@ -49,15 +49,18 @@ def open_shared_map(data_directory: Path, name: str) -> SharedMap:
 
 
 class _VolatileBuffer:
-    """A mapped file that is created again once it is deleted, as systemd-logind does when its owner logs out.
+    """A sparse file that is created again once it is deleted, as systemd-logind does when its owner logs out.
 
     Otherwise a process that starts later would share nothing with the running ones.
+    With `mmap`, a full /dev/shm would raise SIGBUS.
     """
 
     def __init__(self, data_directory: Path, name: str) -> None:
         self._data_directory, self._path = data_directory, get_map_path(data_directory, name)
         self._size, self._check_time = _BUCKET_COUNTS[name] * BUCKET_SIZE, 0.0
-        self._map_file()
+        with self._open_file() as file:
+            self._descriptor = os.dup(file.fileno())
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
 
     def __len__(self) -> int:
         return self._size
@@ -69,27 +72,32 @@ class _VolatileBuffer:
             with contextlib.suppress(FedRouterError, OSError):
                 if not os.fstat(self._descriptor).st_nlink:
                     self._restore_file()
-        return self._mapping[indices]
+        size = indices.stop - indices.start
+        return os.pread(self._descriptor, size, indices.start).ljust(size, b"\0")
 
     def __setitem__(self, indices: slice, content: bytes) -> None:
-        self._mapping[indices] = content
+        with contextlib.suppress(OSError):
+            os.pwrite(self._descriptor, content, indices.start)
 
-    def _map_file(self) -> None:
+    def _open_file(self) -> FileIO:
         register_external_file(self._path, self._data_directory)
-        with open_private_file(self._path) as file:
-            mapping, descriptor = mmap.mmap(file.fileno(), file.truncate(self._size)), os.dup(file.fileno())
-        weakref.finalize(mapping, os.close, descriptor)
-        self._descriptor, self._mapping = descriptor, mapping
+        file = open_private_file(self._path)
+        with contextlib.suppress(OSError):
+            file.truncate(self._size)
+        return file
 
     def _restore_file(self) -> None:
-        # A read through the mapping would allocate every page of the sparse file.
-        old_entries = np.frombuffer(os.pread(self._descriptor, self._size, 0), "<u8").reshape(-1, ENTRY_WORD_COUNT)
+        old_content = os.pread(self._descriptor, self._size, 0).ljust(self._size, b"\0")
         create_volatile_directory()
-        self._map_file()
-        entries = np.frombuffer(self._mapping, "<u8").reshape(old_entries.shape)
-        indices = np.flatnonzero(old_entries.any(axis=1))
-        indices = indices[~entries[indices].any(axis=1)]
-        entries[indices] = old_entries[indices]
+        with self._open_file() as file:
+            os.dup2(file.fileno(), self._descriptor, inheritable=False)
+        # Small blocks keep the file sparse, and leave little time for overwriting another process's new entry.
+        for offset in range(0, self._size, block_size := 32 * BUCKET_SIZE):
+            old_entries = np.frombuffer(old_content, np.uint8, block_size, offset).reshape(-1, ENTRY_SIZE)
+            if old_entries.any():
+                indices = slice(offset, offset + block_size)
+                entries = np.frombuffer(self[indices], np.uint8).reshape(old_entries.shape)
+                self[indices] = np.where(entries.any(axis=1, keepdims=True), entries, old_entries).tobytes()
 
 
 class FileBuffer:

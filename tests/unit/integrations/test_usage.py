@@ -1,6 +1,7 @@
 """The usage record, its erasure, the report and the budget controller."""
 
 import asyncio
+import contextlib
 import csv
 import errno
 import io
@@ -8,6 +9,7 @@ import multiprocessing
 import os
 import shutil
 import signal
+import sqlite3
 import time
 from datetime import UTC, datetime
 from pathlib import Path
@@ -197,6 +199,19 @@ def test_wait_for_a_call_that_never_ends_times_out(tmp_path, monkeypatch):
         asyncio.run(asyncio.wait_for(recorder.wait_for_budget(), 20))
     monkeypatch.undo()
     paused_recorder.end_call(RECORDS[0].decision_id, may_be_billed=False)
+    assert asyncio.run(recorder.wait_for_budget())
+
+
+def test_locked_database_admits_only_a_share_of_the_remaining_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
+    recorder, record = UsageRecorder(tmp_path, 10), replace(RECORDS[1], time=int(time.time()))
+    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
+        connection.execute("BEGIN EXCLUSIVE")
+        assert asyncio.run(recorder.wait_for_budget())
+        recorder.append_record(record)
+        with pytest.raises(RetryLaterError, match="unreadable"):
+            asyncio.run(recorder.wait_for_budget())
     assert asyncio.run(recorder.wait_for_budget())
 
 

@@ -1,5 +1,6 @@
 """The files that a node or a gateway keeps outside its data directory, by default in /dev/shm."""
 
+import os
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from fedrouter.formats.files import create_private_directory
 from fedrouter.integrations import shared_memory
 from fedrouter.router.in_process import Router
 from tests.support.cluster import wait_until
+from tests.support.routing import fail_writing
 
 
 @pytest.fixture
@@ -60,3 +62,12 @@ def test_processes_share_a_map_again_after_its_file_is_deleted(tmp_path, volatil
     wait_until(lambda: old_map.get_entry(2) == (21, 2), timeout_seconds=10)
     old_map.set_value(3, 30, 3)
     assert [new_map.get_entry(key) for key in (1, 2, 3)] == [(10, 1), (21, 2), (30, 3)]
+
+
+def test_full_file_system_drops_only_the_new_entry(tmp_path, volatile_directory, monkeypatch):
+    """A write through a mapping cannot fail with an error. It raises SIGBUS."""
+    shared_map = shared_memory.open_shared_map(tmp_path, "conversations")
+    shared_map.set_value(1, 10, 1)
+    monkeypatch.setattr(os, "pwrite", fail_writing)
+    shared_map.set_value(2, 20, 1)
+    assert [shared_map.get_entry(key) for key in (1, 2)] == [(10, 1), None]

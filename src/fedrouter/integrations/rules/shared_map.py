@@ -7,11 +7,10 @@ import xxhash
 
 # An entry is three words: a check word, the value, and the time of the write in milliseconds. The check word is the
 # exclusive or of the key and the other two, so an entry that two writers mixed matches no key.
-ENTRY_WORD_COUNT = 3
-_ENTRY = struct.Struct(f"<{ENTRY_WORD_COUNT}Q")
+_ENTRY = struct.Struct("<3Q")
 _BUCKET = struct.Struct("<12Q")
 _ENTRY_INDICES = (0, 3, 6, 9)
-BUCKET_SIZE = _BUCKET.size
+ENTRY_SIZE, BUCKET_SIZE = _ENTRY.size, _BUCKET.size
 
 
 def compute_key(content: str | bytes, seed: int = 0) -> int:

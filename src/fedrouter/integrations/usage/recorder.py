@@ -35,6 +35,8 @@ SYNC_INTERVAL_SECONDS = 1.0
 _MAX_UNWRITTEN_COUNT = 500_000
 _ADMISSION_INTERVAL_SECONDS = 0.1
 _ADMISSION_TIMEOUT_SECONDS = 60.0
+# While the spend is unreadable, each process may use this share of the budget that remained at its last read.
+_UNCHECKED_BUDGET_SHARE = 1 / 128
 
 _logger = logging.getLogger(__name__)
 
@@ -108,16 +110,17 @@ class UsageRecorder:
         while (budget := self._monthly_budget) is not None:
             spend, added_cost = await self._spend_call.get_result()
             if spend is None:
-                return self.budget_cost_weight < MAX_COST_WEIGHT
-            if spend.recorded_cost >= budget:
+                if self._added_cost < self._max_unchecked_cost:
+                    break
+            elif spend.recorded_cost >= budget:
                 return False
-            if spend.recorded_cost + spend.open_cost + self._added_cost - added_cost < budget:
+            elif spend.recorded_cost + spend.open_cost + self._added_cost - added_cost < budget:
                 break
             if time.monotonic() >= deadline:
+                cause = "calls in progress may spend the rest" if spend else "the usage record is locked or unreadable"
                 raise RetryLaterError(
-                    f"calls in progress are expected to spend the rest of monthly_budget={budget}, and have not ended "
-                    f"within {_ADMISSION_TIMEOUT_SECONDS:g} s",
-                    "budget_reserved",
+                    f"monthly_budget={budget} admitted no request within {_ADMISSION_TIMEOUT_SECONDS:g} s: {cause}",
+                    "budget_reserved" if spend else "usage_failed",
                 )
             await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
         return True
@@ -135,6 +138,7 @@ class UsageRecorder:
         self._open_calls: dict[str, UsageRecord] = {}
         # The sum of the estimates of this process's calls, and of the costs beyond them.
         self._added_cost = 0.0
+        self._max_unchecked_cost = 0.0  # The limit of `_added_cost` while the spend is unreadable.
         self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
         self._mutex, self._start_mutex, self._stop_event = threading.Lock(), threading.Lock(), threading.Event()
         self._thread = None
@@ -144,8 +148,13 @@ class UsageRecorder:
         """Return the month's spend, or None if it is unreadable, and `_added_cost` before the read."""
         added_cost = self._added_cost
         with contextlib.suppress(FedRouterError):
-            return read_spend(self._data_directory, time.time()), added_cost
+            spend = read_spend(self._data_directory, time.time())
+            self._set_unchecked_limit(added_cost, sum(spend))
+            return spend, added_cost
         return None, added_cost
+
+    def _set_unchecked_limit(self, added_cost: float, spent_cost: float) -> None:
+        self._max_unchecked_cost = added_cost + _UNCHECKED_BUDGET_SHARE * ((self._monthly_budget or 0.0) - spent_cost)
 
     def _open_call(self, estimate: UsageRecord) -> None:
         self._open_calls[estimate.decision_id] = estimate
@@ -184,7 +193,7 @@ class UsageRecorder:
         with self._mutex:
             records = list(self._unwritten_records)
             self._unwritten_records.clear()
-        budget = self._monthly_budget
+        budget, added_cost = self._monthly_budget, self._added_cost
         try:
             create_private_directory(self._data_directory / DIRECTORY_NAME)
             self._rotate_spools()
@@ -193,7 +202,9 @@ class UsageRecorder:
                     store.insert_records(records)
                 store.update_prices(self.prices)
                 if budget is not None:
-                    self.budget_cost_weight = store.update_budget(budget, time.time()).get_cost_weight(budget)
+                    state = store.update_budget(budget, time.time())
+                    self.budget_cost_weight = state.get_cost_weight(budget)
+                    self._set_unchecked_limit(added_cost, state.spend)
             for spool in list(self._spools):
                 spool.flush()
             for spool in self._rotated_spools:

@@ -1,0 +1,14 @@
+# A full `/dev/shm` killed the gateway's workers
+
+**Found by** an independent tester (a model).
+
+**How it showed.** 19 of 20 requests ended with a closed connection, and the worker with SIGBUS.
+
+**Cause.** Circuits and conversations were mappings of sparse files. The first access to a page needs space.
+
+**Fix.** They use `pread` and `pwrite`, and an entry that finds no space is dropped. A tool exchange keeps its model through the copy in
+the data directory. Allocating the 24 MiB at the start was rejected, because a full `/dev/shm` would then prevent a start.
+
+**Cost.** One system call for each access.
+
+**Test.** `test_full_file_system_drops_only_the_new_entry`.
