@@ -16,7 +16,7 @@ and `run` count every withheld evaluation by its cause.
 **Comparison.** We ran 216 seeded histories of four rounds with the code before and after: 18 kinds (append, rotation, sliding
 window, price changes, corrections, checklists, redactions), each with three kinds of ID, with and without timestamps, and with
 continuous or binary scores. Of the growing checklists' 19,200 rows, the last uploads lacked 6,774 before and 2,806 after. With
-0.3.0 they lack 2,730, which wait for a floor. The other kinds had equal totals, also of rows released twice.
+0.3.0 they lack 2,730, which wait for a floor. The kinds without a checklist had equal totals, also of rows released twice.
 
 **Cost.** Rows that are redacted, regraded and repriced by under 5% at once were caught by the bins. They now need their timestamps,
 as they always did after a larger change.
@@ -26,5 +26,5 @@ byte for byte a redacted and edited copy of the first. One must be released and 
 because an export can date a row by its last change, and waiting adds no evidence, because a third matter equals a second redaction.
 The rows are withheld and counted as `relocated`. A first upload with two matters avoids it.
 
-**Test.** The last five tests of `tests/unit/client/test_relocated_rows.py`, of which
+**Test.** The tests of checklists and rounded costs in `tests/unit/client/test_relocated_rows.py`, of which
 `test_second_matter_of_a_checklist_with_fixed_costs_is_released` is expected to fail, and `test_withheld_counts.py`.

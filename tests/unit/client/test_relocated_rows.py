@@ -225,3 +225,38 @@ def test_redacted_and_regraded_rows_with_rounded_costs_are_withheld_each_time(ro
         rows = later_rows.replace_columns(embedding=other.embedding, quality=other.quality)
         summarize_rows(OTHER_ROWS + rows[np.random.default_rng(seed).permutation(300)], ledger)
     assert (ledger.queries.count, count_released_queries(ledger, 600)) == (1200, 0)
+
+
+def create_sorted_export(seed, columns, quality_digits=2):
+    rows = create_rows(600, seed, dimension=64)
+    rows = rows.replace_columns(quality=rows.quality.round(quality_digits), cost=(3 * rows.cost).round(4), query_id="")
+    return rows[np.lexsort([getattr(rows, name) for name in columns])]
+
+
+@pytest.mark.parametrize("columns", [["cost"], ["quality"], ["cost", "model"], ["quality", "model"]], ids="_".join)
+@pytest.mark.parametrize(("is_rotated", "quality_digits"), [(False, 2), (True, 0)])
+def test_new_exports_that_are_sorted_by_a_rounded_value_are_released(columns, is_rotated, quality_digits):
+    for seed in (0, 2, 4):
+        old_rows, new_rows = (create_sorted_export(seed + index, columns, quality_digits) for index in range(2))
+        summarize_rows(old_rows, ledger := Ledger())
+        summarize_rows(new_rows if is_rotated else old_rows + new_rows, ledger)
+        assert count_released_queries(ledger, 600) == 600
+
+
+@pytest.mark.parametrize("edited_column", ["quality", "cost", "model"])
+@pytest.mark.parametrize("sorted_column", ["quality", "cost"])
+def test_sorted_export_that_is_redacted_and_edited_is_withheld(sorted_column, edited_column):
+    rows = create_sorted_export(3, [sorted_column])
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    rows = redact_rows(rows).replace_columns(**{edited_column: getattr(create_rows(600, 5), edited_column)})
+    summarize_rows(OTHER_ROWS + rows, ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 900)) == (1500, 0)
+
+
+@pytest.mark.parametrize("sorted_column", ["quality", "cost"])
+def test_sorted_export_that_is_redacted_and_rounded_is_withheld(sorted_column):
+    rows = ROWS.replace_columns(query_id="")[getattr(ROWS, sorted_column).argsort()]
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    rows = redact_rows(rows).replace_columns(quality=rows.quality.round(2), cost=rows.cost.round(4))
+    summarize_rows(OTHER_ROWS + rows, ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (900, 0)

@@ -190,3 +190,14 @@ def test_log_that_is_sorted_by_score_and_has_corrected_costs_is_refused():
     summarize_rows(OLD_ROWS.replace_columns(**columns, cost=0.01), ledger := Ledger())
     with pytest.raises(LedgerError, match="600 of 600 rows cannot be linked"):
         convert_rows(NEW_ROWS.replace_columns(**columns, cost=0.02), ledger)
+
+
+def test_reordered_ties_of_a_log_that_is_sorted_by_a_rounded_score_keep_their_groups():
+    quality, centroids = OLD_ROWS.quality.round(2), []
+    for tie_order in (np.arange(600), -np.arange(600)):
+        summarize_rows(
+            OLD_ROWS.replace_columns(quality=quality)[quality.argsort(kind="stable")], ledger := Ledger(), ["small"]
+        )
+        rows = NEW_ROWS.replace_columns(quality=quality)[np.lexsort([tie_order, quality])]
+        centroids.append(convert_rows(rows[rows.model == "small"], ledger).centroids)
+    np.testing.assert_array_equal(*centroids)

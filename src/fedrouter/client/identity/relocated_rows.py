@@ -12,7 +12,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.rounded_values import LabeledValues
-from fedrouter.client.identity.value_runs import extend_keys, hash_runs, match_runs, select_run_length
+from fedrouter.client.identity.value_runs import (
+    extend_keys,
+    find_predictable_values,
+    find_run_starts,
+    hash_runs,
+    mark_runs,
+    select_run_length,
+)
 from fedrouter.client.ledger.cells import compute_current_values, count_current_rows
 from fedrouter.client.ledger.state import NO_INDEX, BarCause, Ledger
 from fedrouter.numerics.arrays import Array
@@ -23,6 +30,7 @@ _MAX_EDITED_MATCH_RATE, _MIN_EDITED_RUN_LENGTH, _MAX_GAP_RATIO = 1e-7, 4, 4
 # A timestamp or ID identifies rows if this share of those that reuse one also have its values. A row number does not.
 _MIN_AGREEMENT_SHARE = 0.9
 _MAX_CHANCE_PROBABILITY = 0.01
+_MIN_SORTED_SHARE = 0.01
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
@@ -47,12 +55,14 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
     id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
     label_columns = times_ms.astype(np.uint64), id_hashes[queries]
     is_relocated = np.zeros(np.count_nonzero(is_new), np.bool_)
+    predictable_columns = [find_predictable_values(values[is_new]) for values in (quality, cost)]
+    has_predictable_value = np.logical_or(*predictable_columns)
     if is_absent.any():
         # A ledger before version 3 kept only the cost after its division by the price factor.
         divided_cost = np.where(is_new, compute_current_values(ledger).cost, cost)
         for values in (cost,) if np.array_equal(cost, divided_cost) else (cost, divided_cost):
             keys = extend_keys(hash_values(quality, values), models)
-            is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent)
+            is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent, has_predictable_value)
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
         # An ID that several queries have still identifies a row together with a score that only one query has.
         scores, row_ids = quality.view(np.uint32), id_hashes[queries]
@@ -65,9 +75,17 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
         np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
         for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
     )
-    for values in (quality, cost):
-        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new)
-    is_relocated |= _match_edited_runs(extend_keys(coarse_quality, coarse_cost), value_columns, is_new)
+    for values, is_predictable in zip((quality, cost), predictable_columns, strict=True):
+        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable)
+    is_relocated |= _match_edited_runs(
+        extend_keys(coarse_quality, coarse_cost), value_columns, is_new, has_predictable_value
+    )
+    for keys, is_predictable, is_other_predictable in zip(
+        (coarse_quality, coarse_cost), predictable_columns, predictable_columns[::-1], strict=True
+    ):
+        # In a log that is sorted by one column, the order of the other still identifies rows.
+        if is_other_predictable.mean() >= _MIN_SORTED_SHARE:
+            is_relocated |= _match_edited_runs(keys, value_columns, is_new, is_predictable)
     is_original = ~is_new & ~_find_possible_returns(ledger.queries.values)[queries]
     for labels in label_columns:
         # A label of several queries, such as a date or a question's number, identifies none.
@@ -85,11 +103,12 @@ def _find_possible_returns(queries: Array) -> Array:
 
 
 def _match_unedited_rows(
-    keys: Array, label_columns: tuple[Array, ...], models: Array, is_new: Array, is_absent: Array
+    keys: Array, label_columns: tuple[Array, ...], models: Array, is_new: Array, is_absent: Array, is_predictable: Array
 ) -> Array:
     """Return which new evaluations have the key of an absent one, and also its label or its neighbors."""
     length = select_run_length(keys[~is_new], _MAX_FALSE_MATCH_RATE / np.count_nonzero(is_absent))
-    is_match = match_runs(keys[is_new], keys[is_absent], length)
+    starts = find_run_starts(keys[is_new], keys[is_absent], length, is_predictable)
+    is_match = mark_runs(starts, length, len(is_predictable))
     for labels in label_columns:
         is_reused = np.isin(labels[is_new], labels[is_absent & (labels != 0)])
         if is_reused.any():
@@ -114,23 +133,23 @@ def _list_shared_labels(labels: Array, queries: Array) -> Array:
     return np.asarray(values[np.bincount(indices, queries != queries[positions][indices]) > 0])
 
 
-def _match_edited_runs(keys: Array, value_columns: _ValueColumns, is_new: Array) -> Array:
+def _match_edited_runs(keys: Array, value_columns: _ValueColumns, is_new: Array, is_predictable: Array) -> Array:
     """Return which new evaluations are in a run of old `keys`, or in a short gap beside such a run.
 
     In such a run, the `value_columns` are equal up to rounding. The typical costs of a checklist are only similar.
     """
     new_keys, old_keys = keys[is_new], keys[~is_new]
     length = select_run_length(old_keys, _MAX_EDITED_MATCH_RATE / len(old_keys), _MIN_EDITED_RUN_LENGTH)
-    is_match = match_runs(new_keys, old_keys, length)
-    if value_columns and is_match.any():
+    starts = find_run_starts(new_keys, old_keys, length, is_predictable)
+    if value_columns and len(starts):
         new_runs, old_runs = hash_runs(new_keys, length), hash_runs(old_keys, length)
-        starts, old_starts = np.flatnonzero(np.isin(new_runs, old_runs)), np.flatnonzero(np.isin(old_runs, new_runs))
+        old_starts = np.flatnonzero(np.isin(old_runs, new_runs))
         new_rows, old_rows = np.flatnonzero(is_new), np.flatnonzero(~is_new)
         for offset, (values, max_errors) in itertools.product(range(length), value_columns):
             rows = old_rows[old_starts + offset]
             old_values = LabeledValues(old_runs[old_starts], values[rows], max_errors[rows])
             starts = starts[old_values.match_values(new_runs[starts], values[new_rows[starts + offset]])]
-        is_match = np.convolve(np.bincount(starts, minlength=len(new_runs)), np.ones(length)) > 0
+    is_match = mark_runs(starts, length, len(new_keys))
     if is_match.any():
         # Rounding moves some values to another bin, which ends a run.
         rows = np.flatnonzero(np.concatenate([[True], is_match, [True]]))

@@ -5,19 +5,64 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.rounded_values import compute_rounding_errors
 from fedrouter.client.ledger.state import NO_INDEX
 from fedrouter.numerics.arrays import Array
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _MAX_RUN_LENGTH = 128
+# Values in a random order seldom rise or fall this many times in a row.
+_MIN_SORTED_CHANGE_COUNT = 8
+# In units of the last decimal digit.
+_MAX_PREDICTABLE_GAP = 100
+# Two sorted samples seldom have this many consecutive values, each with the same number of ties.
+_SORTED_RUN_LENGTH = 24
 
 
-def match_runs(new_keys: Array, old_keys: Array, length: int) -> NDArray[np.bool_]:
-    """Return which `new_keys` are in a run of `length` that `old_keys` has too."""
+def find_predictable_values(values: Array) -> NDArray[np.bool_]:
+    """Return which float32 `values` are sorted and so near the previous one that another sorted log has them too."""
+    gaps = np.diff(values, prepend=values[:1])
+    is_rising = gaps[gaps != 0] > 0
+    stretches = np.cumsum(np.diff(is_rising, prepend=False))
+    is_sorted_change = np.pad(np.bincount(stretches)[stretches] >= _MIN_SORTED_CHANGE_COUNT, 1)
+    is_predictable = (is_sorted_change[:-1] | is_sorted_change[1:])[np.cumsum(gaps != 0)]
+    rows = np.flatnonzero(is_predictable)
+    is_predictable[rows] = np.abs(gaps[rows]) <= _MAX_PREDICTABLE_GAP * compute_rounding_errors(values[rows])
+    return np.asarray(is_predictable)
+
+
+def find_run_starts(new_keys: Array, old_keys: Array, length: int, is_predictable: Array) -> NDArray[np.intp]:
+    """Return the indices at which `new_keys` start a run of `length` that `old_keys` has too.
+
+    A run with a key that `is_predictable` from the previous one counts only inside a far longer run.
+    """
+    starts = _find_shared_runs(new_keys, old_keys, length)
+    if len(starts) and is_predictable.any():
+        (new_blocks, sizes), (old_blocks, _) = _merge_ties(new_keys), _merge_ties(old_keys)
+        block_starts = _find_shared_runs(new_blocks, old_blocks, _SORTED_RUN_LENGTH)
+        is_confirmed = mark_runs(block_starts, _SORTED_RUN_LENGTH, len(sizes)).repeat(sizes)
+        unconfirmed_counts = np.cumsum(is_predictable & ~is_confirmed)
+        starts = starts[unconfirmed_counts[starts] == unconfirmed_counts[starts + length - 1]]
+    return starts
+
+
+def mark_runs(starts: Array, length: int, count: int) -> NDArray[np.bool_]:
+    """Return which of `count` entries are in a run of `length` from one of `starts`."""
+    changes = np.bincount(starts, minlength=count + 1) - np.bincount(starts + length, minlength=count + 1)
+    return np.cumsum(changes[:-1]) > 0
+
+
+def _find_shared_runs(new_keys: Array, old_keys: Array, length: int) -> NDArray[np.intp]:
     if not 0 < length <= min(len(new_keys), len(old_keys)):
-        return np.zeros(len(new_keys), np.bool_)
-    is_start = np.isin(hash_runs(new_keys, length), hash_runs(old_keys, length))
-    return np.convolve(is_start, np.ones(length)) > 0
+        return np.empty(0, np.intp)
+    return np.flatnonzero(np.isin(hash_runs(new_keys, length), hash_runs(old_keys, length)))
+
+
+def _merge_ties(keys: Array) -> tuple[Array, Array]:
+    """Return, for each block of equal consecutive `keys`, a hash of its key and size, and its size."""
+    starts = np.flatnonzero(np.append(True, keys[1:] != keys[:-1]))
+    sizes = np.diff(starts, append=len(keys))
+    return extend_keys(keys[starts].astype(np.uint64), sizes), sizes
 
 
 def link_runs(new_keys: Array, old_keys: Array, old_queries: Array, length: int) -> Array:

@@ -123,7 +123,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
 
     `passes_since_erasure` counts the passes since the latest erasure of a client, and of a matter.
     `barred_text_hashes` are the texts that a reset had to bar without embedding them.
-    `erased_decision_hashes` are the IDs of erased decisions that no pass had read. Nodes do not receive them.
+    `erased_decision_hashes` are the IDs of erased decisions that no pass had read, and the erased cached texts.
+    Nodes do not receive them.
     """
 
     firm_id: str | None = None

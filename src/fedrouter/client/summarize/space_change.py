@@ -13,7 +13,7 @@ from fedrouter.client.identity.encoding import compute_origin, compute_signature
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.relocated_rows import find_relocated_queries, hash_values
-from fedrouter.client.identity.value_runs import link_runs, select_run_length
+from fedrouter.client.identity.value_runs import find_predictable_values, link_runs, select_run_length
 from fedrouter.client.ledger.groups import compute_group_mean
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import withhold_queries
@@ -150,6 +150,9 @@ def _link_columns(ledger: Ledger, models: Array, quality: Array, cost: Array, id
     count, queries = min(len(rows), len(quality)), np.full(len(quality), NO_INDEX)
     if np.array_equal(old_models[:count], models[:count]) and np.array_equal(rows["quality"][:count], quality[:count]):
         queries[:count] = old_queries[:count]
+        # The ties of a log that is sorted by score may be in another order now.
+        if 2 * np.count_nonzero(find_predictable_values(quality[:count])) > count:
+            length = 0
     else:
         queries = link_runs(quality.view(np.uint32), old_keys, old_queries, length)
     if not length:

@@ -1,0 +1,32 @@
+# New rows of a sorted export were withheld for good
+
+**Found by** an independent tester (a model), in a check of the fixes for this release.
+
+**Symptom.** Each month's file had 600 new rows, sorted by a cost with 4 decimals or a score with 2. Up to 437 of them were withheld as
+redacted copies. Release 0.3.0 released them.
+
+**Cause.** A run of values that an earlier file has too counted as proof. The chance of that was estimated from repeats within the earlier
+log. One sorted file has few, but two sorted samples share long runs.
+
+**Fix.** A value is predictable if it lies in a stretch of at least 8 rises or falls, within 100 units of its last digit from the value
+before. A run with such a value counts only inside 24 consecutive values that also have equal numbers of ties.
+
+The same mistake let a change of the embedder link the reordered ties of a log that is sorted by score to the wrong queries. If the
+scores' sequence is unchanged, IDs now come first there.
+
+**Comparison.** Each order had 16 seeded logs with 26,400 rows in all, without IDs or timestamps.
+
+| Sorted by | New rows withheld before | After | Redacted and rounded rows missed before | After |
+|---|---|---|---|---|
+| Nothing | 0 | 0 | 0 | 0 |
+| Cost | 3,255 | 0 | 0 | 0 |
+| Score | 1,211 | 0 | 0 | 0 |
+| Score, then cost | 4,826 | 0 | 162 | 6,231 |
+
+The first attempt missed 1,315 and 4,973 rounded rows in the two middle cases. So the unsorted column is now also searched alone.
+
+**Cost.** A log that is sorted by both values has no order of its own. Like a [shuffled one](bug-relocated-rows.md), it needs IDs or
+timestamps if it is redacted and rounded at once. So does a log that is sorted by a score with few levels, if it is redacted and gets new
+costs: 13,200 such rows were missed, and 12,600 before. No row was missed that was only redacted, or also regraded.
+
+**Test.** The last three tests of `tests/unit/client/test_relocated_rows.py`, and the last of `test_space_change.py`.
