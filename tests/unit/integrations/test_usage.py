@@ -14,6 +14,7 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -116,6 +117,13 @@ def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):
     with next(tmp_path.glob("usage/*.spool")).open("ab") as file:
         file.write(b'\n["d-4",17')
     assert create_report(tmp_path, "2027-02").total.cost == 3.75
+
+
+def test_flushed_record_survives_the_zeros_of_a_later_unflushed_write(tmp_path):
+    """The line has no line feed at its end, as release 0.3.0 wrote it too."""
+    (tmp_path / "usage").mkdir()
+    (tmp_path / f"usage/killed{spool.SPOOL_SUFFIX}").write_bytes(b"\n" + msgspec.json.encode(RECORDS[1]) + bytes(90))
+    assert create_report(tmp_path, "2027-02").total.cost == 0.25
 
 
 def test_record_waits_in_memory_while_it_cannot_be_written(tmp_path):

@@ -111,7 +111,8 @@ def read_spools(directories: Iterable[Path]) -> SpoolContent:
                 files.append((file, is_orphaned))
                 orphaned_paths += [path] * is_orphaned
         for file, is_orphaned in files:
-            for line in file.readall().splitlines():
+            # After a power loss, the zeros of an unflushed write can directly follow a flushed line.
+            for line in file.readall().replace(b"\0", b"\n").splitlines():
                 try:
                     entry = _decode_record(line) if line[:1] == b"[" else _decode_call(line)
                 except ValueError:  # A full disk or a power loss can cut a line short.
