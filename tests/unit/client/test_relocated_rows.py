@@ -227,6 +227,21 @@ def test_redacted_and_regraded_rows_with_rounded_costs_are_withheld_each_time(ro
     assert (ledger.queries.count, count_released_queries(ledger, 600)) == (1200, 0)
 
 
+def test_rotation_during_one_table_version_withholds_no_undated_routed_row():
+    rows = round_values(ROWS).replace_columns(table_version=1_700_000_000_000)
+    summarize_rows(rows[:150], ledger := Ledger())
+    summarize_rows(rows[150:] + OTHER_ROWS, ledger)
+    assert count_released_queries(ledger, 150) == 450
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one whose rows of that day were redacted")
+def test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_flat_cost():
+    rows = round_values(ROWS).replace_columns(timestamp=86_400_000)
+    summarize_rows(rows[:150], ledger := Ledger())
+    summarize_rows(rows[150:] + OTHER_ROWS, ledger)
+    assert count_released_queries(ledger, 150) == 450
+
+
 def create_sorted_export(seed, columns, quality_digits=2):
     rows = create_rows(600, seed, dimension=64)
     rows = rows.replace_columns(quality=rows.quality.round(quality_digits), cost=(3 * rows.cost).round(4), query_id="")

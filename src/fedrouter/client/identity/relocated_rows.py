@@ -48,6 +48,8 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
         return np.empty(0, np.intp)
     evaluations = ledger.evaluations.values
     queries, models, times_ms = evaluations["query"], evaluations["model"], evaluations["time_ms"]
+    # A routed row without a timestamp has its table's version as its time, which identifies no row.
+    times_ms = np.where((evaluations["is_routed"] > 0) & (times_ms == evaluations["period"]), 0, times_ms)
     is_new = queries >= old_query_count
     is_absent = (count_current_rows(ledger) == 0) & ~is_new
     quality, cost = evaluations["logged_quality"], evaluations["logged_cost"]
