@@ -16,12 +16,13 @@ import trustme
 import uvloop
 
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.coordinator.rounds.rules import BUILD_LEASE_MS
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
 from fedrouter.coordinator.store.members import list_firms
 from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
-from fedrouter.formats.admin_messages import RETIRE_MODEL, Request
+from fedrouter.formats.admin_messages import RECOVER, RETIRE_MODEL, Request
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
 from fedrouter.formats.table import decode_table
@@ -198,3 +199,20 @@ def test_writes_that_fail_on_a_full_disk_are_counted(directory):
         response = coordinator.http.post(RETIRE_MODEL.path, json={"name": "a"}, headers=headers)
         assert response.json()["error"]["code"] == "store_unavailable"
         assert coordinator.get_metric("store_failures_total") >= 1
+
+
+def test_restored_store_does_not_call_a_token_invalid_that_it_may_have_lost(directory, tmp_path):
+    with run_coordinator(directory) as coordinator:
+        revoked = coordinator.admin.add_firm("revoked", 100)
+        coordinator.admin.revoke_member("revoked")
+        back_up_coordinator(directory, tmp_path / "backup")
+        later = coordinator.admin.add_firm("later", 100)
+    with run_coordinator(tmp_path / "backup") as restored:
+
+        def fetch_status_code(credentials):
+            headers = {"authorization": f"Bearer {credentials.token}"}
+            return restored.http.get("/v1/federation", headers=headers).status_code
+
+        assert (fetch_status_code(revoked), fetch_status_code(later)) == (401, 503)
+        restored.admin.call(RECOVER, Request())
+        assert fetch_status_code(msgspec.structs.replace(later, token="x" * len(later.token))) == 401

@@ -14,6 +14,7 @@ from starlette.types import Receive, Scope, Send
 from fedrouter.coordinator.admin_client import compute_token_digest
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store.members import Caller
+from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.errors import (
     AuthenticationError,
     AuthorizationError,
@@ -63,9 +64,14 @@ def get_basic_password(request: Request) -> str:
 
 async def authenticate_token(follower: StoreFollower, token: str, roles: Collection[Role]) -> Caller:
     digest = compute_token_digest(token)
-    caller = (await follower.get_recent_snapshot()).callers.get(digest)
-    # Another coordinator may have enrolled the token since the last read.
-    caller = caller or (await follower.wait_for_read()).callers.get(digest)
+    snapshot = await follower.get_recent_snapshot()
+    if digest not in snapshot.callers:
+        # Another coordinator may have enrolled the token since the last read.
+        snapshot = await follower.wait_for_read()
+    caller, restored_digests = snapshot.callers.get(digest), snapshot.restored_digests
+    # A member's token may still return from the admin's copy of the change log. An admin token cannot.
+    if restored_digests is not None and digest not in restored_digests and set(roles) != {"admin"}:
+        raise RestoreDetectedError("it does not know this token")
     if caller is None or caller.has_expired(get_time_ms()):
         raise AuthenticationError("the token is unknown, revoked or expired")
     if caller.role not in roles and caller.expires_ms is not None:

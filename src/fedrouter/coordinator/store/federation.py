@@ -7,7 +7,7 @@ from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
-from fedrouter.coordinator.store.members import Caller, list_callers, log_enrolments, set_admin_token
+from fedrouter.coordinator.store.members import Caller, list_callers, list_used_digests, log_enrolments, set_admin_token
 from fedrouter.coordinator.store.nodes import list_nodes, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
@@ -41,6 +41,7 @@ class Snapshot:
     change_log: ChangeLog
     change_counts: dict[str, int]  # The length of each prefix of the change log, by its digest.
     blocks: dict[tuple[str, str], Blocks]
+    restored_digests: set[str] | None  # While the restore alarm is set, the digests of all valid and revoked tokens.
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -158,8 +159,9 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
         blocks = previous.blocks
     else:
         blocks = read_blocks(transaction)
+    digests = None if state.restore_alarm is None else list_used_digests(transaction)
     return Snapshot(
-        state, callers, get_progress(transaction), find_table_record(transaction), log, change_counts, blocks
+        state, callers, get_progress(transaction), find_table_record(transaction), log, change_counts, blocks, digests
     )
 
 

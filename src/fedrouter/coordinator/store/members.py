@@ -82,7 +82,7 @@ def add_members(transaction: Transaction, request: NewMembers) -> Enrolment:
     (role, name), count = Counter((entry.role, entry.name) for entry in request.members).most_common(1)[0]
     if count > 1:
         raise InvalidInputError(f"{role}={name!r} appears {count} times in the request")
-    used_digests = _list_used_digests(transaction)
+    used_digests = list_used_digests(transaction)
     new_rows, changed_entries, existing_count = [], [], 0
     for entry in request.members:
         subject, weight = f"{entry.role}={entry.name!r}", entry.sample_weight or 0
@@ -142,7 +142,7 @@ def replace_token(transaction: Transaction, request: NewToken) -> Member:
     digest = transaction.execute(
         select(members.c.token_digest).where(match_member(request.role, request.name), members.c.state == "active")
     ).scalar()
-    if digest != request.token_digest and request.token_digest in _list_used_digests(transaction):
+    if digest != request.token_digest and request.token_digest in list_used_digests(transaction):
         raise ConflictError("the new token is revoked or in use; write to a new credentials file")
     expires_ms = transaction.now_ms + round(1000 * request.grace_seconds) if request.grace_seconds else 0
     former = select(former_tokens.c.token_digest).filter_by(role=request.role, name=request.name)
@@ -308,7 +308,7 @@ def _has_unfinished_upload(transaction: Transaction, name: str) -> bool:
     return latest is not None and is_unfinished(latest.state) and firm.latest_round_id == latest.round_id
 
 
-def _list_used_digests(transaction: Transaction) -> set[str]:
+def list_used_digests(transaction: Transaction) -> set[str]:
     return set(
         transaction.execute(select(members.c.token_digest).union(select(former_tokens.c.token_digest))).scalars()
     )
