@@ -154,6 +154,23 @@ def test_reused_query_id_joins_no_calibration_row_to_other_queries(calibrate, tm
     assert (report["feedback_row_count"], report["query_count"]) == (10, 0)
 
 
+def test_resumed_run_repeats_only_the_anchor_that_failed(calibrate):
+    async def refuse_one_request(request, fields):
+        upstream.handlers[MODELS[1]] = handler
+        refused_messages.append(fields["messages"])
+        return await reply_with_error(503)(request, fields)
+
+    handler, refused_messages = reply_with_json({"choices": [{"message": {"content": '{"score": 1}'}}]}), []
+    with run_mock_upstream() as upstream:
+        upstream.handlers = dict.fromkeys((*MODELS, "judge"), handler) | {MODELS[1]: refuse_one_request}
+        arguments = {"base_url": upstream.url, "logged": {"model": MODELS[1], "quality": 1}}
+        for model in (MODELS[0], MODELS[2]):
+            upstream.requests.clear()
+            calibrate("--queries=30", "--max-spend=50", f"--models={model}", **arguments)
+    requests = [json.loads(body) for _, body in upstream.requests]
+    assert [fields["messages"] for fields in requests if fields["model"] == MODELS[1]] == refused_messages
+
+
 @pytest.mark.parametrize("change", ["ledger_erasure", "node_erasure", "exclusion", "block"])
 def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, change):
     def apply_change():

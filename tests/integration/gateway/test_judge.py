@@ -76,8 +76,21 @@ def test_judge_grades_after_the_reply(judged_gateway, upstream, services, is_str
         {"routing": {"client": "Acme"}, "model": "model-05"},
         {"routing": {"client": "Acme"}, "content": [{"type": "image_url", "image_url": {"url": "data:"}}]},
         {"routing": {"client": "Acme"}, "tools": []},
+        *({"routing": {"client": label}} for label in (" ", "N/A", "[]")),
     ],
-    ids=["excluded", "comma-separated", "listed", "unlabeled", "restricted", "named", "attachment", "tool-call"],
+    ids=[
+        "excluded",
+        "comma-separated",
+        "listed",
+        "unlabeled",
+        "restricted",
+        "named",
+        "attachment",
+        "tool-call",
+        "blank",
+        "null",
+        "empty-list",
+    ],
 )
 def test_judge_gets_no_text_that_it_may_not_see_or_cannot_grade(judged_gateway, upstream, services, arguments):
     upstream.handlers[services.models[0]] = reply_with_answer("call_1" if "tools" in arguments else None)

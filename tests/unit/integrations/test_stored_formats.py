@@ -13,6 +13,9 @@ def test_calibration_state_opens(tmp_path):
     shutil.copy(FIXTURE_DIRECTORY / "calibration-v1.json", tmp_path / "calibration.json")
     file = CalibrationState(tmp_path, max_spend=10).file
     assert (file.spend, file.anchors_by_judge) == (1.25, {"large": AnchorSums(8, 6.0, 5.0)})
+    shutil.copy(FIXTURE_DIRECTORY / "calibration-v2.json", tmp_path / "calibration.json")
+    file = CalibrationState(tmp_path, max_spend=10).file
+    assert (file.spend, file.anchors_by_judge) == (1.25, {"large": AnchorSums(8, 6.0, 5.0, [7, 65535])})
 
 
 def test_shared_map_opens():

@@ -11,6 +11,7 @@ from fedrouter.cli.client_logs import open_firm_log
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.client.logs.check import check_log
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.upload.preview import preview_offline
 from fedrouter.embedders.cache import FILE_NAME
@@ -266,3 +267,13 @@ def test_retired_model_does_not_fall_to_the_alias_of_another(tmp_path):
         open_source(path, config, LedgerStore(state_directory)),
     ):
         assert len(fedrouter.create_blend(log, table).quality) == ROW_COUNT // 2
+
+
+def test_check_retires_the_sums_of_a_new_exclusion(tmp_path):
+    frame = create_frame(ROW_COUNT, 64).assign(client=["Acme", "Beta"] * (ROW_COUNT // 2))
+    frame.to_parquet(path := tmp_path / "log.parquet")
+    summarize_log(path)
+    log, ledger = open_log(path, write_config(tmp_path, EXCLUSION)), LedgerStore(tmp_path / "state").load_ledger()
+    assert not check_log(log, MODELS, ledger=ledger).is_ready
+    with pytest.raises(InvalidLogError, match="nothing to release"):
+        summarize_log(path, EXCLUSION)

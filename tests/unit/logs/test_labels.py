@@ -100,3 +100,10 @@ def test_langfuse_generation_has_the_labels_of_its_trace(tmp_path):
         rows, problems = read_log(path, f'preset = "langfuse"\ncolumns.quality = "quality"\n{EXCLUSION}')
         assert rows.client_hashes.tolist() == [hash_identifier("client", name) for name in ("Beta", "Gamma")]
         assert problems == {"excluded": 7, "not_a_completion": 1}
+
+
+def test_langfuse_client_column_may_be_in_the_traces_only(tmp_path):
+    write_json_lines(tmp_path / "export/traces/0.jsonl", [{"id": "t", "user_id": "Acme"}])
+    write_json_lines(tmp_path / "export/observations/0.jsonl", [ROW | {"id": "o", "trace_id": "t"}])
+    rows, _ = read_log(tmp_path / "export", 'preset = "langfuse"\ncolumns = {quality = "quality", client = "user_id"}')
+    assert rows.client_hashes.tolist() == [hash_identifier("client", "Acme")]

@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedrouter.client.logs import open_log, parquet_reader
+from fedrouter.client.logs.columns import FieldRequest
 from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.logs import MODELS, create_frame, read_log
@@ -150,3 +151,11 @@ def test_closing_an_abandoned_pass_joins_no_thread(tmp_path, monkeypatch):
     monkeypatch.setattr(threading.Thread, "join", lambda thread, timeout=None: joined_threads.append(thread.name))
     batches.close()
     assert not [name for name in joined_threads if name.startswith("log-")]
+
+
+def test_repeated_texts_count_with_their_decoded_size(tmp_path):
+    pq.write_table(pa.table({"query": ["x" * 1000] * 500}), path := tmp_path / "log.parquet")
+    (segment,), request = parquet_reader.list_row_groups(path), FieldRequest({"query": ["query"]}, ["query"])
+    columns = [read_batch().get_cells("query") for read_batch in parquet_reader.read_parquet(segment, request, "")]
+    assert sum(map(len, columns)) == 500
+    assert max(column.nbytes for column in columns) <= parquet_reader.BATCH_BYTE_COUNT

@@ -156,6 +156,18 @@ class _TrialSource:
         self._text_hashes = [np.empty(0, np.uint64)]
         self._matched_hashes: set[int] = set()
         self._priced_row_counts: Counter[tuple[str, bool]] = Counter()
+        # As a DescribedLogSource, it has the summary retire the sums of excluded rows.
+        self.embedder_spec, self.set_default_embedder = log.embedder_spec, log.set_default_embedder
+        self.detect_embedding_space, self.read_in_two_spaces = log.detect_embedding_space, log.read_in_two_spaces
+        self.get_excluded_hashes, self.get_exclusion_kinds = log.get_excluded_hashes, log.get_exclusion_kinds
+        self.read_excluded_embeddings = log.read_excluded_embeddings
+
+    @property
+    def report(self) -> LogReport:
+        return self._log.report
+
+    def delete_erased_embeddings(self) -> None:
+        """A trial changes no cache."""
 
     def estimate_row_count(self) -> int | None:
         return self._log.estimate_row_count()

@@ -15,6 +15,7 @@ from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest
 BATCH_BYTE_COUNT = 8 << 20
 # Each batch releases the GIL a fixed number of times.
 _MAX_BATCH_ROW_COUNT = 8192
+_SAMPLE_ROW_COUNT = 128
 
 
 def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
@@ -44,6 +45,12 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
     batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), max_row_count)
     row_count = 0
     with _open_file(path, metadata) as file:
+        if "query" in locations:
+            # The size of a column chunk counts each repeated text once.
+            for sample in itertools.islice(
+                file.iter_batches(min(batch_size, _SAMPLE_ROW_COUNT), [group_index], names, use_threads=False), 1
+            ):
+                batch_size = min(batch_size, max(BATCH_BYTE_COUNT * sample.num_rows // max(sample.nbytes, 1), 1))
         for batch in file.iter_batches(batch_size, [group_index], names, use_threads=False):
             yield partial(create_batch, row_count, batch)
             row_count += batch.num_rows

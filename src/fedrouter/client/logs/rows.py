@@ -123,6 +123,12 @@ def create_field_request(config: LogConfig, has_embedder: bool = False) -> Field
     if config.scores:
         del candidates["quality"]
     expected_roles = ["model", "quality", "query" if has_embedder else "embedding", *config.columns]
+    if config.preset == "langfuse":  # Such a column may exist only in the traces.
+        expected_roles = [
+            role
+            for role in expected_roles
+            if role not in LABEL_KINDS or candidates[role][0] not in preset.owner_columns
+        ]
     required_fields: list[str] = [
         role for role in expected_roles + ["cost"] * (not config.default_costs) if role in candidates
     ]

@@ -15,6 +15,7 @@ import msgspec
 
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import hash_text
 from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.client.logs.source import FileLog
@@ -125,8 +126,11 @@ class Calibration:
         self._state = CalibrationState(node.data_directory, max_spend)
         judge_key = compute_digest(f"{self._judge}\n{status.rubric}".encode())
         self._anchor_sums = self._state.file.anchors_by_judge.setdefault(judge_key, AnchorSums())
-        anchors = plan.anchors[self._anchor_sums.count :] if self._jobs else []
-        self._anchor_jobs = [(query, str(query.model)) for query in anchors]
+        graded_hashes = self._anchor_sums.text_hashes
+        anchors = plan.anchors[self._anchor_sums.count - len(graded_hashes) :] if self._jobs else []
+        anchors = [query for query in anchors if _hash_anchor(query) not in graded_hashes]
+        missing_count = max(len(plan.anchors) - self._anchor_sums.count, 0)
+        self._anchor_jobs = [(query, str(query.model)) for query in anchors[:missing_count]]
         self._needs_anchors, self.job_count = bool(plan.anchors), len(self._anchor_jobs) + len(self._jobs)
         called_models = {model for _, model in self._anchor_jobs + self._jobs}
         upstreams = {name: Upstream(name, config.upstreams[name]) for name in (*called_models, self._judge)}
@@ -201,6 +205,7 @@ class Calibration:
     async def _run_anchor(self, query: LoggedQuery, model: str) -> None:
         grade, _ = await self._fetch_grade(query, model)
         self._anchor_sums.count += 1
+        self._anchor_sums.text_hashes.append(_hash_anchor(query))
         self._anchor_sums.judge_sum += grade
         self._anchor_sums.firm_sum += query.quality or 0
 
@@ -263,6 +268,11 @@ class Calibration:
         self._consecutive_failures[caller] += 1
         self._failures[f"{caller.upstream.name}: {cause}"] += 1
         return _JobError()
+
+
+def _hash_anchor(query: LoggedQuery) -> int:
+    """Return 16 bits, which tell 100 anchors apart and are too few to identify an erased text."""
+    return hash_text(query.text) & 0xFFFF
 
 
 def _read_finished_jobs(data_directory: Path) -> Iterator[tuple[str, str]]:

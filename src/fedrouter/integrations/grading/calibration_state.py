@@ -15,17 +15,21 @@ class SpendLimitError(Exception):
 
 
 class AnchorSums(msgspec.Struct):
-    """Over `count` queries that have both the judge's grade and the firm's own."""
+    """Over `count` queries that have both the judge's grade and the firm's own.
+
+    `text_hashes` lacks the queries that were graded under format version 1.
+    """
 
     count: int = 0
     judge_sum: float = 0.0
     firm_sum: float = 0.0
+    text_hashes: list[int] = []
 
 
 class _StateFile(msgspec.Struct):
     """`spend` includes the highest possible cost of each call in progress, so a crash cannot hide a call."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     spend: float = 0.0
     anchors_by_judge: dict[str, AnchorSums] = {}
 
@@ -37,6 +41,7 @@ class CalibrationState:
             self.file = msgspec.json.decode(self._path.read_bytes() if self._path.exists() else "{}", type=_StateFile)
         except msgspec.DecodeError as error:
             raise InvalidInputError(f"{self._path} is damaged, so the spend so far is unknown: {error}") from None
+        self.file.format_version = 2
         self._reservation_count, self._settlement = 0, asyncio.Event()
 
     async def reserve_amount(self, amount: float) -> None:

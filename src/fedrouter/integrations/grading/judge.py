@@ -10,6 +10,7 @@ import time
 from msgspec.structs import replace
 
 from fedrouter.client.logs.config import Exclusions, load_log_config
+from fedrouter.client.logs.scalars import NULL_SPELLINGS
 from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import (
@@ -17,6 +18,8 @@ from fedrouter.formats.identifiers import (
     hash_label_entries,
     list_identifier_hashes,
     list_possible_labels,
+    normalize_label,
+    split_label,
 )
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.http.transport import CoordinatorConnection
@@ -110,13 +113,18 @@ class Judge:
             for entry in list_possible_labels(label or "")
             for value in list_identifier_hashes(kind, entry)
         )
+        labeled_kinds = {
+            kind
+            for kind, label in labels.items()
+            if label and label.strip() not in NULL_SPELLINGS and any(map(normalize_label, split_label(label, kind)))
+        }
         return (
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)
             and model not in self._block_list.get_models()
             and all(map(self._erased_identifiers.get_hashes().isdisjoint, hashes.values()))
             and set(exclusions.list_hashes()).isdisjoint(possible_hashes)
-            and (exclusions.unlabeled_rows == "keep" or all(hashes[kind] for kind in exclusions.get_labels()))
+            and (exclusions.unlabeled_rows == "keep" or labeled_kinds.issuperset(exclusions.get_labels()))
         )
 
     async def _grade_exchange(self, exchange: FinishedExchange) -> None:
