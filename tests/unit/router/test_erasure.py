@@ -201,6 +201,31 @@ def test_feedback_files_expire_only_with_a_retention(open_router, publisher, tmp
     assert sorted(path.name for path in directory.iterdir()) == [names[age] for age in expected_ages]
 
 
+def send_grade_with_clock_ahead(router, patch, day_count, running_day_count=0):
+    """Advance the wall clock by `day_count`, of which `running_day_count` have really passed."""
+    now, get_clock = time.time_ns() / 1e9 + day_count * 86400, time.clock_gettime_ns
+    patch.setattr("fedrouter.router.engine.get_time_ms", lambda: int(1000 * now))
+    patch.setattr(time, "time", lambda: now)
+    patch.setattr(time, "clock_gettime", lambda clock: get_clock(clock) / 1e9 + running_day_count * 86400)
+    router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, 1, 0)
+    return len(read_feedback_rows(router.data_directory))
+
+
+def test_clock_step_expires_feedback_only_once_it_has_lasted_a_day(open_router, publisher, monkeypatch):
+    publisher.publish_table(5)
+    router, steps = open_router(feedback_retention_days=30), [(0, 0), (32, 0), (33, 0), (2, 2), (40, 3), (42, 5)]
+    assert [send_grade_with_clock_ahead(router, monkeypatch, *step) for step in steps] == [1, 2, 3, 4, 5, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A clock that is ahead at the start looks like downtime.")
+def test_node_that_starts_with_its_clock_ahead_keeps_its_feedback(open_router, publisher, monkeypatch):
+    publisher.publish_table(5)
+    with open_router() as router:
+        for day_count in (0, 32):
+            send_grade_with_clock_ahead(router, monkeypatch, day_count)
+    assert send_grade_with_clock_ahead(open_router(feedback_retention_days=30), monkeypatch, 33) == 3
+
+
 def test_record_that_a_power_loss_has_torn_stays_a_gap_after_its_erasure(open_router, publisher, tmp_path):
     publisher.publish_table(5)
     directory = tmp_path / "data"
