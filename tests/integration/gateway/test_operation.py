@@ -4,6 +4,7 @@ import fcntl
 import re
 import socket
 import ssl
+import sys
 import threading
 from pathlib import Path
 
@@ -277,3 +278,17 @@ def test_first_request_after_a_restart_is_answered(start_gateway, upstream, serv
     for is_first_start in (True, False):
         with start_gateway({services.models[0]: {"base_url": upstream.url}}, is_ready=is_first_start) as gateway:
             assert create_completion(gateway).model == services.models[0]
+
+
+def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, upstream, services, monkeypatch):
+    program = "import fedrouter.http.server.worker as worker; serve = worker.serve_http; "
+    program += "worker.serve_http = lambda *arguments: serve(*arguments[:3], 0.1, *arguments[4:]); "
+    program += "worker._INTERRUPT_GRACE_SECONDS = 10; from fedrouter.cli.main import main; main()"
+    monkeypatch.setattr("tests.support.gateway.FEDROUTER_COMMAND", [sys.executable, "-c", program])
+    model = services.models[0]
+    upstream.handlers[model] = reply_with_events(encode_chunk(model, "1"), threading.Event())
+    with start_gateway({model: {"base_url": upstream.url}}) as gateway:
+        stream = create_completion(gateway, stream=True)
+        gateway.process.terminate()
+        with pytest.raises(openai.APIError, match="answer is incomplete"):
+            list(stream)

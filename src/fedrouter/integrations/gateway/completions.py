@@ -85,6 +85,11 @@ class CompletionService:
         start_time, request = time.monotonic(), decode_request(api, header_lines, body)
         connection.reply_from_task(self._answer_request(connection, head, request, start_time))
 
+    def interrupt_streams(self) -> None:
+        """End each stream that has begun with an error event."""
+        for call in self._calls:
+            call.upstream.interrupt_stream()
+
     async def _answer_request(
         self, connection: HttpConnection, head: RequestHead, request: ModelRequest, start_time: float
     ) -> bytes:

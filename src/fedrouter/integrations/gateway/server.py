@@ -82,7 +82,7 @@ class GatewayServer:
     def run(self) -> None:
         """Serve until SIGTERM or SIGINT."""
         workers = {f"http-{index}": functools.partial(self._run_worker, index) for index in range(len(self._listeners))}
-        supervise_workers(workers, self._close_listeners, STOP_TIMEOUT_SECONDS + 1, _HEARTBEAT_TIMEOUT_SECONDS)
+        supervise_workers(workers, self._close_listeners, STOP_TIMEOUT_SECONDS + 4, _HEARTBEAT_TIMEOUT_SECONDS)
 
     def _run_worker(self, index: int, heartbeat: Heartbeat) -> None:
         listener = self._listeners.pop(index)
@@ -105,7 +105,7 @@ class GatewayServer:
             completions.listeners.append(judge.sample_exchange)
         api = GatewayApi(text_router, completions, self._metrics, self._token)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
-        await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS)
+        await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS, completions.interrupt_streams)
         text_router.usage.close()
         if self.embedder is not None:
             await self.embedder.close_async()

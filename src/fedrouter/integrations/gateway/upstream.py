@@ -154,6 +154,10 @@ class UpstreamCall:
             self._has_expired = True
             self.close()
 
+    def interrupt_stream(self) -> None:
+        if self._has_content:
+            self.close()
+
     def close(self) -> None:
         """This cancels an answer that is still being generated, and makes a waiting reader fail."""
         if self.ending is EventKind.LAST:

@@ -1,0 +1,13 @@
+# A shutdown cut long streams without an error event
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A stream that outlasted SIGTERM by 60 s lost its connection. Over HTTP/1.0, that could pass for a complete answer.
+
+**Cause.** The worker aborted its connections at the timeout.
+
+**Fix.** It first closes the upstream calls of streams that have begun, which gives their callers the usual error event.
+
+**Cost.** Up to 2 s more for a shutdown. Such a stream counts as a failure of its provider.
+
+**Test.** `test_stream_that_outlasts_the_shutdown_gets_an_error_event`.
