@@ -81,16 +81,18 @@ def test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model():
     assert build_table(summaries, MODELS).route(cooperative.centers[0]).model == "dear"
 
 
-def test_model_with_only_thin_evidence_does_not_win_where_it_was_lucky():
+@pytest.mark.parametrize(("score", "difficulty"), [(0.85, 0.0), (0.85, 2.0)])
+def test_model_with_only_thin_evidence_does_not_win_where_it_was_lucky(score, difficulty):
     """Quality rises with the price. The cheapest model's only samples are 15 from 2 firms in each of 12 topics."""
     cooperative, summaries = create_cooperative(topic_count=60), []
     models, prices = tuple(f"model-{index}" for index in range(10)), np.geomspace(5e-4, 1e-2, 10)
     qualities = expit(np.linspace(-0.5, 1, 10) + cooperative.rng.normal(0, 0.3, (60, 10)))
+    qualities[0] = expit(logit(qualities[0]) - difficulty)
     for index in range(24):
         counts = np.tile([0, *[30] * 9], (60, 1))
         counts[index // 2, 0] = 7 + index % 2
         quality_sums = 1.0 * cooperative.rng.binomial(counts, qualities)
-        quality_sums[:, 0] = 0.85 * counts[:, 0]
+        quality_sums[:, 0] = score * counts[:, 0]
         sums = {"counts": counts, "quality_sums": quality_sums, "cost_sums": counts * prices}
         summaries.append(replace(cooperative.create_summary(index), models=models, **sums))
     assert "model-0" not in build_table(summaries, models).route_batch(cooperative.centers).models
@@ -106,3 +108,14 @@ def test_model_that_is_better_on_500_samples_spread_over_all_topics_wins():
         sums = {"quality_sums": 1.0 * cooperative.rng.binomial(counts, qualities), "cost_sums": counts * prices}
         summaries.append(replace(cooperative.create_summary(index), models=models, counts=counts, **sums))
     assert build_table(summaries, models).route_batch(cooperative.centers, 1).models.count("model-0") >= 94
+
+
+@pytest.mark.parametrize("sample_counts", [[60], [15, 15]], ids=["60 from 1 firm", "30 from 2 firms"])
+def test_weak_model_wins_the_topics_in_which_it_is_far_better_on_evidence_that_is_not_thin(sample_counts):
+    cooperative, summaries = create_varied_cooperative(topic_count=40), []
+    cooperative.quality[:8] = [0.9, 0.55, 0.7]
+    for index, sample_count in enumerate(np.pad(sample_counts, (0, 6))):
+        counts = np.full((40, 3), 100)
+        counts[:8, 0] = sample_count
+        summaries.append(cooperative.create_summary(index, counts))
+    assert build_table(summaries, MODELS).route_batch(cooperative.centers[:8]).models.count("cheap") >= 7

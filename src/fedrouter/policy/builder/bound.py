@@ -25,6 +25,8 @@ _MAX_THIN_SHARE = 0.08
 # Evidence is left out whole below the first multiple of the threshold strength, and in part up to the second. With a
 # narrow range, a few samples of a third firm would remove the whole margin of a lucky model.
 _PARTIAL_TRUST_RANGE = (0.8, 2.0)
+# Evidence that is not thin gets at most this many standard deviations of margin per unit of its untrusted share.
+_MAX_PARTIAL_TRUST_DEVIATIONS = 2.5
 # Without evidence, the margin is at least one standard deviation. That minimum falls to 0 at this strength.
 _MIN_MARGIN_STRENGTH = 30
 # Thin evidence alone raises a model at most this many standard deviations above what its cost predicts. That limit
@@ -100,13 +102,18 @@ def compute_bounds(
     source_margins = _limit_sources(full - without_dominant, precisions, is_dominant, prior, doubts, weights, settings)
 
     # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
-    levels, is_tried = quality.initial_scores + weights @ without_thin, design.sample_counts[:-1] > 0
+    # A level that only thin evidence supports counts as far as it is believed.
+    levels = quality.initial_scores + weights @ (without_thin - doubts * source_margins)
+    is_tried = design.sample_counts[:-1] > 0
     deficits = np.clip(np.where(strengths >= threshold, levels, -np.inf).max(axis=1, keepdims=True) - levels, 0, 1)
     thin_gains = np.maximum(full - without_thin, 0) * deficits * (is_tried & (trusted_shares < 1))
     # Where most evidence is thin, the thinnest is little worse than the rest.
     thin_gains *= (threshold / MIN_EVIDENCE_STRENGTH) ** 2
     # Typical samples raise an estimate a little, which the third power ignores. A large rise is more than undone.
-    margins = source_margins + (thin_gains / (1 + feedback) / settings.thin_scale) ** 3
+    thin_margins = (thin_gains / (1 + feedback) / settings.thin_scale) ** 3
+    max_margins = _MAX_PARTIAL_TRUST_DEVIATIONS * (1 - trusted_shares) * np.sqrt(variances)
+    max_margins[strengths < MIN_EVIDENCE_STRENGTH] = np.inf
+    margins = source_margins + np.minimum(thin_margins, max_margins)
     variance_margins = settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
     min_margins = np.sqrt(variances) * np.maximum(1 - strengths / _MIN_MARGIN_STRENGTH, 0) ** 2
     margins += (1 - feedback) * np.maximum(variance_margins, min_margins)
