@@ -1,4 +1,4 @@
-"""Margins, `min_quality` and erasure, through real clients, a coordinator and a node."""
+"""Margins, `min_quality`, screening and erasure, through real clients, a coordinator and a node."""
 
 import contextlib
 
@@ -29,9 +29,9 @@ def create_log(firm, topics=range(TOPIC_COUNT)):
 
 
 class Federation:
-    def __init__(self, directory, admin, node):
+    def __init__(self, directory, admin, node, firm_count):
         self.directory, self.admin, self.node = directory, admin, node
-        self.credentials = admin.add_firms({f"firm-{index}": 1000 for index in range(FIRM_COUNT)})
+        self.credentials = admin.add_firms({f"firm-{index}": 1000 for index in range(firm_count)})
 
     def run_round(self, logs):
         """The first `len(logs)` firms upload."""
@@ -47,13 +47,13 @@ class Federation:
 
 
 @pytest.fixture
-def federation(tmp_path):
+def federation(request, tmp_path):
     with (
         run_cluster(tmp_path / "cluster", dimension=DIMENSION) as cluster,
         AdminClient(load_credentials(cluster.admin_credentials)) as admin,
         RouterClient([cluster.routers[0].url], token=cluster.routers[0].token) as node,
     ):
-        yield Federation(tmp_path, admin, node)
+        yield Federation(tmp_path, admin, node, getattr(request, "param", FIRM_COUNT))
 
 
 def test_node_trusts_neither_lucky_samples_nor_an_estimate_without_samples(federation):
@@ -84,3 +84,14 @@ def test_erased_topic_leaves_the_next_table(federation, absent_count):
         )
     federation.run_round(logs[: FIRM_COUNT - absent_count])
     assert federation.node.route(CENTERS[0]).is_unfamiliar
+
+
+@pytest.mark.parametrize("federation", [16], indirect=True)
+def test_node_quotes_the_full_price_although_ten_of_twelve_sources_pay_half(federation):
+    logs = [create_log(firm, range(4)) for firm in range(16)]
+    logs[:10] = [log.replace_columns(cost=log.cost * np.where(log.model == "large", 1, 0.5)) for log in logs[:10]]
+    logs[12:] = [log[log.model != "medium"] for log in logs[12:]]
+    federation.run_round(logs)
+
+    costs = [federation.node.route(CENTERS[2], allowed_models=[model]).expected_cost for model in MODELS]
+    assert costs == pytest.approx([0.001, 0.002, 0.004], rel=0.04)

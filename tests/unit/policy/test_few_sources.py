@@ -123,11 +123,11 @@ POOL = tuple(f"model-{index}" for index in range(10))
 POOL_PRICES, POOL_QUALITIES = np.geomspace(5e-4, 3e-2, 10), expit(np.linspace(-0.5, 2, 10))
 
 
-def create_pool_summaries(source_count, false_count, **change):
-    """Quality rises with the price. The first `source_count` of 20 firms tried model-5."""
-    cooperative, summaries = create_cooperative(topic_count=4), []
-    for index in range(20):
-        counts = np.tile(400 * ((np.arange(10) != 5) | (index < source_count)), (4, 1))
+def create_pool_summaries(source_count, false_count, topic_count=4, firm_count=20, **change):
+    """Quality rises with the price. The first `source_count` firms tried model-5."""
+    cooperative, summaries = create_cooperative(topic_count), []
+    for index in range(firm_count):
+        counts = np.tile(400 * ((np.arange(10) != 5) | (index < source_count)), (topic_count, 1))
         sums = {
             "quality_sums": 1.0 * cooperative.rng.binomial(counts, POOL_QUALITIES),
             "cost_sums": counts * POOL_PRICES,
@@ -282,7 +282,6 @@ def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():
     assert estimate.margin == pytest.approx(margin, rel=0.1) and margin > 0.03
 
 
-@pytest.mark.xfail(strict=True, reason="two false sources in every region outvote true sources in separate regions")
 def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_sources():
     """Each true source covers a quarter of the topics. The false ones are 0.15 too high or too low on each topic."""
     cooperative, quarters = create_cooperative(topic_count=60), np.arange(60)[:, None] // 15
@@ -312,3 +311,10 @@ def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstand
     summaries = create_pool_summaries(4, 2, quality_shift=0.22)
     estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
     assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.22, abs=0.05)
+
+
+def test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_excluded():
+    summaries = create_pool_summaries(6, 6, topic_count=60, firm_count=40, quality_shift=0.08)
+    summaries[4:6] = [change_model(entry, np.tile([0.12, -0.33], 30), model=5) for entry in summaries[4:6]]
+    estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
+    assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.08, abs=0.02)

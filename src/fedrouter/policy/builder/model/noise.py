@@ -1,10 +1,11 @@
 """The variance of a cell's score around the regression's prediction."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
-from fedrouter.policy.builder.screening import compute_medians
+from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
 
 # A firm's or a source's own residual variance gets half the weight once it has this many cells.
 _DISPERSION_PRIOR_COUNT = 30
@@ -30,7 +31,8 @@ class NoiseModel:
         median_counts = np.maximum(
             compute_medians(np.ma.masked_array(design.source_counts, design.source_counts == 0)), 1
         )
-        self.dispersions = np.maximum(design.source_counts / median_counts, 1)
+        self.dispersions = self._initial_dispersions = np.maximum(design.source_counts / median_counts, 1)
+        self._is_restarted = np.zeros(design.model_count, bool)
 
     def compute_variances(self, sampling_variances: Cells) -> Cells:
         """Return each cell's variance at a dispersion of 1."""
@@ -68,6 +70,7 @@ class NoiseModel:
         dispersions = np.maximum(dispersions, _MIN_DISPERSION)
         penalties = np.maximum(dispersions / _MAX_GRADER_DISPERSION, 1) ** 2
         self.dispersions = np.maximum(dispersions * penalties, self.dispersions / _MAX_STEP)
+        self._restart_dispersions(dispersions > _MAX_GRADER_DISPERSION, counts > 0.5)
         ratios /= dispersions.astype(np.float32).ravel()[design.firm_models]
         ratios = np.minimum(ratios, _MAX_SQUARED_RESIDUAL * typical_ratio)
         scaled = np.stack([sampling_variances * precisions, precisions, design.mixture_distances * precisions])
@@ -76,3 +79,16 @@ class NoiseModel:
         for _ in range(50):
             self.variances *= moments / (gram @ self.variances + 1e-20)
         self.variances = np.clip(self.variances, _MIN_VARIANCES, self._max_variances)
+
+    def _restart_dispersions(self, is_noisy: NDArray[np.bool_], is_source: NDArray[np.bool_]) -> None:
+        """Restart each model whose fit suits at most SUSPECT_COUNT sources, with the weight on the others.
+
+        False sources with cells in every region outvote each true one separately. If the others really are noisy, they
+        lose their weight again, so a model restarts only once. Both arguments are [firm_count, M].
+        """
+        is_fitted = is_source & ~is_noisy
+        needs_restart = is_fitted.any(axis=0) & (is_fitted.sum(axis=0) <= SUSPECT_COUNT) & ~self._is_restarted
+        needs_restart &= (is_source & is_noisy).sum(axis=0) > SUSPECT_COUNT
+        restarted_dispersions = np.where(is_fitted, self.dispersions.max(axis=0), self._initial_dispersions)
+        self.dispersions = np.where(needs_restart, restarted_dispersions, self.dispersions)
+        self._is_restarted |= needs_restart

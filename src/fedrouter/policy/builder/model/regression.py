@@ -29,6 +29,8 @@ _MIN_DERIVATIVE = 0.05
 # The iteration does not resolve scores more finely than this variance.
 _MIN_SCORE_VARIANCE = 0.01
 _MIN_NOISE_FREEDOM = 5
+# With their full precision, two included sources whose cells contradict all others could get those others excluded.
+_MAX_SCREENING_PRECISION_FACTOR = 10.0
 # Normal logits with mean s and variance v have a mean quality of about expit(s / sqrt(1 + _ATTENUATION * v)).
 _ATTENUATION = 0.35
 _MAX_LOGIT_STEP, _MAX_LOG_RATIO = 3.5, 1.25
@@ -138,7 +140,8 @@ class Regression(ABC):
         precisions, sums = (design.sum_by_source(self.capped_weights * values) for values in (1, self.residuals))
         self.sources = SourceMeans(effects + sums / np.maximum(precisions, 1e-30), precisions)
         # A source that a wrong majority has given a high dispersion can still contradict that majority.
-        precisions = precisions * np.maximum(self.noise.dispersions / 2, 1)
+        max_factors = np.where(self.is_excluded, np.inf, _MAX_SCREENING_PRECISION_FACTOR)
+        precisions = precisions * np.clip(self.noise.dispersions / 2, 1, max_factors)
         self._screened_sources = SourceMeans(self.sources.means, precisions)
 
     def _update_effects(self) -> None:
