@@ -32,3 +32,18 @@ def test_upload_holds_most_rows_of_a_log_that_is_replaced_in_every_round(family)
             summary = summarize_with_ledger(ledger, log, firm_id="firm", models=world.models)
         shares.append(summary.list_entries()["count"].sum() / 3000)
     assert 0.8 < np.mean(shares) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row of a retired sum cannot be released again")
+def test_upload_of_a_partly_replaced_log_holds_as_many_rows_as_that_of_a_new_ledger():
+    world, ledger, batches = create_world("default", seed=1, firm_count=4), Ledger(), []
+    for stream in range(100, 105):
+        models = np.random.default_rng(stream).choice(world.firms[0].tried_models, 1000)
+        batches.append(world.evaluate_models(0, world.sample_queries(0, 1000, stream), models, stream))
+
+    def count_uploaded_rows(ledger, start_index):
+        log = BatchLog(batches[start_index : start_index + 3])
+        return summarize_with_ledger(ledger, log, firm_id="firm", models=world.models).list_entries()["count"].sum()
+
+    row_counts = [count_uploaded_rows(ledger, start_index) for start_index in range(3)]
+    assert row_counts[-1] >= 0.98 * count_uploaded_rows(Ledger(), 2)
