@@ -1,17 +1,21 @@
 """A coordinator that is restored from a backup has lost its record of each firm's last upload."""
 
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from fedrouter.client.erasure.erase import reset_ledger
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
+from fedrouter.client.upload.participant import join_rounds
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.errors import LedgerError
 from tests.support.client_logs import create_rows
-from tests.support.cluster import run_command
+from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import MODELS, run_coordinator
 
 ROWS = create_rows(900, models=MODELS)
@@ -65,6 +69,31 @@ def test_reset_of_an_old_ledger_releases_only_later_rows(firm, tmp_path, is_rebo
         get_checkpoint_path(firm).unlink()
     reset_ledger(ROWS[:600], firm, tmp_path / "old-state")
     assert upload_log(ROWS, firm, tmp_path / "old-state").statistics.released_query_count <= 300
+
+
+def test_running_client_sends_again_an_upload_that_the_store_lost(tmp_path, caplog):
+    caplog.set_level("INFO", join_rounds.__module__)
+    stop_event, upload = threading.Event(), partial(upload_log, ROWS, state_directory=tmp_path / "state")
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            with run_coordinator(tmp_path / "coordinator") as coordinator:
+                (credentials := coordinator.admin.add_firm("firm", 100)).save(tmp_path / "firm.json")
+                coordinator.admin.add_firm("absent", 1)
+                round_id = coordinator.admin.open_round().round_id
+                coordinator_directory = coordinator.directory
+            shutil.copytree(coordinator_directory, tmp_path / "snapshot")
+            with run_coordinator(coordinator_directory):
+                future = executor.submit(join_rounds, tmp_path / "firm.json", upload, stop_event, 0.05)
+                wait_until(lambda: "upload_acknowledged" in caplog.messages)
+            with run_coordinator(tmp_path / "snapshot") as coordinator:
+                wait_until(lambda: coordinator.admin.get_status().restore_alarm)
+                coordinator.admin.recover()
+                coordinator.admin.open_round()
+                wait_until(lambda: caplog.messages.count("upload_acknowledged") == 2)
+        finally:
+            stop_event.set()
+    assert future.result()[0] == round_id < future.result()[1]
+    get_checkpoint_path(credentials).unlink()
 
 
 def test_stored_checkpoint_opens():

@@ -50,9 +50,12 @@ def join_rounds(
                 status = fetch_status(connection)
                 round_id = status.open_round.round_id if status.open_round else 0
                 is_delayed = round_id == failed_round_id and time.monotonic() < retry_time
-                if round_id and round_id not in round_ids[-1:] and not is_delayed:
+                # A store that was put back to an earlier state no longer has the receipt.
+                has_receipt = status.latest_receipt is not None and status.latest_receipt.round_id == round_id
+                if round_id and not (has_receipt and round_id in round_ids[-1:]) and not is_delayed:
                     result = upload(connection.credentials)
-                    round_ids.append(result.round_id)
+                    if result.round_id not in round_ids[-1:]:
+                        round_ids.append(result.round_id)
                     error_delay_seconds = poll_seconds
                     fields = {"round_id": result.round_id, "credited_weight": result.receipt.credited_weight}
                     logger.info("upload_acknowledged", extra=fields)
