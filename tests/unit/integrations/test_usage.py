@@ -180,8 +180,12 @@ def test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies(tmp_path, monk
         (worker := multiprocessing.get_context("fork").Process(target=run_worker)).start()
         worker.join()
         assert UsageRecorder(tmp_path, 3).budget_cost_weight == MAX_COST_WEIGHT
-    total = create_report(tmp_path, get_month(record.time)).total
-    assert (total.request_count, total.estimated_count, total.cost) == (2, 1, 4)
+    for directory in (shutil.copytree(tmp_path, tmp_path / "copy"), tmp_path):
+        content = (directory / "usage/usage.sqlite3").read_bytes()
+        total = create_report(directory, get_month(record.time)).total
+        assert (total.request_count, total.estimated_count, total.cost) == (2, 1, 4)
+        assert (directory / "usage/usage.sqlite3").read_bytes() == content
+    UsageRecorder(tmp_path, 3)
     volatile_directory.rmdir()
 
 

@@ -5,9 +5,11 @@ import shutil
 
 import pytest
 
-from fedrouter.formats.files import create_private_directory
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.integrations import shared_memory
 from fedrouter.router.in_process import Router
+from fedrouter.router.state import block_list
 from tests.support.cluster import wait_until
 from tests.support.routing import fail_writing
 
@@ -71,3 +73,18 @@ def test_full_file_system_drops_only_the_new_entry(tmp_path, volatile_directory,
     monkeypatch.setattr(os, "pwrite", fail_writing)
     shared_map.set_value(2, 20, 1)
     assert [shared_map.get_entry(key) for key in (1, 2)] == [(10, 1), None]
+
+
+def test_block_on_a_full_disk_applies_and_is_stored_later(publisher, open_router, volatile_directory, monkeypatch):
+    def write_outside_data_directory(path, content, mode):
+        return write_file_atomically(path, content, mode) if path.parent == volatile_directory else fail_writing()
+
+    publisher.publish_table(5)
+    router, embedding = open_router(), [1.0] * 256
+    model = router.route(embedding).model
+    with monkeypatch.context() as patch:
+        patch.setattr(block_list, "write_file_atomically", write_outside_data_directory)
+        with pytest.raises(RetryLaterError, match="are blocked, but"):
+            block_list.change_blocked_models(router.data_directory, [model])
+        assert router.route(embedding).model != model
+    wait_until((router.data_directory / "blocked-models.json").exists)

@@ -84,7 +84,7 @@ def create_report(data_directory: PathLike, month: str, baseline_model: str | No
         month = datetime.strptime(month, "%Y-%m").strftime("%Y-%m")
     except ValueError:
         raise InvalidInputError(f"month={month!r}, expected YYYY-MM") from None
-    with open_usage_store(data_directory) as store:
+    with open_usage_store(data_directory, is_read_only=True) as store:
         totals, prices_by_model = store.list_totals(month), store.get_prices()
     prices = None if baseline_model is None else _estimate_paid_prices(totals, baseline_model, prices_by_model)
     rows = [_create_row(total, baseline_model, prices) for total in totals]

@@ -161,14 +161,21 @@ class UsageStore:
 
 
 @contextlib.contextmanager
-def open_usage_store(data_directory: PathLike) -> Iterator[UsageStore]:
-    """Move the spooled records into the database, run the block, and commit durably."""
+def open_usage_store(data_directory: PathLike, is_read_only: bool = False) -> Iterator[UsageStore]:
+    """Move the spooled records into the database, run the block, and commit durably.
+
+    With `is_read_only`, the transaction stays in memory and is discarded, so it needs no disk space.
+    """
     with _connect_database(data_directory) as connection:
+        if is_read_only:
+            connection.executescript("PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY; PRAGMA temp_store=MEMORY")
         connection.execute("BEGIN IMMEDIATE")
         store = UsageStore(connection, ErasedIdentifiers(Path(data_directory)).get_hashes())
         if (content := read_spools(list_spool_directories(data_directory))).records:
             store.insert_records(content.records)
         yield store
+        if is_read_only:
+            return
         connection.commit()
         for path in content.orphaned_paths:
             path.unlink(missing_ok=True)

@@ -120,8 +120,19 @@ def change_blocked_models(
         has_follower = _has_follower(data_directory)
         needs_version_1 = has_follower and (data_directory / _VERSION_1_FOLLOWER_FILE_NAME).exists()
         models = _get_blocked_models(blocks)
-        for target_path in paths:
-            _write_file(target_path, _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks))
+        file = _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks)
+        try:
+            _write_file(path, file)
+        except OSError as error:
+            if removed_models or needs_version_1 or len(paths) == 1:
+                raise
+            _write_file(paths[1], file)
+            time.sleep(_CHECK_INTERVAL_SECONDS)
+            raise RetryLaterError(
+                f"models={sorted(models)} are blocked, but a reboot may lift that until {path} can be written: {error}"
+            ) from error
+        for copy_path in paths[1:]:
+            _write_file(copy_path, file)
     deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if has_follower else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
     while time.monotonic() < deadline and not _read_file(path).is_backed_up:
