@@ -35,6 +35,8 @@ READ_INTERVAL_SECONDS = 0.2
 # Bounds the transactions that a flood of requests, such as ones with unknown tokens, can cause.
 MIN_READ_INTERVAL_SECONDS = 0.01
 MAX_SNAPSHOT_AGE_SECONDS = 1.0
+# In a longer gap, another coordinator may have published a table, and a restore may have undone that.
+MAX_READ_GAP_SECONDS = 2.0
 STORE_THREAD_COUNT = 8
 WARNING_INTERVAL_SECONDS = 10.0
 
@@ -46,7 +48,7 @@ class StoreFollower:
 
     def __init__(self, directory: Path, settings: Settings) -> None:
         self.store = open_store(directory, settings)
-        # The latest table at the start, unless the floor shows that no restore has brought it back.
+        # The latest table at the start or after a gap in the reads, if a restore may have brought it back.
         self.unconfirmed_version: int | None = None
         self._settings = settings
         public_key = derive_public_key(self.store.private_key)
@@ -172,6 +174,10 @@ class StoreFollower:
             return
         if self._failure is not None:
             logger.info("store_available")
+        has_gap = self._failure is not None or time.monotonic() - self._snapshot_time > MAX_READ_GAP_SECONDS
+        if has_gap and self._settings.database_url is not None and snapshot.latest_table is not None:
+            self.unconfirmed_version = snapshot.latest_table.version
+            self.extend_catch_up()
         self.snapshot, self._snapshot_time, self._failure = snapshot, time.monotonic(), None
         self._is_caught_up = self._catch_up.is_finished
         if previous is None:

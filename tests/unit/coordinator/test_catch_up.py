@@ -1,8 +1,14 @@
 """When a starting coordinator waits for its nodes."""
 
+import asyncio
+import time
+from contextlib import closing
+
 import pytest
 
 from fedrouter.coordinator.catch_up import CatchUp, get_change_copy_path
+from fedrouter.coordinator.follower import StoreFollower
+from fedrouter.coordinator.settings import load_settings
 from fedrouter.coordinator.store.federation import read_snapshot
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.floors import VersionFloor
@@ -20,3 +26,23 @@ def test_only_a_copy_beside_a_local_store_spares_the_wait(driver, database_url, 
     catch_up = CatchUp(driver.store, floor, is_local=database_url is None)
     catch_up.check_progress(catch_up.start(driver.run(read_snapshot, None)))
     assert catch_up.is_finished == (has_copy and database_url is None)
+
+
+def test_gap_between_reads_of_a_shared_store_leaves_its_latest_table_unconfirmed(driver, database_url, monkeypatch):
+    monkeypatch.setattr("fedrouter.coordinator.follower.MAX_READ_GAP_SECONDS", 3600)
+    driver.add_firms(x=100)
+
+    async def follow_store():
+        with closing(StoreFollower(driver.directory, load_settings(driver.directory))) as follower:
+            task = asyncio.create_task(follower.run())
+            await follower.wait_for_read()
+            version = driver.publish_round().version
+            await follower.wait_for_read()
+            assert follower.unconfirmed_version is None
+            monkeypatch.setattr("fedrouter.coordinator.follower.MAX_READ_GAP_SECONDS", 0.3)
+            time.sleep(0.4)  # Blocks the event loop, like a pause of the process.
+            await follower.wait_for_read()
+            task.cancel()
+            assert follower.unconfirmed_version == (database_url and version)
+
+    asyncio.run(follow_store())
