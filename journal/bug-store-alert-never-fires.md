@@ -6,6 +6,7 @@
 |---|---|---|
 | With four workers and PostgreSQL down, `StoreUnavailable` stayed pending for 4 minutes | Each scrape reaches any worker, so each `worker` series went stale before the alert's `for` had passed | The rule drops that label |
 | On a full SQLite disk, a round was open 380 s after its deadline, and no alert was pending | `store_up` reflects only reads | The counter `store_failures_total`, and the alert `StoreWritesFailing` |
+| Each change of a price or the pool reset `TableOutdated`, although no round had published | It used the age of the latest version | It uses `table_round_age_seconds` (`test_pool_change_does_not_reset_the_age_of_the_estimates`) |
 
 A failed write does not set `store_up` to 0: an idle coordinator makes no write that would set it back.
 

@@ -44,10 +44,10 @@ groups:
         annotations:
           summary: "A sealed round has been neither published nor refused for 5 minutes."
       - alert: TableOutdated
-        expr: min(fedrouter_coordinator_table_age_seconds) > 3 * 86400
+        expr: min(fedrouter_coordinator_table_round_age_seconds) > 3 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "No table was published for 3 days. Set this threshold to three round intervals."
+          summary: "The table's estimates are over 3 days old. Set this threshold to three round intervals."
       - alert: RoutingNodesLagging
         expr: min(fedrouter_coordinator_nodes{state="lagging"}) > 0
         for: 5m

@@ -11,7 +11,7 @@ from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.nodes import list_nodes
-from fedrouter.coordinator.store.rounds import list_rounds
+from fedrouter.coordinator.store.rounds import find_round, list_rounds
 from fedrouter.coordinator.store.tables import read_table_data
 from fedrouter.coordinator.store.transactions import Transaction, procedure
 from fedrouter.errors import FedRouterError
@@ -60,9 +60,13 @@ def _read_federation_metrics(transaction: Transaction) -> list[Metric]:
         _create_state_gauge("nodes", "Routing nodes that polled in the last 7 days.", node_counts),
     ]
     if (table := status.latest_table) is not None:
+        # A change of the pool publishes a table without new estimates.
+        row = find_round(transaction, table.round_id)
+        built_ms = (row and row.finished_ms) or table.published_ms
         metrics += [
             _create_gauge("table_version", "Version of the latest table.", table.version),
             _create_gauge("table_age_seconds", "Age of the latest table.", (now_ms - table.published_ms) / 1000),
+            _create_gauge("table_round_age_seconds", "Age of its estimates.", (now_ms - built_ms) / 1000),
             *_create_model_gauges(read_table_data(transaction, table.version).header),
         ]
     if (latest := status.latest_round) is not None:

@@ -11,6 +11,7 @@ from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from sqlalchemy import update
 
+from fedrouter.coordinator.metrics import _read_federation_metrics
 from fedrouter.coordinator.rounds.build_worker import finish_round, prefetch_summaries
 from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT, RoundAge, RoundTimer
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
@@ -276,3 +277,12 @@ def test_procedure_in_a_test_survives_a_stall_of_the_test_process(driver):
         return transaction.state.min_cell_size
 
     assert driver.run(read_after_stall) == 5
+
+
+def test_pool_change_does_not_reset_the_age_of_the_estimates(driver):
+    driver.add_firms(x=100)
+    driver.publish_round()
+    driver.now_ms += 5000
+    driver.run(tables.set_price, api.NewPrice("a", 2))
+    values = {sample.name: sample.value for metric in driver.run(_read_federation_metrics) for sample in metric.samples}
+    assert [values[f"fedrouter_coordinator_table_{name}_seconds"] for name in ("age", "round_age")] == [0, 5]
