@@ -273,6 +273,12 @@ def erase_queries(
     identifiers: Identifiers = {"query_id": query_ids, "client": client or (), "matter": matter or ()}
     if not any(identifiers.values()):
         raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")
+    if client and matter:
+        raise InvalidInputError(
+            "--client does not narrow --matter: this would erase all of the client's rows, and that matter of every "
+            "client. Run one command for each if you mean both, or erase one client's matter with --query-id-file",
+            "ambiguous_erasure",
+        )
     member = load_credentials(credentials) if credentials else None
     check_data_directories(data_directory or ())
     if not (state_directory or data_directory or blend):

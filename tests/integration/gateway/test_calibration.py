@@ -171,6 +171,16 @@ def test_resumed_run_repeats_only_the_anchor_that_failed(calibrate):
     assert [fields["messages"] for fields in requests if fields["model"] == MODELS[1]] == refused_messages
 
 
+def test_query_with_several_labels_is_graded_and_erased_by_each(calibrate, tmp_path):
+    logged = {"matter_id": 2041, "matter_name": "O\u2019Neil lease"}
+    assert calibrate("--queries=5", "--max-spend=50", f"--models={MODELS[0]}", logged=logged)["graded_count"] == 5
+    for label in ("2041", "O'Neil lease"):
+        options = "--data-directory", tmp_path / "data", "--matter", label, "--dry-run", "--json"
+        assert json.loads(run_command("client", "erase", *options).stdout)["feedback_row_count"] == 5
+        log = open_log(tmp_path / "data" / "feedback", erased_hashes=[hash_identifier("matter", label)])
+        assert list(log.read_batches(MODELS, get_test_spec().embedding_space)) == []
+
+
 @pytest.mark.parametrize("change", ["ledger_erasure", "node_erasure", "exclusion", "block"])
 def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, change):
     def apply_change():

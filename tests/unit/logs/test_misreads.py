@@ -202,6 +202,14 @@ def test_model_column_that_names_the_judges_is_ignored(tmp_path):
     assert (rows.quality.tolist(), problems) == ([0.5, 0.75], {"ambiguous_score": 2})
 
 
+def test_score_of_an_unlogged_answer_is_not_credited_to_the_logged_model(tmp_path):
+    scores = pd.DataFrame([*((key, "a", 0.25) for key in range(30)), (30, "b", 1), (31, "vendor/a", 0.5)])
+    scores.to_csv(tmp_path / "scores.csv", header=["id", "model", "score"], index=False)
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"id": key, "model": "a"} for key in range(32)])
+    rows, problems = read_log(path, SCORE_JOIN)
+    assert (rows.quality.tolist(), problems) == ([0.25] * 30 + [0.5], {"ambiguous_score": 1})
+
+
 def test_model_with_list_prices_of_0_needs_no_default_cost(tmp_path):
     create_frame(200, 64, models="ab").assign(cost=[0.01, 0] * 100).to_parquet(path := tmp_path / "log.parquet")
     models = [ModelSpec("a"), ModelSpec("b", input_price=0, output_price=0)]

@@ -91,6 +91,15 @@ def test_erasure_from_a_node_keeps_its_decisions_for_the_ledger(open_router, pub
     assert not (tmp_path / "data/pending-erasures.json").exists()
 
 
+def test_client_with_a_matter_is_refused_as_ambiguous(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router = open_router()
+    for client, matter in (("Acme", "M-3"), ("Acme", "M-4"), ("Beta", "M-3")):
+        router.record_feedback(router.route(EMBEDDING, client=client, matter=matter).decision_id, 1, 0.01)
+    assert erase_matter(tmp_path / "data", "--client=Acme", expected_status=1)["error"]["code"] == "ambiguous_erasure"
+    assert len(read_feedback_rows(tmp_path / "data")) == 3
+
+
 def test_unattributed_records_need_a_decision(open_router, publisher, tmp_path):
     publisher.publish_table(5)
     router, directory = open_router(), tmp_path / "data"

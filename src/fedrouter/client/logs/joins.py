@@ -200,6 +200,7 @@ class ScoreJoin:
         self._model_scores = _MeanScores(scores["key"] ^ scores["model"], scores["quality"])
         self._shared_keys = _find_shared_keys(scores["key"], scores["model"] * (not is_langfuse))
         self._scored_models = np.unique(scores["model"])
+        self._pool_keys = np.unique(scores["key"][np.isin(scores["model"], self._pool_hashes)])
         trace_scores = scores[scores["key"] == 0]
         self._trace_scores = _MeanScores(trace_scores["trace"], trace_scores["quality"])
         self._shared_traces = shared_traces
@@ -219,6 +220,9 @@ class ScoreJoin:
         if len(self._scored_models) == 1 or is_unexplained.sum() > _MAX_UNEXPLAINED_SHARE * is_scored.sum():
             # The scores' column `model` names something else, such as the judge.
             self._model_scores, self._shared_keys = _MeanScores(keys[:0], np.empty(0)), keys[:0]
+        else:
+            # A score under another model of the pool belongs to an answer that the log lacks.
+            shared_keys = np.union1d(shared_keys, np.intersect1d(keys[is_unexplained], self._pool_keys))
         self._shared_keys = np.union1d(self._shared_keys, shared_keys)
 
     def _hash_models(self, batch: RawBatch) -> NDArray[np.uint64]:

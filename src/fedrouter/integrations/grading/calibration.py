@@ -214,7 +214,7 @@ class Calibration:
         (grade, usage), sums = await self._fetch_grade(query, model), self._anchor_sums
         if self._needs_anchors:
             grade = grades.rescale_grade(grade, sums.judge_sum / sums.count, sums.firm_sum / sums.count)
-        client, matter = (next(map(format_hash, hashes), None) for hashes in (query.client_hashes, query.matter_hashes))
+        client, matter = map(_format_labels, (query.client_hashes, query.matter_hashes))
         possible_hashes = query.possible_hashes - query.client_hashes - query.matter_hashes
         row = _CalibrationRow(
             query_id=format_hash(query.query_id_hash), model=model, quality=grade, cost=usage.cost,
@@ -268,6 +268,12 @@ class Calibration:
         self._consecutive_failures[caller] += 1
         self._failures[f"{caller.upstream.name}: {cause}"] += 1
         return _JobError()
+
+
+def _format_labels(hashes: set[int]) -> str | None:
+    """Return several labels as a JSON list, each of whose entries erases the row."""
+    labels = list(map(format_hash, sorted(hashes)))
+    return msgspec.json.encode(labels).decode() if len(labels) > 1 else next(iter(labels), None)
 
 
 def _hash_anchor(query: LoggedQuery) -> int:

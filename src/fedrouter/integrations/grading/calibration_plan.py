@@ -67,9 +67,6 @@ def plan_calibration(
         is_anchor = query.quality is not None and query.model in models
         if is_anchor:
             graded_counts[str(query.model)] += 1
-        # A feedback row has one client and one matter. With a label left out, it would escape a later erasure.
-        if max(len(query.client_hashes), len(query.matter_hashes)) > 1:
-            continue
         if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
             text_hash = hash_identifier("query_id", query.text)
             sample.add_query(text_hash, query)
