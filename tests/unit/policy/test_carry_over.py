@@ -139,6 +139,39 @@ def test_carried_region_does_not_take_an_estimate_from_the_samples_of_another_to
     assert (new.quality, new.margin) == pytest.approx((old.quality, old.margin), abs=0.002)
 
 
+@pytest.mark.parametrize("remaining_count", [0, 5])
+def test_growth_in_other_topics_does_not_replace_carried_estimates(cooperative, summaries, remaining_count):
+    first = build_table(summaries, MODELS)
+    grown = cooperative.create_summaries(37, counts=130, topics=range(1, 12))
+    if remaining_count:
+        grown[:3] = cooperative.create_summaries(3, counts=np.array([remaining_count, *[130] * 11])[:, None])
+    old, new = (table.estimate_models(cooperative.centers[0]) for table in (first, build_table(grown, MODELS, first)))
+    for model in MODELS:
+        assert (new[model].quality, new[model].margin) == pytest.approx(
+            (old[model].quality, old[model].margin), abs=0.002
+        )
+
+
+def test_changed_model_is_shifted_in_the_topic_of_absent_firms(cooperative):
+    cooperative.quality[:, 2] = [0.3, *[0.8] * 11]
+    absent = [cooperative.create_summary(index, 1000, topics=[0]) for index in range(37, 40)]
+    absent = [replace(summary, cost_sums=3 * summary.cost_sums) for summary in absent]
+    first = build_table(cooperative.create_summaries(37, topics=range(1, 12)) + absent, MODELS)
+    cooperative.quality[:, 2] = 0.6
+    changed = cooperative.create_summaries(37, topics=range(1, 12))
+    second = build_table([replace(entry, cost_sums=entry.cost_sums * [1, 1, 2]) for entry in changed], MODELS, first)
+    old, new = (table.estimate_models(cooperative.centers[0])["dear"] for table in (first, second))
+    # From 0.8 to 0.6 and from 0.3 to 0.14 are equal steps in logits.
+    assert new.quality == pytest.approx(0.14, abs=0.03)
+    assert new.cost == pytest.approx(2 * old.cost, rel=0.03)
+
+
+def test_new_model_has_no_evidence_in_the_topic_of_absent_firms(cooperative, summaries):
+    table = build_table(summaries[:37], MODELS, build_table(summaries, MODELS[:2]))
+    assert table.data.arrays.sample_counts[table.route(cooperative.centers[0]).region].tolist() == [300, 300, 0]
+    assert table.route_batch(cooperative.centers).models == cooperative.best_models
+
+
 def test_round_without_absent_firms_carries_no_withdrawn_evidence(cooperative, summaries):
     first = build_table(summaries, MODELS).data
     summaries[37:] = [cooperative.create_summary(index, topics=range(1, 12)) for index in range(37, 40)]

@@ -16,11 +16,12 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.clustering import run_on_chunks
 from fedrouter.policy.builder.assembly import quantize_regions
-from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.evidence import Evidence, is_evidence_thin
 from fedrouter.policy.builder.model.design import MIN_COST, sum_cells
 from fedrouter.policy.builder.model.regression import Regression
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, compute_merge_distances, count_firms
 from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.builder.succession.residuals import find_new_topics
 from fedrouter.policy.derivation import select_models
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
@@ -55,16 +56,19 @@ def carry_over_regions(
     `regressions` are this round's fits of quality and of cost. `has_new_change` [M] is from the change analysis.
     A region that `is_erased` [K] holds erased evidence, and is not carried.
     """
-    previous = split_costs(select_models(previous_table, models), current)
+    selected = select_models(previous_table, models)
+    previous = split_costs(selected, current)
     is_carried = (previous.region_ages < settings.max_region_age) & ~is_erased
     labels = _assign_centroids(previous, evidence.centroids, executor)
+    sample_counts, firm_counts = _count_evidence(evidence, labels, len(is_carried))
     # Absent small firms take few samples with them. If many are absent and little is new, every region is weakened.
     has_lost_firms = len(evidence.firm_ids) < _RETAINED_SHARE * previous_table.header.firm_count
     if not has_lost_firms or _RETAINED_SHARE * current.sample_counts[-1].sum() > previous.sample_counts[-1].sum():
         # The firms that were absent from an already carried region are not in the previous firm count.
         may_lack_firms = (len(evidence.firm_ids) < previous_table.header.firm_count) | (previous.region_ages > 0)
         min_shares = np.where(may_lack_firms, _RETAINED_SHARE, _FULL_ROUND_RETAINED_SHARE)
-        is_carried &= _find_weakened_regions(previous, evidence, labels, min_shares)
+        has_lost_samples = sample_counts.sum(axis=1) < min_shares * previous.sample_counts[:-1].sum(axis=1)
+        is_carried &= has_lost_samples | (firm_counts.sum(axis=1) < min_shares * previous.firm_counts[:-1].sum(axis=1))
     if not is_carried.any():
         return current
     is_contradicted, is_model_changed = _find_contradictions(previous, evidence, labels, regressions, executor)
@@ -77,12 +81,41 @@ def carry_over_regions(
     distances /= compute_merge_distances(old_centers, settings)[:, None]
     # A region of this round is dropped if the previous region nearest to it is carried and covers the same queries.
     is_replaced = is_carried[distances.argmin(axis=0)] & (distances.min(axis=0) < _REPLACEMENT_DISTANCE)
-    # A model that has changed or has gained evidence, such as a new one, gets this round's estimates everywhere.
+    # This round's fit says nothing about a topic for which it has no samples or no region.
+    is_covered = (sample_counts.any(axis=1) & ~find_new_topics(current, old_centers, distances.argmin(axis=1)))[:, None]
+    is_retained = sample_counts >= _RETAINED_SHARE * previous.sample_counts[:-1]
+    is_observed = is_covered & (is_retained | ~is_evidence_thin(sample_counts, firm_counts))
     has_gained = _RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1]
+    has_changed = is_model_changed | has_new_change
+    is_renewed = (has_gained & is_retained) | (has_changed & is_observed)
+    previous = split_costs(_shift_changed_models(selected, current, has_changed, is_observed, metric), current)
     previous = replace(project_features(previous, current.feature_vectors), region_ages=previous.region_ages + 1)
-    return join_tables(
-        current, previous, ~is_replaced, is_carried, is_model_changed | has_new_change | has_gained, metric
-    )
+    return join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric)
+
+
+def _shift_changed_models(
+    previous: TableArrays,
+    current: TableArrays,
+    has_changed: NDArray[np.bool_],
+    is_observed: NDArray[np.bool_],
+    metric: Metric,
+) -> TableArrays:
+    """Shift each model that `has_changed` [M] by its change in the nearest region where it `is_observed` [K, M]."""
+    centers = previous.region_centers.astype(np.float32)
+    points = metric.compute_unit_points(centers)
+    nearest = (points @ metric.compute_unit_points(current.region_centers.astype(np.float32)).T).argmax(axis=1)
+    estimates, cosines = _estimate_at_centers(current, centers, nearest), points @ points.T
+    new_costs = estimates["costs"] + np.outer(current.typical_input_tokens[nearest], current.input_token_costs)
+    scores, costs, old_costs = previous.quality_scores.copy(), previous.costs.copy(), previous.compute_typical_costs()
+    for model in np.flatnonzero(has_changed):
+        candidates = np.flatnonzero(is_observed[:, model] & (previous.quality_margins[:-1, model] < NO_EVIDENCE_MARGIN))
+        if len(candidates):
+            cells = candidates[cosines[:, candidates].argmax(axis=1)], model
+            scores[:-1, model] += estimates["quality_scores"][cells] - previous.quality_scores[cells]
+            ratios = np.maximum(old_costs[:-1, model], MIN_COST) / np.maximum(old_costs[cells], MIN_COST)
+            # The sum can be negative until `split_costs` applies this round's cost per token.
+            costs[:-1, model] += ratios * new_costs[cells] - old_costs[:-1, model]
+    return replace(previous, quality_scores=scores, costs=costs)
 
 
 def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
@@ -111,18 +144,22 @@ def join_tables(
     previous: TableArrays,
     is_kept: NDArray[np.bool_],
     is_carried: NDArray[np.bool_],
-    is_model_renewed: NDArray[np.bool_],
+    is_covered: NDArray[np.bool_],
+    is_outdated: NDArray[np.bool_],
     metric: Metric,
 ) -> TableArrays:
-    """Return the kept regions of `current` and the carried ones of `previous`, which has the same features."""
+    """Return the kept regions of `current` and the carried ones of `previous`, which has the same features.
+
+    Where a carried region `is_covered` [K, 1] by `current`, that replaces each estimate that is missing or
+    `is_outdated` [K, M].
+    """
     old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
     cosines = metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
     nearest = cosines.argmax(axis=1)
     renewed = _estimate_at_centers(current, old_centers, nearest)
     carried, kept = np.flatnonzero(is_carried), np.flatnonzero(is_kept)
-    is_renewed = is_model_renewed | (
-        (previous.quality_margins[carried] >= NO_EVIDENCE_MARGIN) & (current.sample_counts[-1] > 0)
-    )
+    is_missing = (previous.quality_margins[:-1] >= NO_EVIDENCE_MARGIN) & (current.sample_counts[-1] > 0)
+    is_renewed = (is_covered & (is_outdated | is_missing))[carried]
     # Unless two regions are nearest to each other, the samples of the current one belong to another topic.
     new_counts = renewed["sample_counts"][carried] * (cosines.argmax(axis=0)[nearest[carried]] == carried)[:, None]
     is_renewed |= (previous.sample_counts[carried] == 0) & (new_counts >= _MIN_RENEWAL_COUNT)
@@ -141,12 +178,16 @@ def join_tables(
     )
     for name in ("feature_means", "typical_input_tokens", "region_centers", "region_weights", "region_ages"):
         arrays[name] = join_rows(getattr(current, name), getattr(previous, name)[carried])
+    # A slope group keeps a model's slopes as long as one of its regions keeps an estimate of that model.
+    is_model_renewed = np.ones((len(old_groups), is_renewed.shape[1]), bool)
+    np.logical_and.at(is_model_renewed, groups, is_renewed | is_missing[carried])
     for name in _SLOPE_ARRAYS:
         values, old_slopes = getattr(current, name), getattr(previous, name)[old_groups]
         new_slopes = values[current.slope_groups[nearest[carried[first_indices]]]]
-        arrays[name] = np.concatenate([values, np.where(is_model_renewed, new_slopes, old_slopes).astype(np.float32)])
+        slopes = np.where(is_model_renewed[:, None], new_slopes, old_slopes)
+        arrays[name] = np.concatenate([values, slopes.astype(np.float32)])
     # A renewed model's curvatures belong to this round's directions, so it has none in a carried region.
-    old_curvatures = np.where(is_model_renewed, 0, previous.quality_curvatures[old_groups])
+    old_curvatures = np.where(is_model_renewed[:, None], 0, previous.quality_curvatures[old_groups])
     old_directions = previous.curvature_directions[old_groups]
     arrays["quality_curvatures"] = _join_groups(current.quality_curvatures, old_curvatures)
     arrays["curvature_directions"] = _join_groups(current.curvature_directions, old_directions)
@@ -178,17 +219,15 @@ def _assign_centroids(previous: TableArrays, centroids: NDArray[np.float32], exe
     return labels
 
 
-def _find_weakened_regions(
-    previous: TableArrays, evidence: Evidence, centroid_labels: NDArray[np.intp], min_shares: NDArray[np.float64]
-) -> NDArray[np.bool_]:
-    """Return whether this round has less than `min_shares` [K] of the samples or firms of each previous region."""
-    region_count, labels = len(previous.region_ages), centroid_labels[evidence.cell_centroids]
-    sample_counts = np.bincount(labels, evidence.cell_counts, region_count + 1)
-    firm_models = evidence.firms[evidence.cell_centroids] * evidence.model_count + evidence.cell_models
-    firm_counts = count_firms(labels, firm_models, region_count + 1)
-    is_weakened = sample_counts[:-1] < min_shares * previous.sample_counts[:-1].sum(axis=1)
-    is_weakened |= firm_counts[:-1] < min_shares * previous.firm_counts[:-1].sum(axis=1)
-    return np.asarray(is_weakened)
+def _count_evidence(
+    evidence: Evidence, centroid_labels: NDArray[np.intp], region_count: int
+) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Return this round's sample counts and firm counts [K, M] in the previous regions."""
+    centroids, shape = evidence.cell_centroids, (region_count + 1, evidence.model_count)
+    region_models = centroid_labels[centroids] * evidence.model_count + evidence.cell_models
+    sample_counts = sum_cells(region_models, evidence.cell_counts, *shape)
+    firm_counts = count_firms(region_models, evidence.firms[centroids], sample_counts.size).reshape(shape)
+    return sample_counts[:-1], firm_counts[:-1]
 
 
 def _estimate_at_centers(

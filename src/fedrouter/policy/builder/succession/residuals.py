@@ -57,7 +57,7 @@ class TableResiduals:
         tokens = np.where(np.isnan(tokens), arrays.typical_input_tokens[self.cell_regions], tokens)
         self._costs = estimates.cost[cells] * np.exp(evidence.cell_cost_offsets)
         self._costs += tokens * arrays.input_token_costs[models]
-        is_new_topic = find_new_topics(self.table, evidence.centroids, estimates.regions)
+        is_new_topic = find_new_topics(arrays, evidence.centroids, estimates.regions)
         # A model cannot have changed in a group of regions in which it was never evaluated.
         is_evaluated = np.zeros((len(arrays.quality_slopes), len(pool)), bool)
         np.logical_or.at(is_evaluated, arrays.slope_groups[:-1], arrays.sample_counts[:-1] > 0)
@@ -82,9 +82,9 @@ def find_regions(arrays: TableArrays, points: Array) -> Array:
     return np.asarray((points.astype(np.float32) @ arrays.region_vectors.T.astype(np.float32)).argmax(axis=1))
 
 
-def find_new_topics(table: TableData, points: Array, regions: Array) -> Array:
+def find_new_topics(arrays: TableArrays, points: Array, regions: Array) -> Array:
     """Return which means of queries lie outside the topics of their `regions`."""
-    centers = table.arrays.region_centers.astype(np.float32)
+    centers = arrays.region_centers.astype(np.float32)
     origin = centers.mean(axis=0)
     offsets = centers - origin
     products = np.einsum("ij,ij->i", points, offsets[regions]) - (offsets @ origin)[regions]

@@ -61,9 +61,9 @@ def add_new_estimates(
     arrays, fitted = split_costs(table.arrays, fitted), project_features(fitted, table.arrays.feature_vectors)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
-    is_added = find_new_topics(table, centers, regions) | ~is_kept[regions]
+    is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]
     is_added &= is_kept.sum() + is_added.cumsum() <= _MAX_REGION_COUNT
-    joined = join_tables(fitted, arrays, is_added, is_kept, is_adopted, metric)
+    joined = join_tables(fitted, arrays, is_added, is_kept, arrays.region_ages[:, None] == 0, is_adopted, metric)
     for name in CELL_ARRAYS:
         np.copyto(getattr(joined, name)[-1], getattr(arrays, name)[-1], where=~is_adopted)
     return joined
