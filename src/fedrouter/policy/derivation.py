@@ -147,7 +147,9 @@ def restate_costs(
     scale = np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors))
     costs, token_costs = arrays.costs.copy(), arrays.input_token_costs.copy()
     # A cost per token that is the list price does not come from the uploads.
-    token_costs[index] *= 1 if model.input_price else scale
+    list_cost = (model.input_price or np.inf) / TOKENS_PER_PRICE_UNIT
+    if not np.isclose(token_costs[index] / list_cost, 1, rtol=0.01):
+        token_costs[index] = min(scale * token_costs[index], list_cost)
     costs[:, index] = np.clip(
         scale * totals[:, index] - arrays.typical_input_tokens * token_costs[index], 0, MAX_MAGNITUDE
     )

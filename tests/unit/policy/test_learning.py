@@ -152,6 +152,22 @@ def test_unannounced_change_of_cost_is_followed(running_loop):
     assert loop.list_changes() == [("first", "cost")]
 
 
+def test_unannounced_price_cut_is_followed_below_the_list_price_of_the_prompt(running_loop):
+    loop = running_loop
+    loop.cost_factors[0] = 0.2
+    loop.run_rounds(2)
+
+    assert loop.table.estimate_models(None)["first"].cost == pytest.approx(0.0004, rel=0.15)
+    assert loop.table.estimate_models(None, 9000)["first"].cost == pytest.approx(0.002, rel=0.15)
+
+
+def test_prompts_cost_less_than_the_list_price_if_all_firms_pay_less(loop):
+    loop.logs = [log.replace_columns(cost=0.2 * log.cost) for log in loop.logs]
+    loop.ledgers = [Ledger() for _ in loop.logs]
+    loop.publish_table(has_previous=False)
+    assert loop.table.estimate_models(None)["first"].cost == pytest.approx(0.0004, rel=0.1)
+
+
 @pytest.mark.parametrize("is_entered_late", [False, True])
 def test_replaced_list_prices_apply_at_once_and_only_once(running_loop, is_entered_late):
     loop = running_loop

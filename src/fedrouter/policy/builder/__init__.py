@@ -29,7 +29,7 @@ from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
 from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.screening.flags import describe_flags
-from fedrouter.policy.builder.screening.prices import compute_list_prices, separate_input_costs
+from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.succession import Succession
 from fedrouter.policy.builder.succession.carry_over import carry_over_regions
@@ -116,12 +116,12 @@ def _fit_table(
     regions = fit_regions(evidence, initial_centers, settings, executor)
     evidence, regions = coarsen_evidence(evidence, regions, settings)
     design = create_design(evidence, regions, settings, executor)
-    is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool)
+    is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool, succession.changes)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
-    screening = fit_regressions(quality, cost, compute_list_prices(pool, input_costs.token_costs), executor)
-    arrays, is_provisional = assemble_arrays(evidence.centroids, regions, pool, input_costs, (quality, cost), executor)
+    screening = fit_regressions(quality, cost, input_costs.list_prices, executor)
+    arrays, is_provisional = assemble_arrays(evidence.centroids, regions, input_costs, (quality, cost), executor)
     if previous and has_absent_firms and not succession.is_sequential:
         arrays = carry_over_regions(
             arrays,

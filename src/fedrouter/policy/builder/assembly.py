@@ -1,13 +1,11 @@
 """From fitted regressions to the arrays of a table: quantization, margins and evidence counts."""
 
-from collections.abc import Sequence
 from concurrent.futures import Executor
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.bound import compute_bounds
 from fedrouter.policy.builder.model.curvature import fit_curvatures
@@ -45,7 +43,6 @@ class Assembly(NamedTuple):
 def assemble_arrays(
     centroids: NDArray[np.float32],
     regions: Regions,
-    pool: Sequence[ModelSpec],
     input_costs: InputCosts,
     regressions: tuple[QualityRegression, Regression],
     executor: Executor,
@@ -58,7 +55,7 @@ def assemble_arrays(
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = tree_averages
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
-    costs, is_price_missing = complete_costs(fitted_costs, design, pool, input_costs.token_costs)
+    costs, is_price_missing = complete_costs(fitted_costs, design, input_costs.list_prices)
     grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     mean_costs = weights @ (costs + np.outer(input_costs.typical_tokens, input_costs.token_costs))
     smoother = Smoother(centroids, regions, weights, quality)

@@ -17,7 +17,7 @@ TOKENS_PER_PRICE_UNIT = 1e6
 # Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
 _DEFAULT_INPUT_SHARE = 0.5
 # In a region with low costs, prompts are taken to be shorter rather than answers to be free.
-_MAX_INPUT_SHARE = 0.8
+MAX_INPUT_SHARE = 0.8
 # Without token counts and list prices. Too high a value halves a cost at most, whereas too low a one multiplies it.
 _DEFAULT_INPUT_TOKENS = 2000.0
 
@@ -52,7 +52,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
         assumed_lengths = (
             np.median(implied_lengths, axis=0) if implied_lengths else _DEFAULT_INPUT_SHARE * equivalent_length
         )
-        lengths = np.minimum(assumed_lengths, _MAX_INPUT_SHARE * max_lengths)
+        lengths = np.minimum(assumed_lengths, MAX_INPUT_SHARE * max_lengths)
     costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)
     return replace(
         arrays,

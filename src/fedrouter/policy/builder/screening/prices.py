@@ -7,10 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import SUSPECT_COUNT
-from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT
+from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
+from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
 
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
@@ -19,6 +20,8 @@ _FIRMS_PER_SUSPECT = 30
 _MAX_UNDERPAID_SHARE = 0.2
 # Below this share of what its list price implies, a model's cost is taken for a discount that all its sources have.
 _MIN_LIST_PRICE_SHARE = 0.25
+# Detected changes are a price cut if they multiply a model's cost by less than this.
+_MAX_CUT_FACTOR = 0.8
 
 
 class InputCosts(NamedTuple):
@@ -27,23 +30,26 @@ class InputCosts(NamedTuple):
     token_costs: Floats  # [M]; 0 for a model without a list price.
     typical_tokens: Floats  # [K]
     net_costs: NDArray[np.float32]  # [C]; each cell's mean cost without the part that `token_costs` cover.
+    list_prices: Floats  # [M]; proportional to the net costs at list prices, after detected cuts. Negative if unknown.
 
 
-def separate_input_costs(design: Design, pool: Sequence[ModelSpec]) -> InputCosts:
+def separate_input_costs(design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange]) -> InputCosts:
+    cut_factors = _compute_cut_factors(pool, changes)
     counts, tokens = design.counts * ~np.isnan(design.input_tokens), np.nan_to_num(design.input_tokens)
     firm_sums, firm_counts = (np.bincount(design.firms, counts * values) for values in (tokens, 1))
     suspect_count = min(SUSPECT_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
     if np.count_nonzero(firm_sums) <= suspect_count:
-        return InputCosts(np.zeros(design.model_count), np.zeros(design.region_count), design.costs)
+        token_costs = np.zeros(design.model_count)
+        list_prices = cut_factors * compute_list_prices(pool, token_costs)
+        return InputCosts(token_costs, np.zeros(design.region_count), design.costs, list_prices)
     firm_means = firm_sums / np.maximum(firm_counts, 1e-9)
     # A mean over firms, in which none counts as more than the largest that is beyond suspicion.
     mean_tokens = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - suspect_count]).mean()
     ratios = np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
     token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
+    token_costs *= _estimate_paid_shares(design, pool, token_costs[design.models] * tokens, cut_factors < 1)
     net_costs = design.costs - token_costs[design.models] * tokens
-    # A source that often pays less than the prompt's list price has a discount on its other cells too.
-    is_discounted = design.sum_by_source(counts * (net_costs < 0)) > _MAX_UNDERPAID_SHARE * design.source_counts
-    net_costs[is_discounted.ravel()[design.firm_models]] = 0
+    net_costs[_find_discounted_sources(design, counts, net_costs).ravel()[design.firm_models]] = 0
     # A cell without token counts is split like its model's median cell, or like that of all models.
     is_split = (counts > 0) & (net_costs > 0)
     shares, models = net_costs[is_split] / design.costs[is_split], design.models[is_split]
@@ -51,7 +57,44 @@ def separate_input_costs(design: Design, pool: Sequence[ModelSpec]) -> InputCost
     for model in np.flatnonzero(token_costs * is_split.any()):
         net_shares[model] = np.median(shares[models == model] if model in models else shares)
     net_costs = np.where(counts > 0, net_costs, design.costs * net_shares[design.models])
-    return InputCosts(token_costs, mean_tokens * _shrink_ratios(design, ratios, counts), net_costs.astype(np.float32))
+    typical_tokens = mean_tokens * _shrink_ratios(design, ratios, counts)
+    list_prices = cut_factors * compute_list_prices(pool, token_costs)
+    return InputCosts(token_costs, typical_tokens, net_costs.astype(np.float32), list_prices)
+
+
+def _compute_cut_factors(pool: Sequence[ModelSpec], changes: Sequence[ModelChange]) -> Floats:
+    """Return the factor [M] of each model's price cut that nobody has entered, or 1."""
+    factors, names = np.ones(len(pool)), [model.name for model in pool]
+    for change in changes:
+        if change.metric == "cost" and not change.is_declared:
+            factors[names.index(change.model)] *= 1 + change.size * change.query_share
+    return np.where(factors < _MAX_CUT_FACTOR, factors, 1)
+
+
+def _find_discounted_sources(design: Design, counts: Floats, net_costs: Floats) -> NDArray[np.bool_]:
+    """A source [firm_count, M] that often pays less than the prompt's price has a discount on its other cells too."""
+    return design.sum_by_source(counts * (net_costs < 0)) > _MAX_UNDERPAID_SHARE * design.source_counts
+
+
+def _estimate_paid_shares(
+    design: Design, pool: Sequence[ModelSpec], prompt_costs: Floats, has_price_cut: NDArray[np.bool_]
+) -> Floats:
+    """Return the share [M] of the list price that prompts cost. `prompt_costs` [C] are at the list price.
+
+    Costs below `prompt_costs` are believed after a detected cut, or from all sources if those are half of the firms.
+    """
+    counts, net_costs = design.counts * (prompt_costs > 0) * (design.costs > 0), design.costs - prompt_costs
+    totals, costs, prompts = (design.sum_by_source(counts * values) for values in (1, design.costs, prompt_costs))
+    is_discounted = _find_discounted_sources(design, counts, net_costs)
+    discounted_counts, payer_counts = is_discounted.sum(axis=0), np.count_nonzero(totals, axis=0)
+    is_believed = (discounted_counts == payer_counts) & (2 * payer_counts >= design.firm_count)
+    is_believed |= has_price_cut & (discounted_counts > _MAX_UNDERPAID_SHARE * payer_counts)
+    # Both prices are taken to fall by one factor, and a firm's answers to be as long as those of its other models.
+    output_prices = np.array([model.output_price or 0.0 for model in pool])
+    lengths = np.ma.masked_array(costs - prompts, is_discounted | is_believed) / (totals * output_prices)
+    list_costs = prompts + totals * np.outer(compute_medians(lengths.T), output_prices)
+    shares = np.ma.masked_array(costs, totals == 0) / np.maximum(list_costs, prompts / MAX_INPUT_SHARE)
+    return np.where(is_believed, np.minimum(compute_medians(shares), 1), 1)
 
 
 def compute_list_prices(pool: Sequence[ModelSpec], token_costs: Floats) -> Floats:
@@ -61,15 +104,12 @@ def compute_list_prices(pool: Sequence[ModelSpec], token_costs: Floats) -> Float
     return np.asarray(np.nan_to_num(3 * prices[:, 0] * (token_costs == 0) + prices[:, 1], nan=-1))
 
 
-def complete_costs(
-    costs: Floats, design: Design, pool: Sequence[ModelSpec], token_costs: Floats
-) -> tuple[Floats, NDArray[np.bool_]]:
+def complete_costs(costs: Floats, design: Design, list_prices: Floats) -> tuple[Floats, NDArray[np.bool_]]:
     """Return the fitted `costs` [K, M] with a price for every model, and the models [M] whose price was replaced.
 
     Nothing, or far less than the list price, is a model's price only if at least half of all firms report it.
     Otherwise the model costs what its list price implies, or as much as the most expensive model.
     """
-    list_prices = compute_list_prices(pool, token_costs)
     is_reference = (list_prices > 0) & costs.any(axis=0)
     expected_costs = costs.max(axis=1, keepdims=True) * (list_prices != 0)
     is_replaced = ~costs.any(axis=0)

@@ -9,7 +9,7 @@ import numpy as np
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
 from fedrouter.policy.builder.regions import Metric
@@ -42,6 +42,7 @@ class Succession:
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
         self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
+        self.changes: tuple[ModelChange, ...] = ()
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
@@ -55,15 +56,16 @@ class Succession:
         if self.is_sequential or not has_lost_evidence:
             self._strengths = peaks
         self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, self.is_sequential, executor)
-        changed_models = [change.model for change in self._analysis.changes if change.detected_version == version]
+        self.changes = tuple(self._analysis.changes)
+        changed_models = [change.model for change in self.changes if change.detected_version == version]
         self.has_new_change = np.array([model.name in changed_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
 
     def complete_table(
         self, fitted: TableData, metric: Metric, summary_pairs: SummaryPairs, settings: PolicySettings
     ) -> TableData:
-        changes, arrays = tuple(self._analysis.changes if self._analysis else ()), fitted.arrays
-        header = msgspec.structs.replace(fitted.header, model_changes=changes, latest_period=self._latest_period)
+        arrays = fitted.arrays
+        header = msgspec.structs.replace(fitted.header, model_changes=self.changes, latest_period=self._latest_period)
         if self._analysis and self.is_sequential:
             previous, periods = self._residuals.table, self._residuals.periods
             first_period = int(periods.searchsorted(self._previous_period, "right"))

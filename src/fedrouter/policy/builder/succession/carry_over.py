@@ -23,6 +23,7 @@ from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, comp
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.succession.residuals import find_new_topics
 from fedrouter.policy.derivation import select_models
+from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
 CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
@@ -88,6 +89,7 @@ def carry_over_regions(
     has_gained = _RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1]
     has_changed = is_model_changed | has_new_change
     is_renewed = (has_gained & is_retained) | (has_changed & is_observed)
+    current = keep_reduced_token_costs(current, selected, ~has_changed & ~has_gained)
     previous = split_costs(_shift_changed_models(selected, current, has_changed, is_observed, metric), current)
     previous = replace(project_features(previous, current.feature_vectors), region_ages=previous.region_ages + 1)
     return join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric)
@@ -116,6 +118,20 @@ def _shift_changed_models(
             # The sum can be negative until `split_costs` applies this round's cost per token.
             costs[:-1, model] += ratios * new_costs[cells] - old_costs[:-1, model]
     return replace(previous, quality_scores=scores, costs=costs)
+
+
+def keep_reduced_token_costs(current: TableArrays, previous: TableArrays, is_kept: NDArray[np.bool_]) -> TableArrays:
+    """Return `current` with the lower `previous` cost per token of a model whose previous cost `is_kept` [M].
+
+    That applies only if the current one is too high for that cost, as after a price cut that `current` does not show.
+    """
+    prompt_costs = previous.typical_input_tokens[-1] * current.input_token_costs
+    is_reduced = is_kept & (prompt_costs > MAX_INPUT_SHARE * previous.compute_typical_costs()[-1])
+    is_reduced &= (previous.sample_counts[-1] > 0) & (previous.has_assumed_split == 0)
+    is_reduced &= (previous.input_token_costs > 0) & (previous.input_token_costs < current.input_token_costs)
+    token_costs = np.where(is_reduced, previous.input_token_costs, current.input_token_costs)
+    costs = current.costs + np.outer(current.typical_input_tokens, current.input_token_costs - token_costs)
+    return replace(current, costs=costs, input_token_costs=token_costs)
 
 
 def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:

@@ -11,7 +11,13 @@ import numpy as np
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.regions import Metric
-from fedrouter.policy.builder.succession.carry_over import CELL_ARRAYS, join_tables, project_features, split_costs
+from fedrouter.policy.builder.succession.carry_over import (
+    CELL_ARRAYS,
+    join_tables,
+    keep_reduced_token_costs,
+    project_features,
+    split_costs,
+)
 from fedrouter.policy.builder.succession.contrasts import QUALITY
 from fedrouter.policy.builder.succession.residuals import TableResiduals, find_new_topics, find_regions
 from fedrouter.policy.table.reference import apply_quality_link
@@ -58,6 +64,7 @@ def add_new_estimates(
     table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, metric: Metric
 ) -> TableArrays:
     """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`."""
+    fitted = keep_reduced_token_costs(fitted, table.arrays, ~is_adopted)
     arrays, fitted = split_costs(table.arrays, fitted), project_features(fitted, table.arrays.feature_vectors)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
