@@ -42,7 +42,7 @@ def _create_model_gauges(header: TableHeader) -> list[Metric]:
     )
     for model in header.models:
         provisional.add_metric([model.name], float(model.name in header.provisional_models))
-    changes = sorted(header.model_changes, key=lambda change: change.detected_version)
+    changes = sorted(header.list_pool_changes(), key=lambda change: change.detected_version)
     for labels, version in {(change.model, change.metric): change.detected_version for change in changes}.items():
         changed.add_metric(labels, float(version))
     return [provisional, changed]

@@ -7,5 +7,5 @@ from fedrouter.formats.table import TableHeader
 def list_changed_models(header: TableHeader) -> tuple[ChangedModel, ...]:
     return tuple(
         ChangedModel(entry.model, entry.metric, entry.size, entry.query_share, entry.detected_version == header.version)
-        for entry in header.model_changes
+        for entry in header.list_pool_changes()
     )

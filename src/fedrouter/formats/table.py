@@ -62,13 +62,17 @@ class TableHeader(_BaseHeader, frozen=True, kw_only=True):
     # 2 also stands for version 1, which differs only in its container.
     format_version: Annotated[int, msgspec.Meta(ge=2)] = FORMAT_VERSION
     provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.
-    model_changes: tuple[ModelChange, ...] = ()
+    model_changes: tuple[ModelChange, ...] = ()  # Also of retired models, whose evidence returns if they are added.
     latest_period: NonNegativeInteger = 0  # The last table whose routed rows this one has learned from.
     is_sequential: bool = False  # It updates its parent, because the uploads have lost most unrouted evidence.
     embedder: EmbedderSpec | None = None  # Turns text into vectors of `embedding_space`.
     key_chain: bytes = b""  # The rest of the signature, after a key rotation. Every format version can carry it.
     # The other spaces of the federation's earlier tables. Every format version can carry them.
     earlier_embedding_spaces: tuple[EmbeddingSpace, ...] = ()
+
+    def list_pool_changes(self) -> list[ModelChange]:
+        names = {model.name for model in self.models}
+        return [change for change in self.model_changes if change.model in names]
 
 
 class _StoredHeader(TableHeader, frozen=True, kw_only=True):

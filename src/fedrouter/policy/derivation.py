@@ -60,7 +60,10 @@ def derive_table_data(
         models=pool,
         parent_digest=parent_digest,
         provisional_models=tuple(name for name in source.header.provisional_models if name in names),
-        model_changes=tuple(change for change in source.header.model_changes if change.model in names),
+        # A declared change is never estimated again, and a retired model can return at other list prices.
+        model_changes=tuple(
+            change for change in source.header.model_changes if change.model in names or not change.is_declared
+        ),
     )
     arrays = _apply_first_input_prices(select_models(source, pool), source.header.models, pool)
     return raise_free_costs(TableData(header, arrays), source.header.models)

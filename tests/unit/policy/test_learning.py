@@ -133,6 +133,37 @@ def test_new_model_gets_the_traffic_that_it_earns(running_loop, quality, share):
     assert loop.list_changes() == []
 
 
+@pytest.mark.parametrize(("changed_round_count", "retired_round_count"), [(0, 0), (1, 6)])
+def test_model_that_is_added_again_keeps_its_changes(loop, changed_round_count, retired_round_count):
+    loop.route_period(2400)
+    loop.publish_table()
+    loop.quality[:, 0], loop.cost_factors[0] = 0.35, 3
+    loop.route_period()
+    for _ in range(changed_round_count):
+        loop.publish_table()
+    retired = loop.pool.pop(0)
+    loop.publish_table()
+    loop.run_rounds(retired_round_count)
+    assert loop.table.header.list_pool_changes() == []
+    loop.pool.append(retired)
+    loop.publish_table()
+
+    estimate = loop.table.estimate_models(None)["first"]
+    assert (estimate.quality, estimate.cost) == pytest.approx((0.35, 0.006), rel=0.12)
+
+
+def test_sequential_table_follows_a_change_of_an_added_model(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.quality[:, 3] = 0.88
+    loop.pool.append(ModelSpec("new", input_price=1.0, output_price=2.0))
+    loop.publish_table()
+    loop.run_rounds(3)
+    loop.quality[:, 3] = 0.5
+    loop.run_rounds(1)
+
+    assert loop.table.estimate_models(None)["new"].quality == pytest.approx(0.5, abs=0.05)
+
+
 def test_new_topic_is_learned_and_is_no_change_of_a_model(running_loop):
     loop, topic = running_loop, TOPIC_COUNT - 1
     loop.quality[topic] = 0.3, 0.3, 0.8, 0

@@ -8,6 +8,7 @@ table's arrays. `succession` adds what depends on the previous table: changed mo
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from itertools import compress
 from typing import NamedTuple
 
@@ -109,8 +110,8 @@ def _fit_table(
     evidence: Evidence, previous: TableData | None, header: TableHeader, has_absent_firms: bool,
     summary_pairs: SummaryPairs, settings: PolicySettings, executor: Executor,
 ) -> BuildResult:  # fmt: skip
-    pool = header.models
-    succession = Succession(evidence, previous, pool, header.version, executor)
+    pool, fit_first = header.models, partial(_fit_table, evidence, None, header, False, (), settings, executor)
+    succession = Succession(evidence, previous, pool, header.version, lambda: fit_first().data, executor)
     evidence = succession.evidence
     initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
     regions = fit_regions(evidence, initial_centers, settings, executor)

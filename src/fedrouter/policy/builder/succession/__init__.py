@@ -1,6 +1,6 @@
 """What one round's table takes from the previous one, apart from the regions of absent firms."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
 
@@ -14,11 +14,13 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.builder.succession.carry_over import fill_missing_models
 from fedrouter.policy.builder.succession.changes import ChangeAnalysis
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
 from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
+from fedrouter.policy.derivation import derive_table_data
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
 _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3
@@ -27,7 +29,8 @@ _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3
 class Succession:
     """Fit a table to `evidence`, which is restated at the models' present levels, and pass it to `complete_table`.
 
-    If `is_sequential`, that fit supplies only new models and new topics.
+    If `is_sequential`, that fit supplies only new models and new topics. Changes show against a table's predictions.
+    `fit_first_table` supplies them for a model that returns with several periods of evidence.
     """
 
     def __init__(
@@ -36,6 +39,7 @@ class Succession:
         previous: TableData | None,
         pool: Sequence[ModelSpec],
         version: int,
+        fit_first_table: Callable[[], TableData],
         executor: Executor,
     ) -> None:
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
@@ -43,20 +47,30 @@ class Succession:
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
         self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
         self.changes: tuple[ModelChange, ...] = ()
+        self._retired_changes: tuple[ModelChange, ...] = ()
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
-        self._residuals = TableResiduals(evidence, previous, pool, executor)
+        table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
+        if _has_returning_model(table, evidence):
+            table = TableData(table.header, fill_missing_models(table.arrays, fit_first_table().arrays))
+        self._residuals = TableResiduals(evidence, table, executor)
         # Absent firms lower the peak too.
         firm_share = min(len(evidence.firm_ids) / max(previous.header.firm_count, 1), 1)
-        peaks = np.maximum(self._residuals.table.arrays.unrouted_strengths * firm_share, self._strengths)
+        peaks = np.maximum(table.arrays.unrouted_strengths * firm_share, self._strengths)
         has_lost_evidence = self._strengths.sum() < _MIN_UNROUTED_SHARE * peaks.sum()
         routed_share = np.average(evidence.cell_is_routed, weights=evidence.cell_counts)
         self.is_sequential = bool(has_lost_evidence and routed_share >= _MIN_ROUTED_SHARE)
         if self.is_sequential or not has_lost_evidence:
             self._strengths = peaks
-        self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, self.is_sequential, executor)
+        # The fit has lost nothing of a model whose evidence is all routed and still growing.
+        sample_counts = np.rint(np.bincount(evidence.cell_models, evidence.cell_counts, len(pool)))
+        self._is_adopted = (table.arrays.unrouted_strengths == 0) & (sample_counts >= table.arrays.sample_counts[-1])
+        is_updated = self.is_sequential & ~self._is_adopted
+        self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, is_updated, executor)
         self.changes = tuple(self._analysis.changes)
+        pool_changes = table.header.list_pool_changes()
+        self._retired_changes = tuple(change for change in table.header.model_changes if change not in pool_changes)
         changed_models = [change.model for change in self.changes if change.detected_version == version]
         self.has_new_change = np.array([model.name in changed_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
@@ -65,22 +79,20 @@ class Succession:
         self, fitted: TableData, metric: Metric, summary_pairs: SummaryPairs, settings: PolicySettings
     ) -> TableData:
         arrays = fitted.arrays
-        header = msgspec.structs.replace(fitted.header, model_changes=self.changes, latest_period=self._latest_period)
+        header = msgspec.structs.replace(
+            fitted.header, model_changes=self.changes + self._retired_changes, latest_period=self._latest_period
+        )
         if self._analysis and self.is_sequential:
             previous, periods = self._residuals.table, self._residuals.periods
             first_period = int(periods.searchsorted(self._previous_period, "right"))
             arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
-            # The fit has lost nothing of a model whose evidence is all routed and still growing.
-            is_adopted = (arrays.unrouted_strengths == 0) & (
-                fitted.arrays.sample_counts[-1] >= arrays.sample_counts[-1]
-            )
             arrays = replace(arrays, region_ages=compute_region_ages(previous, self.evidence.centroids))
             max_ages = np.where(find_erased_regions(arrays, summary_pairs), 0, settings.max_region_age)
             is_kept = arrays.region_ages <= max_ages
-            arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, is_adopted, metric)
+            arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
             provisional_models = tuple(
                 model.name
-                for model, is_new in zip(header.models, is_adopted, strict=True)
+                for model, is_new in zip(header.models, self._is_adopted, strict=True)
                 if model.name in (fitted if is_new else previous).header.provisional_models
             )
             header = msgspec.structs.replace(header, provisional_models=provisional_models, is_sequential=True)
@@ -92,6 +104,11 @@ class Succession:
 
 def _has_changes(previous: TableData, pool: Sequence[ModelSpec]) -> bool:
     return bool(previous.header.model_changes) or previous.header.models != tuple(pool)
+
+
+def _has_returning_model(table: TableData, evidence: Evidence) -> bool:
+    missing_models = np.flatnonzero(table.arrays.sample_counts[-1] == 0)
+    return any(len(np.unique(evidence.cell_periods[evidence.cell_models == model])) > 1 for model in missing_models)
 
 
 def _measure_unrouted_evidence(evidence: Evidence) -> Array:

@@ -21,7 +21,7 @@ from fedrouter.policy.builder.model.design import MIN_COST, sum_cells
 from fedrouter.policy.builder.model.regression import Regression
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, compute_merge_distances, count_firms
 from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.succession.residuals import find_new_topics
+from fedrouter.policy.builder.succession.residuals import find_new_topics, find_regions
 from fedrouter.policy.derivation import select_models
 from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
@@ -118,6 +118,17 @@ def _shift_changed_models(
             # The sum can be negative until `split_costs` applies this round's cost per token.
             costs[:-1, model] += ratios * new_costs[cells] - old_costs[:-1, model]
     return replace(previous, quality_scores=scores, costs=costs)
+
+
+def fill_missing_models(arrays: TableArrays, fitted: TableArrays) -> TableArrays:
+    """Return `arrays` with the estimates of `fitted` for each model without evidence."""
+    centers, is_missing = arrays.region_centers.astype(np.float32), arrays.sample_counts[-1] == 0
+    filled = {
+        name: np.where(is_missing, np.vstack([rows, getattr(fitted, name)[-1]]), getattr(arrays, name))
+        for name, rows in _estimate_at_centers(fitted, centers, find_regions(fitted, centers)).items()
+    }
+    token_costs = np.where(is_missing, fitted.input_token_costs, arrays.input_token_costs)
+    return replace(arrays, **filled, input_token_costs=token_costs)
 
 
 def keep_reduced_token_costs(current: TableArrays, previous: TableArrays, is_kept: NDArray[np.bool_]) -> TableArrays:

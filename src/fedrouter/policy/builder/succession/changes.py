@@ -38,7 +38,7 @@ _MAX_CANDIDATE_COUNT = RECENT_PERIOD_COUNT + _MAX_CHANGES_PER_MODEL + 1
 
 
 class ChangeAnalysis:
-    """Compares the latest periods with the earlier ones or, if `is_sequential`, with the previous table.
+    """Compares the latest periods with the earlier ones or, for a model that `is_sequential`, with the previous table.
 
     `changes` lists every recorded change. `table_steps` [2, model_count, topic_count] are the changes of quality and
     of cost that a sequential update must add to the previous table's scores. `improvement_factors` [model_count,
@@ -50,7 +50,7 @@ class ChangeAnalysis:
         residuals: TableResiduals,
         previous_pool: Sequence[ModelSpec],
         version: int,
-        is_sequential: bool,
+        is_sequential: Array,
         executor: Executor,
     ) -> None:
         evidence, self._residuals, topics = residuals.evidence, residuals, residuals.topics
@@ -68,7 +68,7 @@ class ChangeAnalysis:
                 history = _ModelHistory(residuals, comparison, model, version)
                 if comparison.metric is COST:
                     self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
-                if not is_sequential:
+                if not is_sequential[model]:
                     history.compare_with_earlier_periods(candidates)
                 elif not self.table_steps[index, model].any():
                     self.table_steps[index, model] = history.compare_with_table(candidates)

@@ -1,6 +1,5 @@
 """One round's cells beside the previous table's predictions for them, by period and topic."""
 
-from collections.abc import Sequence
 from concurrent.futures import Executor
 from functools import partial
 from typing import NamedTuple
@@ -8,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import expit
 
-from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import TableArrays, TableData
 from fedrouter.numerics.arrays import Array
@@ -16,7 +14,6 @@ from fedrouter.numerics.clustering import fit_clusters
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods
 from fedrouter.policy.builder.succession.contrasts import QUALITY, Metric, Observations, PeriodComparison
 from fedrouter.policy.builder.succession.spatial_scan import SpatialScan
-from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table.pricing import remove_input_costs
 from fedrouter.policy.table.reference import Estimates, compute_center_estimates
 
@@ -41,8 +38,8 @@ class Topics(NamedTuple):
 class TableResiduals:
     """`table` is the previous table for this round's pool. `cell_periods` are indices into the sorted `periods`."""
 
-    def __init__(self, evidence: Evidence, previous: TableData, pool: Sequence[ModelSpec], executor: Executor) -> None:
-        self.table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
+    def __init__(self, evidence: Evidence, table: TableData, executor: Executor) -> None:
+        self.table = table
         # A period that few firms report joins the one before it.
         self.periods = np.append(INITIAL_PERIOD, list_common_periods(evidence))
         self.cell_periods = self.periods.searchsorted(evidence.cell_periods, "right") - 1
@@ -59,7 +56,7 @@ class TableResiduals:
         self._costs += tokens * arrays.input_token_costs[models]
         is_new_topic = find_new_topics(arrays, evidence.centroids, estimates.regions)
         # A model cannot have changed in a group of regions in which it was never evaluated.
-        is_evaluated = np.zeros((len(arrays.quality_slopes), len(pool)), bool)
+        is_evaluated = np.zeros((len(arrays.quality_slopes), evidence.model_count), bool)
         np.logical_or.at(is_evaluated, arrays.slope_groups[:-1], arrays.sample_counts[:-1] > 0)
         self._is_predicted = ~is_new_topic[centroids] & is_evaluated[arrays.slope_groups[self.cell_regions], models]
 
