@@ -172,6 +172,14 @@ def test_new_model_has_no_evidence_in_the_topic_of_absent_firms(cooperative, sum
     assert table.route_batch(cooperative.centers).models == cooperative.best_models
 
 
+def test_model_of_absent_sources_stays_provisional_until_it_expires(cooperative):
+    summaries = [cooperative.create_summary(index, [100, 100, 100 * (index < 2)]) for index in range(16)]
+    table = build_table(summaries, MODELS)
+    for expected in [(("dear",), 2)] * 3 + [((), 0)]:
+        table = build_table(summaries[2:], MODELS, table)
+        assert (table.header.provisional_models, table.data.arrays.firm_counts[-1, 2]) == expected
+
+
 def test_round_without_absent_firms_carries_no_withdrawn_evidence(cooperative, summaries):
     first = build_table(summaries, MODELS).data
     summaries[37:] = [cooperative.create_summary(index, topics=range(1, 12)) for index in range(37, 40)]

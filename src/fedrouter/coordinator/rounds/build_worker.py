@@ -18,7 +18,7 @@ from functools import partial
 from pathlib import Path
 
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
-from fedrouter.coordinator.store.builds import FirmRemovedError, publish_round, read_build_input
+from fedrouter.coordinator.store.builds import BuildInput, FirmRemovedError, publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Store
@@ -59,7 +59,7 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         manifest_digest=manifest.manifest_digest,
         sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
         has_absent_firms=build_input.has_absent_firms,
-        summary_pairs=_read_summary_pairs(store, build_input.earlier_uploads, summaries),
+        summary_pairs=_read_summary_pairs(store, build_input, summaries),
     )
     build_time = time.monotonic()
 
@@ -114,11 +114,11 @@ def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[s
 
 
 def _read_summary_pairs(
-    store: Store, earlier_uploads: dict[int, list[str]], summaries: list[Summary]
-) -> Iterator[tuple[Summary, Summary]]:
+    store: Store, build_input: BuildInput, summaries: list[Summary]
+) -> Iterator[tuple[Summary, Summary | None]]:
     """Yield the earlier and the current summary of each firm whose earlier upload is still retained and valid."""
-    summaries_by_firm = {summary.firm_id: summary for summary in summaries}
-    for round_id, uploader_ids in earlier_uploads.items():
+    summaries_by_firm = dict.fromkeys(build_input.revoked_firm_ids) | {entry.firm_id: entry for entry in summaries}
+    for round_id, uploader_ids in build_input.earlier_uploads.items():
         firm_ids = [firm_id for firm_id in uploader_ids if firm_id in summaries_by_firm]
         for start_index in range(0, len(firm_ids), READ_BATCH_SIZE):
             batch = firm_ids[start_index : start_index + READ_BATCH_SIZE]

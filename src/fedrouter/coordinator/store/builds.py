@@ -31,6 +31,8 @@ class BuildInput:
     has_absent_firms: bool
     # Round ID -> the firms whose latest upload behind `previous` is from that round.
     earlier_uploads: dict[int, list[str]]
+    # They uploaded to the round of `previous`, and are no participants of this one.
+    revoked_firm_ids: set[str]
 
 
 class FirmRemovedError(ConflictError):
@@ -69,13 +71,17 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
     if previous is not None and previous.round_id <= transaction.state.removal_round_id:
         previous = None
     data = None if previous is None else read_table_data(transaction, previous.version)
+    entries = list_participants(transaction, round_id)
+    earlier_uploads = {} if previous is None else _list_published_uploads(transaction, previous.round_id)
+    uploader_ids = earlier_uploads.get(previous.round_id, []) if previous else []
     return BuildInput(
         manifest=get_manifest(transaction, RoundSelector(round_id)),
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
         previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
         removal_round_id=transaction.state.removal_round_id,
-        has_absent_firms=any(entry.upload_digest is None for entry in list_participants(transaction, round_id)),
-        earlier_uploads={} if previous is None else _list_published_uploads(transaction, previous.round_id),
+        has_absent_firms=any(entry.upload_digest is None for entry in entries),
+        earlier_uploads=earlier_uploads,
+        revoked_firm_ids=set(uploader_ids) - {entry.firm_id for entry in entries},
     )
 
 

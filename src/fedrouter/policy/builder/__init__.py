@@ -33,7 +33,7 @@ from fedrouter.policy.builder.screening.flags import describe_flags
 from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.succession import Succession
-from fedrouter.policy.builder.succession.carry_over import carry_over_regions
+from fedrouter.policy.builder.succession.carry_over import carry_over_regions, find_carried_provisional_models
 from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -136,6 +136,7 @@ def _fit_table(
             settings,
             executor,
         )
+        is_provisional |= find_carried_provisional_models(arrays, previous, pool)
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
     flags = describe_flags(evidence.firm_ids, pool, is_inverted, screening, quality, cost)

@@ -92,7 +92,27 @@ def carry_over_regions(
     current = keep_reduced_token_costs(current, selected, ~has_changed & ~has_gained)
     previous = split_costs(_shift_changed_models(selected, current, has_changed, is_observed, metric), current)
     previous = replace(project_features(previous, current.feature_vectors), region_ages=previous.region_ages + 1)
-    return join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric)
+    joined = join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric)
+    # The cooperative-wide row covers all regions, and so any erased evidence.
+    is_absent = (current.sample_counts[-1] == 0) & joined.sample_counts.any(axis=0) & ~is_erased.any()
+    copy_cooperative_rows(previous, joined, is_absent)
+    return joined
+
+
+def copy_cooperative_rows(source: TableArrays, target: TableArrays, is_copied: NDArray[np.bool_]) -> None:
+    """Overwrite the cooperative-wide estimates in `target` of each model that `is_copied` [M]."""
+    for name in CELL_ARRAYS:
+        np.copyto(getattr(target, name)[-1], getattr(source, name)[-1], where=is_copied)
+
+
+def find_carried_provisional_models(
+    arrays: TableArrays, previous: TableData, models: Sequence[ModelSpec]
+) -> NDArray[np.bool_]:
+    """Return the provisional models [M] of `previous` that have carried samples in `arrays`, and no more sources."""
+    was_provisional = np.array([model.name in previous.header.provisional_models for model in models])
+    is_carried = arrays.sample_counts[:-1][arrays.region_ages > 0].any(axis=0)
+    has_more_sources = arrays.firm_counts[-1] > select_models(previous, models).firm_counts[-1]
+    return np.asarray(was_provisional & is_carried & ~has_more_sources)
 
 
 def _shift_changed_models(

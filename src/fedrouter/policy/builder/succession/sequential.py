@@ -12,7 +12,7 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.succession.carry_over import (
-    CELL_ARRAYS,
+    copy_cooperative_rows,
     join_tables,
     keep_reduced_token_costs,
     project_features,
@@ -71,6 +71,5 @@ def add_new_estimates(
     is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]
     is_added &= is_kept.sum() + is_added.cumsum() <= _MAX_REGION_COUNT
     joined = join_tables(fitted, arrays, is_added, is_kept, arrays.region_ages[:, None] == 0, is_adopted, metric)
-    for name in CELL_ARRAYS:
-        np.copyto(getattr(joined, name)[-1], getattr(arrays, name)[-1], where=~is_adopted)
+    copy_cooperative_rows(arrays, joined, ~is_adopted)
     return joined

@@ -16,14 +16,17 @@ from fedrouter.policy.builder.succession.residuals import find_regions
 # A client lists fewer periods. The limit bounds the memory for any valid upload.
 _MAX_PERIOD_COUNT = 32
 
-# Per firm: its latest summary that the previous table covers, and its summary of this round.
-SummaryPairs = Iterable[tuple[Summary, Summary]]
+# Per firm: its latest summary that the previous table covers, and its summary of this round, or None if revoked.
+SummaryPairs = Iterable[tuple[Summary, Summary | None]]
 
 
 def find_erased_regions(previous: TableArrays, summary_pairs: SummaryPairs) -> NDArray[np.bool_]:
     """Return the regions [K] in which a firm has fewer samples after an erasure than before it."""
     is_erased = np.zeros(len(previous.region_ages), bool)
     for earlier, current in summary_pairs:
+        if current is None:
+            is_erased[find_regions(previous, earlier.centroids)] = True
+            continue
         # An erasure uses a sequence number, and the rotation of a log does not.
         if current.ledger_sequence == earlier.ledger_sequence + 1 or current.embedding_space != earlier.embedding_space:
             continue
