@@ -95,3 +95,16 @@ def test_node_quotes_the_full_price_although_ten_of_twelve_sources_pay_half(fede
 
     costs = [federation.node.route(CENTERS[2], allowed_models=[model]).expected_cost for model in MODELS]
     assert costs == pytest.approx([0.001, 0.002, 0.004], rel=0.04)
+
+
+def test_absent_firm_does_not_keep_a_revoked_firms_evidence(federation):
+    logs = [create_log(firm, range(4)) for firm in range(FIRM_COUNT)]
+    logs[1:] = [log[log.model != "small"] for log in logs[1:]]
+    federation.credentials |= federation.admin.add_firms({"absent": 100})
+    federation.run_round(logs)
+    assert federation.node.route(CENTERS[0], allowed_models=["small"], min_quality=0.01).model == "small"
+    federation.admin.revoke_member("firm-0")
+    del federation.credentials["firm-0"]
+    federation.run_round(logs[1:])
+    with pytest.raises(NoEligibleModelError):
+        federation.node.route(CENTERS[0], allowed_models=["small"], min_quality=0.01)
