@@ -23,7 +23,7 @@ from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, Metric, comp
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.succession.residuals import find_new_topics, find_regions
 from fedrouter.policy.derivation import select_models
-from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
+from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link
 
 CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
@@ -89,7 +89,7 @@ def carry_over_regions(
     has_gained = _RETAINED_SHARE * current.sample_counts[-1] > previous.sample_counts[-1]
     has_changed = is_model_changed | has_new_change
     is_renewed = (has_gained & is_retained) | (has_changed & is_observed)
-    current = keep_reduced_token_costs(current, selected, ~has_changed & ~has_gained)
+    current = keep_token_costs(current, selected, models, ~has_changed & ~has_gained)
     previous = split_costs(_shift_changed_models(selected, current, has_changed, is_observed, metric), current)
     previous = replace(project_features(previous, current.feature_vectors), region_ages=previous.region_ages + 1)
     joined = join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric)
@@ -151,18 +151,22 @@ def fill_missing_models(arrays: TableArrays, fitted: TableArrays) -> TableArrays
     return replace(arrays, **filled, input_token_costs=token_costs)
 
 
-def keep_reduced_token_costs(current: TableArrays, previous: TableArrays, is_kept: NDArray[np.bool_]) -> TableArrays:
-    """Return `current` with the lower `previous` cost per token of a model whose previous cost `is_kept` [M].
+def keep_token_costs(
+    current: TableArrays, previous: TableArrays, models: Sequence[ModelSpec], is_kept: NDArray[np.bool_]
+) -> TableArrays:
+    """Return `current` with the `previous` cost per token of each model whose previous costs are kept, `is_kept` [M].
 
-    That applies only if the current one is too high for that cost, as after a price cut that `current` does not show.
+    That applies where the two tables disagree on how far the cost per token is below the list price.
     """
+    list_costs = np.array([model.input_price or 0 for model in models]) / TOKENS_PER_PRICE_UNIT
+    token_costs = np.minimum(previous.input_token_costs, list_costs.astype(np.float32))
     prompt_costs = previous.typical_input_tokens[-1] * current.input_token_costs
-    is_reduced = is_kept & (prompt_costs > MAX_INPUT_SHARE * previous.compute_typical_costs()[-1])
-    is_reduced &= (previous.sample_counts[-1] > 0) & (previous.has_assumed_split == 0)
-    is_reduced &= (previous.input_token_costs > 0) & (previous.input_token_costs < current.input_token_costs)
-    token_costs = np.where(is_reduced, previous.input_token_costs, current.input_token_costs)
+    is_too_high = prompt_costs > MAX_INPUT_SHARE * previous.compute_typical_costs()[-1]
+    is_measured = (token_costs > 0) & (previous.sample_counts[-1] > 0) & (previous.has_assumed_split == 0)
+    is_too_low = (current.input_token_costs > 0) & (current.input_token_costs < token_costs)
+    token_costs = np.where(is_kept & is_measured & (is_too_high | is_too_low), token_costs, current.input_token_costs)
     costs = current.costs + np.outer(current.typical_input_tokens, current.input_token_costs - token_costs)
-    return replace(current, costs=costs, input_token_costs=token_costs)
+    return replace(current, costs=np.maximum(costs, 0), input_token_costs=token_costs)
 
 
 def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:

@@ -181,8 +181,10 @@ class PeriodComparison:
         """Return observed minus predicted scores, and precisions under which their weighted sum is unbiased."""
         metric = self.metric
         # Without two evaluations at the prediction, a few perfect scores would be a huge residual.
-        means = rows.predicted + (rows.observed - rows.predicted) * rows.counts / (rows.counts + 2)
-        residuals = (metric.link(means) - metric.link(rows.predicted)) * (1 + 2 / rows.counts)
+        # Costs that vary little have small effective counts, against which two would distort a large change.
+        prior_count = 2 * min(self._dispersion, 1) if metric is COST else 2
+        means = rows.predicted + (rows.observed - rows.predicted) * rows.counts / (rows.counts + prior_count)
+        residuals = (metric.link(means) - metric.link(rows.predicted)) * (1 + prior_count / rows.counts)
         linear_residuals = (rows.observed - rows.predicted) / metric.compute_derivative(rows.predicted)
         ratios = np.divide(linear_residuals, residuals, np.ones_like(residuals), where=np.abs(residuals) > 1e-2)
         return residuals, ratios * rows.counts * metric.compute_information(rows.predicted) / self._dispersion

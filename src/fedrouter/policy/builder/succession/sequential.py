@@ -14,7 +14,7 @@ from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.succession.carry_over import (
     copy_cooperative_rows,
     join_tables,
-    keep_reduced_token_costs,
+    keep_token_costs,
     project_features,
     split_costs,
 )
@@ -64,7 +64,7 @@ def add_new_estimates(
     table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, metric: Metric
 ) -> TableArrays:
     """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`."""
-    fitted = keep_reduced_token_costs(fitted, table.arrays, ~is_adopted)
+    fitted = keep_token_costs(fitted, table.arrays, table.header.models, ~is_adopted)
     arrays, fitted = split_costs(table.arrays, fitted), project_features(fitted, table.arrays.feature_vectors)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
