@@ -183,6 +183,15 @@ def test_unannounced_change_of_cost_is_followed(running_loop):
     assert loop.list_changes() == [("first", "cost")]
 
 
+def test_sequential_table_follows_a_cost_rise_that_is_too_small_for_a_report(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.cost_factors[0] = 1.5
+    loop.run_rounds(2)
+
+    costs = [estimate.cost for estimate in loop.table.estimate_models(None).values()]
+    assert costs == pytest.approx([0.003, 0.002, 0.002], rel=0.1)
+
+
 def test_unannounced_price_cut_is_followed_below_the_list_price_of_the_prompt(running_loop):
     loop = running_loop
     loop.cost_factors[0] = 0.2

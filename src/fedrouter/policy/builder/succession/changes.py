@@ -163,6 +163,11 @@ class _ModelHistory:
                 # The table was wrong before `period` too, so the model has not changed.
                 return steps
             self._record_change(change)
+        elif self._comparison.metric is COST:
+            # Costs have no Kalman update, so doubtful steps add up instead. Each period counts once.
+            period = int(self._periods.searchsorted(self._table.header.latest_period, "right"))
+            test = self._comparison.compare_with_table(self._model, range(period, len(self._periods)))
+            return self._select_change([period], [test])[1]
         # The table would keep a doubtful step, which a new fit estimates again in each round.
         return steps * is_significant
 
