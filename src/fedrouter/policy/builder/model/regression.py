@@ -271,4 +271,9 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))
         if quality.is_converged and cost.is_converged:
             break
+    # Such a model's costs are converted from a smaller unit. Low costs may be discounts that do not apply to it.
+    errors = np.ma.masked_array(
+        screening.firm_cost_errors * (ratios > MAX_FIRM_COST_RATIO) * ~is_replaceable, cost.sources.precisions == 0
+    )
+    cost.initial_scores = cost.initial_scores - errors.min(axis=0).filled(0)
     return screening

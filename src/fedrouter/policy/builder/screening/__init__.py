@@ -1,5 +1,6 @@
 """Detection of firms whose scores or costs contradict those of the other firms."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -77,6 +78,18 @@ class Screening(NamedTuple):
 
 
 def find_inverted_firms(design: Design) -> NDArray[np.bool_]:
+    """Return the minority of firms whose scores are inverted."""
+    is_opposed = _find_opposed_firms(design)
+    firm_count = np.count_nonzero(design.source_counts.any(axis=1))
+    if firm_count == MIN_SCREENED_FIRM_COUNT and is_opposed.sum() > 1:
+        # The inverted firm is half of what each other firm is compared with. Only its reversal makes all agree.
+        for firm in np.flatnonzero(is_opposed):
+            qualities = np.where(design.firms == firm, 1 - design.quality, design.quality)
+            is_opposed[firm] = not _find_opposed_firms(replace(design, quality=qualities)).any()
+    return np.asarray(is_opposed & (firm_count >= max(MIN_SCREENED_FIRM_COUNT, 2 * is_opposed.sum() + 1)))
+
+
+def _find_opposed_firms(design: Design) -> NDArray[np.bool_]:
     """Return whether each firm's mean qualities fall where the pooled means of the other firms rise.
 
     The first test uses how hard a region is for all models. The second uses each model's mean there, and also works
@@ -100,8 +113,7 @@ def find_inverted_firms(design: Design) -> NDArray[np.bool_]:
     slopes, overall_agreement = _regress_by_firm(design, predictions, weights, design.firms)
     is_inverted = (common_slopes < _MAX_INVERTED_SLOPE) & (common_agreement < -_MIN_STANDARD_SCORE)
     is_inverted |= (slopes < _MAX_INVERTED_SLOPE) & (overall_agreement < -_MIN_STANDARD_SCORE) & (common_agreement < 3)
-    firm_count = np.count_nonzero(design.source_counts.any(axis=1))
-    return np.asarray(is_inverted & (firm_count >= max(MIN_SCREENED_FIRM_COUNT, 2 * is_inverted.sum() + 1)))
+    return np.asarray(is_inverted)
 
 
 def screen_sources(quality: FittedLevels, cost: FittedLevels, cost_variance: float, list_prices: Floats) -> Screening:
@@ -131,10 +143,12 @@ def screen_sources(quality: FittedLevels, cost: FittedLevels, cost_variance: flo
 def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[LevelPrior]) -> tuple[Floats, Floats]:
     """Alternate between the firms' factors and the models' prices. Return the last two fields of Screening."""
     sources, priors = cost.sources, [LevelPrior(-offsets, variances) for offsets, variances in priors]
-    values = sources.mask_means()
+    values, counts = sources.mask_means(), sources.count_sources()
+    # A model's only source says nothing about its firm's unit.
+    values[:, counts == 1] = np.ma.masked
     # One source does not set the first price against two, or its wrong unit would pass for their discounts.
-    counts = sources.count_sources()
-    prices = _select_ranked(values, np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT))
+    first_values = values - _estimate_unit_errors(values)[:, None]
+    prices = _select_ranked(first_values, np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT))
     weights = np.ones(values.shape)
     for _ in range(2):
         deviations = values - prices
@@ -152,6 +166,18 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
         prices, has_discount = -levels, errors > 0
         weights[has_discount.sum(axis=1, keepdims=True) > has_discount] = _DISCOUNTED_FIRM_WEIGHT
     return firms, -errors
+
+
+def _estimate_unit_errors(log_costs: np.ma.MaskedArray) -> Floats:
+    """Return the log ratio [firm_count] by which all of a firm's `log_costs` exceed those of all other sources, or 0.
+
+    It counts only against at least two firms, and if it is too large for their discounts.
+    """
+    is_source = ~np.ma.getmaskarray(log_costs)
+    excesses = log_costs - _select_ranked(log_costs, (log_costs.count(axis=0) > 1).astype(np.intp))
+    errors = excesses.filled(np.inf).min(axis=1, initial=np.inf)
+    is_outvoted = (is_source @ is_source.T).sum(axis=1) >= MIN_SCREENED_FIRM_COUNT
+    return np.where(is_outvoted & (errors > np.log(MAX_FIRM_COST_RATIO) - _MIN_TOLERANCE), errors, 0)
 
 
 def _find_errors(
