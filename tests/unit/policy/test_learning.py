@@ -320,3 +320,11 @@ def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
         branch.publish_table()
         qualities.append(branch.table.estimate_models(None)["first"].quality)
     assert qualities[0] == pytest.approx(qualities[1], abs=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change is within the tolerance for routing effects")
+def test_sequential_table_follows_a_cost_rise_of_15_percent(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.cost_factors[0] = 1.15
+    loop.run_rounds(2)
+    assert loop.table.estimate_models(None)["first"].cost > 0.0021
