@@ -55,6 +55,7 @@ class ClosedLoop:
         previous, pairs = (previous, zip(self._summaries, summaries, strict=False)) if has_previous else (None, ())
         result = build_table_data(summaries, self.pool, previous, version=version, summary_pairs=pairs)
         self.table, self._summaries = RoutingTable(result.data), summaries
+        return result.flagged_firms
 
     def measure_share(self, model, topics=None):
         rows = self._create_rows(2000, topics)

@@ -220,6 +220,12 @@ def test_replaced_list_prices_apply_at_once_and_only_once(running_loop, is_enter
         loop.route_period()
 
 
+def test_flag_gives_the_ratio_of_whole_costs(loop):
+    loop.logs[0], loop.ledgers[0] = loop.logs[0].replace_columns(cost=100 * loop.logs[0].cost), Ledger()
+    reason = loop.publish_table(has_previous=False)["firm-0"]
+    assert float(reason.split("about ")[1].split()[0]) == pytest.approx(100, rel=0.1)
+
+
 def test_two_firms_cannot_invent_a_change(loop):
     loop.run_rounds(1)
     loop.route_period()

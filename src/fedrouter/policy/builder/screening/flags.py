@@ -23,6 +23,7 @@ def describe_flags(
     screening: Screening,
     quality: QualityRegression,
     cost: CostRegression,
+    token_costs: Floats,
 ) -> dict[str, str]:
     """Return the reason for each flagged firm, by firm ID."""
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
@@ -31,6 +32,10 @@ def describe_flags(
     quality_errors = _confirm_errors(screening.quality_errors, quality)
     cost_errors = _confirm_errors(screening.source_cost_errors, cost)
     cost_errors += firm_errors * is_paid * (np.abs(firm_errors) > np.log(MAX_FIRM_COST_RATIO))
+    # The errors are those of the costs without the prompt. The operator is told the ratio of whole costs.
+    net_costs = cost.design.sum_by_source(cost.design.counts * cost.design.costs)
+    prompt_costs = token_costs * cost.design.sum_by_source(cost.design.counts * np.nan_to_num(cost.design.input_tokens))
+    cost_ratios = (prompt_costs + net_costs) / (prompt_costs + net_costs * np.exp(-cost_errors) + 1e-30)
     sources_by_reason = {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
         "scores of {models} are far below the other firms'; not used": quality_errors < -_MIN_QUALITY_ERROR,
@@ -48,7 +53,7 @@ def describe_flags(
     for reason, is_flagged in sources_by_reason.items():
         for firm in np.flatnonzero(is_flagged.any(axis=1)).tolist():
             models = ", ".join(model.name for model in compress(pool, is_flagged[firm]))
-            ratio = np.exp(cost_errors[firm, np.abs(cost_errors[firm]).argmax()])
+            ratio = cost_ratios[firm, np.abs(cost_errors[firm]).argmax()]
             reasons.setdefault(firm_ids[firm], []).append(reason.format(models=models, ratio=ratio))
     return {firm_id: ". Also, ".join(reasons[firm_id]) for firm_id in sorted(reasons)}
 
