@@ -28,6 +28,18 @@ formats 1 and 2 keep their arithmetic, so their decisions replay. The rules belo
 The last rule costs half as much regret again and removes few more losses, because they are of kinds 3 and 4. On fixed logs, capping the weight of
 one region's rows, and a wider prior for models with few sources, changed nothing.
 
+**A second attempt** tried three more rules on seeds 1 to 4, again in rounds 1 to 4. None was kept.
+
+| Rule | Mean regret | Significant losses of 960 |
+|---|---|---|
+| Format 3 | 30.5 | 28 |
+| A further margin of 4 deviations on every model with under 10 rows | 62.5 | 35 |
+| Margins that approach 6 deviations instead of 2 | 32.6 | 21 |
+| Ten times the prior variance for the preferences of tried models | 30.0 | 19 |
+
+The first rule all but confines a firm to its tried models, and more firms lose: on the same models, the estimator that is chosen with hindsight often wins. The
+third looked free, but on seeds 5 to 10 it had 45 losses of 1,440 against 42. The second's smaller gain is within that noise, and was not rerun.
+
 **On other seeds** (301 to 303, `heterogeneous`, 180 firms), 10, 10, 7, 6, 4 and 2 firms lost significantly in rounds 1 to 6. Format 2 had 11, 15 and 2
 in rounds 1, 3 and 6, so the first round gained nothing. With 20,000 to 200,000 rows per firm, 1 of 36 lost in round 1, and none in rounds 2 to 4.
 

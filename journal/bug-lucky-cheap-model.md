@@ -22,11 +22,29 @@ help: one standard deviation left the shares at 1.6% to 2.1%. The results are in
 
 **A regression, found by an independent tester (a model).** The third fix also held back a model that was better by 0.1 on 500 samples, if they were spread
 over 100 topics: it got 0% instead of 100%. The limit now fades between 200 and 350 samples in all regions.
-`test_model_that_is_better_on_500_samples_spread_over_all_topics_wins` shows it. The first fix has a price that stays: in that tester's in-process run, a model
-that was best in 8 of 40 topics, on 25 samples in each, fell from 62% to 0% of them. Such a model needs about 40 samples in a region, or feedback.
+`test_model_that_is_better_on_500_samples_spread_over_all_topics_wins` shows it.
+
+**A second regression, from the same tester.** A model that was truly best in 8 of 40 topics, on 25 samples in each, fell from 62% to 0% of them. The first fix had
+extended the cubic margin to evidence that is not thin, so the better such a model scored, the less it got. From the threshold on, that margin is now at most 2.5 standard
+deviations times the untrusted share. This is the share of those topics for a generally weak model that leads by 0.15 in them, over four seeds:
+
+| Samples per topic, and firms | 15, 2 | 25, 2 | 21, 3 | 25, 5 | 30, 2 | 30, 5 | 60, 1 | 40, 2 |
+|---|---|---|---|---|---|---|---|---|
+| Release 0.3.0 | 0% | 97% | 78% | 47% | 97% | 88% | 100% | 97% |
+| Without the limit | 0% | 0% | 0% | 0% | 0% | 72% | 6% | 88% |
+| With it | 0% | 0% | 31% | 6% | 81% | 81% | 97% | 97% |
+
+Below 30 samples the model still waits, and that is the rule's price. A lucky model on 21 samples from 3 firms won in 0 of 30 seeds with a limit of 2.5, in 2 with 2, and in 12
+with 1.5. With feedback, such a model had over 95% of its topics in the same round as with release 0.3.0, in three runs of the tests' closed loop: after 2 rounds from 26 or 50
+logged rows per topic, and after 7 from 16.
+
+**The rest of the 12 regions.** In `drift` on seed 302, the model without other samples still won 17% of one region, 1.4% in all. The margin for thin evidence applies as far
+as a model is generally weak, and took that from the level that the third fix had just rejected. It now uses the level that is believed. The share went to 0 in the five of 30
+worlds that had any.
 
 **One source in a small federation.** Below about 30 firms, a model's only source still decides its quality. A true and a false upload of one firm can
 be the same bytes, and a small federation has one source for many of its models, so doubting it loses them all.
 
 **Tests.** `test_few_samples_of_a_third_firm_do_not_confirm_a_lucky_model`, `test_model_with_only_thin_evidence_does_not_win_where_it_was_lucky` and
-`test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model` in `tests/unit/policy/test_thin_evidence.py`.
+`test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model` in `tests/unit/policy/test_thin_evidence.py`. The second regression has
+`test_weak_model_wins_the_topics_in_which_it_is_far_better_on_evidence_that_is_not_thin`.

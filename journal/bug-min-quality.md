@@ -32,9 +32,31 @@ On RouterBench's texts with eight logs of 500 rows (seeds 301 to 310), we compar
 
 **Still open.** Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
 
+We tried to add a variance for the subjects within a region, as a share of each model's variance between regions. These are seeds 1 to 10, where some model
+truly reaches 0.7 for 69% of the requests.
+
+| Added share | Holds: all queries | Law questions | Served at `min_quality=0.7` | Of those, below 0.7 |
+|---|---|---|---|---|
+| None | 87% | 80% | 64% | 8.3% |
+| A quarter | 90% | 84% | 55% | 5.8% |
+| By how far the region's spread exceeds that of the narrowest regions | 90% | 89% | 50% | 6.2% |
+| All | 94% | 94% | 29% | 2.6% |
+
+A region's spread does not find the wrong answers: that rule serves fewer requests than the uniform quarter, with more of them wrong. The uniform rules act like a
+higher `min_quality`, and even the last, which refuses over half of the requests that could be served, leaves 6%. None was kept.
+
 **Cost.** More requests get `no_allowed_model`. With the fixes for lucky models, first tables have 2% to 20% more regret on seed 302 (median 10%), and
 4% to 37% on seed 301 (median 16%). From round 3 on, the `default` world's is no higher than before. RouterBench falls by at most 0.001. A decision with `min_quality` has one more subtraction per model. A node of release 0.3.0 serves a new table by the
 old rule, so the audit log has format 3, and replay applies the old rule to format 2.
+
+**Is a part of that regret a mistake?** On seeds 1 and 303 of all ten families, undoing all changes to the margin lowers the first table's regret by a median 12%.
+Alone, the minimum margin accounts for 7%, the third power for 3%, the wider range of trust for 2%, and the other two rules for nothing. The client's changes account for at
+most 0.8% (seed 303). We printed the cells that lose most in four worlds, and found two candidates:
+
+- Evidence that is not thin got unbounded margins. That was a mistake, and is [fixed](bug-lucky-cheap-model.md). It cost up to 2%.
+- A thin cell is charged for what its thin neighbors add too, and can get a margin of 0.5 at a standard deviation of 0.04. Charging only its own gain lowers regret by a
+  median 3%, and by up to 20%. But lucky neighbors then confirm each other, and the lucky model gets up to 14% of the traffic. With up to three times the cell's own gain, it
+  still gets 3.7%. So this is part of the safety rule.
 
 **Tests.** `tests/unit/policy/test_thin_evidence.py`, `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` and
 `tests/integration/test_policy_safeguards.py`. Expected to fail: `test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_easy_one`.

@@ -18,6 +18,10 @@ is replaced, they stay at up to 1.16. On a real cluster with 60 topics per firm,
 **What remains** is the ledger's purpose: a row that shared a sum with departed rows cannot be released again. Keeping such sums while any member is present
 gave at most 1.12, and repeating all old sums gave 0.5 to 1.09. Both keep deleted rows in the uploads of firms that expect them to leave, so we took neither.
 
+The rest is no noise. We replaced a third of every log in each round, without any event, in six more worlds (`default` and `rare-topics`, seeds 311 to 313). In rounds 3 to 6 the ratio
+was 1.07 on average, from 0.97 to 1.22, and above 1 in 23 of 24 rounds. The uploads held 89% to 99% of a new ledger's rows. It stays open.
+
 **Cost.** More cells of such a firm are pooled.
 
-**Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%.
+**Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%. Expected to fail:
+`test_upload_of_a_partly_replaced_log_holds_as_many_rows_as_that_of_a_new_ledger`.
