@@ -12,3 +12,6 @@ the data directory. Allocating the 24 MiB at the start was rejected, because a f
 **Cost.** One system call for each access.
 
 **Test.** `test_full_file_system_drops_only_the_new_entry`.
+
+**Found in the fix.** A second tester showed that no circuit could open then, so no stalled call was hedged. The circuits' 0.4 MiB are
+now allocated at the start, if there is space (`test_circuits_reserve_their_space_at_the_start`).

@@ -41,3 +41,8 @@ gets only the kernel's writeback while it shares a data directory with a newer f
 **Test.** `test_record_is_on_the_disk_before_its_reply`, `test_records_are_flushed_while_the_workers_serve`,
 `test_threads_that_share_flushes_get_durable_records_across_segments` and `test_failed_flush_counts_as_an_audit_failure`.
 `check_decisions_are_audited` no longer excuses a power loss. Two earlier tests could race the flusher's first pass; both went with it.
+
+**Found in the fix,** by an independent tester (a model). The gateway's flush waited in the default executor behind a judge's calls to a
+dead coordinator, for up to 5 s. It now has its own thread (`test_attempt_does_not_wait_for_the_default_executor`). With an `fsync` that
+blocked for 25 s, a server answered neither queries nor `/healthz`, and its worker was replaced; release 0.3.0 kept serving. That cost
+stays: a timeout would answer without a durable record, which is this bug again. No timeout was built.

@@ -8,6 +8,9 @@
 
 **Fix.** It first closes the upstream calls of streams that have begun, which gives their callers the usual error event.
 
-**Cost.** Up to 2 s more for a shutdown. Such a stream counts as a failure of its provider.
+**Cost.** Up to 2 s more for a shutdown.
+
+**Found in the fix.** A second tester showed that three such streams opened a healthy provider's circuit, which moved a tool exchange
+after the restart. They now count as cancelled.
 
 **Test.** `test_stream_that_outlasts_the_shutdown_gets_an_error_event`.

@@ -19,3 +19,5 @@ filter had stopped. A refusal that states another cause (size, context length, a
 (`test_stream_that_is_refused_for_another_stated_cause_is_sent_once`). Any other is still repeated to the same provider: a transient
 refusal, a refusal of the parameter and an invalid request look alike. Trusting the error's `param` was tried, and broke the fallback
 for an upstream that fills it wrongly.
+An independent tester (a model) showed that those final errors had lost the provider's retry headers
+(`test_error_of_a_first_stream_keeps_its_retry_headers`).

@@ -1,6 +1,5 @@
 """One request through its attempts."""
 
-import asyncio
 import time
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
@@ -137,7 +136,7 @@ class RoutedRequest:
         estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
         owner.usage.start_call(estimate)
         try:
-            await asyncio.to_thread(owner.node.flush_decision, decision)
+            await owner.flush_decision(decision)
         except BaseException:
             owner.usage.end_call(estimate.decision_id, may_be_billed=False)
             raise

@@ -20,6 +20,8 @@ _FORMAT_VERSION = 1
 _IDENTITY_FILE_NAME = "shared-memory-id"
 # A bucket has 4 entries. The files are sparse, and grow to 0.4 and 24 MiB.
 _BUCKET_COUNTS = {"circuits": 1 << 12, "conversations": 1 << 18}
+# A file up to this size, that of the circuits, is allocated at once. It then works after /dev/shm has filled up.
+_MAX_RESERVED_SIZE = 1 << 20
 _CHECK_INTERVAL_SECONDS = 0.1
 
 
@@ -84,6 +86,8 @@ class _VolatileBuffer:
         file = open_private_file(self._path)
         with contextlib.suppress(OSError):
             file.truncate(self._size)
+            if self._size <= _MAX_RESERVED_SIZE:
+                os.posix_fallocate(file.fileno(), 0, self._size)
         return file
 
     def _restore_file(self) -> None:

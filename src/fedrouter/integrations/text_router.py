@@ -1,10 +1,13 @@
 """What all requests of one gateway worker or LiteLLM plug-in share."""
 
 import asyncio
+import functools
 import logging
+import os
 import threading
 import time
 from collections.abc import Collection, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -38,6 +41,7 @@ from fedrouter.integrations.usage.costs import get_prices
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
+from fedrouter.policy.decision import Decision
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
@@ -120,6 +124,10 @@ class TextRouter:
         if self.settings.when_budget_spent == "refuse" and not await self.usage.wait_for_budget():
             raise BudgetExhaustedError(f"monthly_budget={self.settings.monthly_budget} is spent")
 
+    async def flush_decision(self, decision: Decision) -> None:
+        executor = _get_audit_executor(os.getpid())
+        await asyncio.get_running_loop().run_in_executor(executor, self.node.flush_decision, decision)
+
     async def flush_records(self) -> None:
         """Call this before an answer ends, so that its usage and its IDs survive a power loss."""
         await self._flush_call.get_result()
@@ -183,3 +191,9 @@ class TextRouter:
             self._open_batches.pop(key, None)
             batch.embeddings = embedder.embed_texts(batch.texts)
         return np.asarray(batch.embeddings[index])
+
+
+@functools.cache
+def _get_audit_executor(process_id: int) -> ThreadPoolExecutor:
+    """Slow calls can fill the default executor. A forked child has none of its parent's threads."""
+    return ThreadPoolExecutor(1)

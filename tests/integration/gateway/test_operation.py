@@ -17,6 +17,8 @@ from aiohttp import web
 
 import fedrouter
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
+from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
+from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_command, wait_until
 from tests.support.connect_proxy import run_connect_proxy
@@ -288,7 +290,10 @@ def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, up
     model = services.models[0]
     upstream.handlers[model] = reply_with_events(encode_chunk(model, "1"), threading.Event())
     with start_gateway({model: {"base_url": upstream.url}}) as gateway:
-        stream = create_completion(gateway, stream=True)
+        streams = [create_completion(gateway, stream=True) for _ in range(3)]
         gateway.process.terminate()
-        with pytest.raises(openai.APIError, match="answer is incomplete"):
-            list(stream)
+        for stream in streams:
+            with pytest.raises(openai.APIError, match="answer is incomplete"):
+                list(stream)
+        circuits = Circuits(open_shared_map(gateway.data_directory, "circuits"), (model, "embedder"))
+        assert not circuits.get_open_circuits(PROVIDER_SCOPE)

@@ -186,3 +186,13 @@ def test_stream_that_is_refused_for_another_stated_cause_is_sent_once(start_gate
             with pytest.raises(openai.APIStatusError):
                 create_completion(gateway, stream=True)
             assert len(upstream.requests) == request_count
+
+
+def test_error_of_a_first_stream_keeps_its_retry_headers(start_gateway, upstream, services):
+    headers = {"retry-after": "30", "x-should-retry": "false", "x-request-id": "request-1"}
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:
+        for status in (400, 404, 429):
+            upstream.handlers[services.models[0]] = reply_with_error(status, headers=headers)
+            with pytest.raises(openai.APIStatusError) as error:
+                create_completion(gateway, stream=True)
+            assert {name: error.value.response.headers.get(name) for name in headers} == headers

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import os
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -128,3 +130,19 @@ def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelle
             for _ in range(2):
                 assert asyncio.run(embed_concurrently()) == router.embedder.embed_texts(texts[1:]).tolist()
                 texts.reverse()
+
+
+def test_attempt_does_not_wait_for_the_default_executor(tmp_path):
+    async def start_attempt():
+        loop, release_event = asyncio.get_running_loop(), threading.Event()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        slow_call = loop.run_in_executor(None, release_event.wait, 30)
+        await RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions()).start_attempt(MESSAGES)
+        release_event.set()
+        assert await slow_call
+
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a"], embedder=get_test_spec())
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            asyncio.run(start_attempt())

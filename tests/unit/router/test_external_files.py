@@ -88,3 +88,9 @@ def test_block_on_a_full_disk_applies_and_is_stored_later(publisher, open_router
             block_list.change_blocked_models(router.data_directory, [model])
         assert router.route(embedding).model != model
     wait_until((router.data_directory / "blocked-models.json").exists)
+
+
+def test_circuits_reserve_their_space_at_the_start(tmp_path, volatile_directory):
+    shared_memory.open_shared_map(tmp_path, "circuits")
+    status = shared_memory.get_map_path(tmp_path, "circuits").stat()
+    assert 512 * status.st_blocks >= status.st_size > 0

@@ -218,6 +218,8 @@ class CompletionService:
             content = name_line + encode_event(encode_error(502, "upstream_interrupted", message))
         if upstream.ending is EventKind.LAST:
             self._finish_answer(call, Outcome.SUCCESS)
+        elif upstream.is_interrupted:  # By the shutdown, so the provider has not failed.
+            self._finish_answer(call, Outcome.CANCELLED)
         else:
             _log_failure("upstream stream ended early", decision, cause)
             call.exchange.routing.record_failure(call.attempt, 502)

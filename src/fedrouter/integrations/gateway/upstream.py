@@ -82,7 +82,7 @@ class UpstreamCall:
 
     body = header_lines = b""
     ending: EventKind | None = None
-    _has_content = _has_expired = False
+    is_interrupted = _has_content = _has_expired = False
 
     def __init__(self, upstream: Upstream, request: ModelRequest) -> None:
         self._upstream, self._request = upstream, request
@@ -156,6 +156,7 @@ class UpstreamCall:
 
     def interrupt_stream(self) -> None:
         if self._has_content:
+            self.is_interrupted = True
             self.close()
 
     def close(self) -> None:
@@ -193,7 +194,7 @@ class UpstreamCall:
         retry_after_seconds = parse_retry_after(headers.get(b"retry-after", b"").decode("latin-1"))
         # A proxy in front of the upstream replies with HTML or plain text.
         return UpstreamError(
-            f"status={status}", status, await self._reply.read_body(), self.header_lines,
+            f"status={status}", status, await self._reply.read_body(), format_header_lines(headers, _FORWARDED_HEADERS),
             headers.get(b"content-type", _JSON_TYPE), retry_after_seconds,
         )  # fmt: skip
 
