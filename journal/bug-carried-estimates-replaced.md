@@ -37,7 +37,7 @@ For the last three rows, a copy of `benchmarks/year/loop.py` dropped the summary
 | `worse` | 29.49 to 29.53 | 23.39 to 23.52 | 26.10 to 26.10 |
 | `good-model` | 24.92 to 24.93 | 25.22 to 24.97 | 22.21 to 22.21 |
 | `prices` | 22.83 to 22.88 | 16.75 to 16.81 | 20.29 to 20.30 |
-| `expiry` | 20.20 to 19.90 | 18.20 to 18.12 | Not run |
+| `expiry` | 20.20 to 19.90 | 18.20 to 18.09 | Not run |
 | `unchanged`, a fifth absent | 25.09 to 23.14 | 23.75 to 23.41 | 21.89 to 23.38 |
 | `worse`, a fifth absent | 33.90 to 31.49 | 26.29 to 26.75 | 27.95 to 29.56 |
 | `good-model`, a fifth absent | 28.24 to 25.79 | 28.66 to 28.39 | 24.50 to 25.97 |

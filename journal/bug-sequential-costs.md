@@ -7,11 +7,15 @@
 **Cause.** The tolerance per topic limits the evidence that few topics can give, so the rise stayed below the threshold for
 a report. A refitted table applies such a doubtful change. A sequential one dropped it, and its Kalman update covers only quality.
 
-**Fix.** It applies the doubtful step of the periods that it has not seen. The original case has 0.99 of the true cost after
+**Fix.** It applies the doubtful step of the periods that it has not seen. The original case has 0.98 of the true cost after
 one round. The change is still not reported. The regret before and after is in [bug-carried-estimates-replaced.md](bug-carried-estimates-replaced.md#regret).
 
-**Open.** A change within the tolerance, such as 15%, is not followed. A Kalman update of each model's cost level would
-follow it. That was not built: the residuals are not screened, so some firms' lasting discounts would lower the price for all.
+**Attempt.** The first version compared only with the table. If 7 of 12 firms had always paid half, the cost fell to 0.70 of
+the full price (`test_lasting_discounts_do_not_lower_the_costs_of_a_sequential_table`). The step is now limited to the one
+that the uploads' earlier periods show.
+
+**Open.** A change within the tolerance, such as 15%, is not followed. A Kalman update of each model's cost level followed it
+in three rounds. But the residuals are not screened, so if 4 of 12 firms paid half, the cost fell to 0.81 in four rounds.
 
 **Tests.** In `tests/unit/policy/test_learning.py`: `test_sequential_table_follows_a_cost_rise_that_is_too_small_for_a_report`,
 and the expected failure `test_sequential_table_follows_a_cost_rise_of_15_percent`.

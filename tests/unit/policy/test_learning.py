@@ -192,6 +192,13 @@ def test_sequential_table_follows_a_cost_rise_that_is_too_small_for_a_report(loo
     assert costs == pytest.approx([0.003, 0.002, 0.002], rel=0.1)
 
 
+def test_lasting_discounts_do_not_lower_the_costs_of_a_sequential_table():
+    loop = ClosedLoop(half_price_firm_count=7)
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.run_rounds(2)
+    assert loop.table.estimate_models(None)["first"].cost == pytest.approx(0.002, rel=0.03)
+
+
 def test_unannounced_price_cut_is_followed_below_the_list_price_of_the_prompt(running_loop):
     loop = running_loop
     loop.cost_factors[0] = 0.2

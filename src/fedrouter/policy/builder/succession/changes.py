@@ -167,7 +167,11 @@ class _ModelHistory:
             # Costs have no Kalman update, so doubtful steps add up instead. Each period counts once.
             period = int(self._periods.searchsorted(self._table.header.latest_period, "right"))
             test = self._comparison.compare_with_table(self._model, range(period, len(self._periods)))
-            return self._select_change([period], [test])[1]
+            steps = self._select_change([period], [test])[1]
+            # Lasting discounts differ from the table too, but not from the same firms' earlier periods.
+            test = self._comparison.compare_periods(self._model, 0, period, self.shifts, is_in_table=True)
+            limits = self._select_change([period], [test])[1]
+            return np.asarray(np.clip(steps, np.minimum(limits, 0), np.maximum(limits, 0)))
         # The table would keep a doubtful step, which a new fit estimates again in each round.
         return steps * is_significant
 
