@@ -24,6 +24,9 @@ On an idle machine, with `python -m benchmarks.routing.throughput` and a prototy
 | Two workers at 30,000/s: p50 and p99, ms | 0.21 to 0.24; 0.6 to 0.7 | 1.3 to 1.6; 3.2 to 3.8 |
 | The same while `dd` saturates the disk | 0.21 to 0.23; 1.3 to 2.0 | 19 to 42; 233 to 368, and up to 0.8% get 503 |
 
+With the final code on an idle machine, one worker served 46,400 to 57,800 vectors a second against 67,100 to 71,500 for release 0.3.0
+(five runs), and 22,500 to 26,000 texts against 24,500 to 32,300. So 30,000 texts a second need two workers.
+
 On a machine whose cores and disk were busy with tests, with `python -m benchmarks.alternatives.audit_commit`, in decisions a second:
 
 | | No flush | **Flush in the event loop** | Group commit in a thread |
