@@ -147,7 +147,7 @@ class FileLogSource(LogSource, Protocol):
     """A log whose cells can be ambiguous: a cost of 0 may be unknown, and a last row may be cut."""
 
     def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
-        """Accept a cost of 0 for a row whose model had list prices of 0 at the row's time."""
+        """Accept a cost of 0 for each model that has ever had list prices of 0."""
         ...
 
     def take_cut_embeddings(self) -> list[NDArray[np.float32]]:

@@ -226,16 +226,19 @@ def test_unchanged_log_is_read_again_when_its_model_gets_list_prices_of_0(tmp_pa
         assert check_log(open_log(path), models).models == {"a": 100, "b": 100 * (price == 0)}
 
 
-def test_cost_of_0_is_known_only_within_a_free_period(tmp_path):
-    start_ms = 1_700_000_000_000
-    changes = PriceChange(start_ms, 1e-6, 0, 0), PriceChange(start_ms + 1000, 1, 3, 15)
-    times = [start_ms - 1, start_ms, start_ms + 999, start_ms + 1000, None]
-    rows = [*(ROW | {"model": "a", "quality": 1, "cost": 0, "timestamp": time} for time in times)]
-    log = open_log(write_json_lines(tmp_path / "log.jsonl", [*rows, rows[0] | {"cost": 0.5}]))
-    log.set_model_pool(pool := [ModelSpec("a", None, changes, 3, 15)])
-    (batch,) = log.read_batches(["a"], space := log.detect_embedding_space())
-    assert (batch.timestamps_ms.tolist(), batch.cost.tolist()) == ([*times[1:3], times[0]], [0, 0, 0.5])
-    assert [part.cost.tolist() for part in read_rows(log, pool, space)] == [[0.5]]
+@pytest.mark.parametrize("timestamp", [None, 1_700_000_000])
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_end_of_a_free_period_keeps_the_other_evidence(tmp_path, timestamp, is_retired):
+    frame = create_frame(800, 64, models="abbb").assign(cost=[0.01, 0, 0, 0] * 200, timestamp=timestamp)
+    frame.to_parquet(path := tmp_path / "log.parquet")
+    changes = PriceChange(0, 1, 0, 0), PriceChange(1_600_000_000_000, 1, 3, 15)
+    pool = [ModelSpec("a"), *([] if is_retired else [ModelSpec("b", None, changes, 3, 15)])]
+    first, second = (
+        fedrouter.summarize_log(path, firm_id="f", models=models, state_directory=tmp_path / "state")
+        for models in ([pool[0], ModelSpec("b", input_price=0, output_price=0)], pool)
+    )
+    assert (second.sizes.sum(), second.counts[:, 0].sum()) == (800, first.counts[:, 0].sum())
+    assert {cost for rows in read_rows(open_log(path), pool, first.embedding_space) for cost in rows.cost} == {0.01}
 
 
 def test_ungraded_answer_leaves_the_other_models_their_scores(tmp_path):

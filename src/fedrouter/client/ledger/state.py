@@ -133,6 +133,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     earlier_spaces: list[EarlierSpace] = []
     models: list[str] = []
     segments: list[LedgerSegment] = []
+    free_models: list[str] = []  # Those of `models` that have ever had list prices of 0.
     releases: list[Release] = []
     erased_hashes: list[int] = []
     erased_decision_hashes: list[int] = []

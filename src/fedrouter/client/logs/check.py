@@ -17,6 +17,7 @@ from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.client.logs.source import FileLog
 from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.segments import register_free_models
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, create_summary
 from fedrouter.embedders import Embedder
@@ -75,7 +76,7 @@ def check_log(
     # Names from the log are unvalidated cells, which must reach no error message.
     pool_names = names if models else [f"model-{index}" for index in range(max(len(names), 1))]
     pool = [specs.get(name) or ModelSpec(name) for name in pool_names]
-    log.set_model_pool(pool)
+    register_free_models(ledger.header, log, pool)
     follow_embedding_space(ledger, log, pool, space, settings)
     trial, can_release = _TrialSource(log, None if models else names, specs), True
     try:

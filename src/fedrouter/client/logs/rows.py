@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import LogBatch, list_free_periods
+from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -24,7 +24,7 @@ from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
-from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace, ModelSpec
+from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
 from fedrouter.formats.label_pairs import pack_label_pairs
 
@@ -157,7 +157,6 @@ class RowConverter:
     score_join: ScoreJoin | None
     embedding_join: EmbeddingJoin | None
     langfuse_index: LangfuseIndex | None
-    free_models: Sequence[ModelSpec]
     accepts_any_model: bool
 
     @cached_property
@@ -267,12 +266,6 @@ class RowConverter:
         mark_rows(problems, (cost < 0) | (cost > MAX_COST_USD), Problem.INVALID_COST)
         default_costs = np.array([self.config.default_costs.get(name, np.nan) for name in self.models] or [np.nan])
         cost = np.where(cost > 0, cost, default_costs[model_indices])
-        for model in self.free_models:
-            rows = np.flatnonzero(np.isnan(cost) & (np.array(self.models) == model.name)[model_indices])
-            times_ms = scalars.parse_timestamps(batch.get_cells("timestamp").take(rows), self.config.timestamp_format)
-            periods = np.searchsorted([change.effective_time_ms for change in model.price_changes], times_ms, "right")
-            # A row without a timestamp counts as being at the latest price.
-            cost[rows[np.array(list_free_periods(model))[np.where(times_ms < 0, -1, periods)]]] = 0
         mark_rows(problems, np.isnan(cost), Problem.UNKNOWN_COST)
         return cost
 

@@ -90,7 +90,7 @@ class FileLog:
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
-        self._free_models: list[ModelSpec] = []
+        self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._listed_parts = self._list_parts()
 
@@ -102,8 +102,8 @@ class FileLog:
                 vars(self).pop(name, None)
 
     def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
-        """Accept a cost of 0 for a row whose model had list prices of 0 at the row's time."""
-        self._free_models = [model for model in pool if any(list_free_periods(model))]
+        """Accept a cost of 0 for each model that has ever had list prices of 0."""
+        self._free_models = sorted({model.name for model in pool if any(list_free_periods(model))})
 
     @cached_property
     def embedder(self) -> Embedder | None:
@@ -360,7 +360,8 @@ class FileLog:
         config, embedding_join = part.config, part.create_embedding_join()
         # The name of a retired model must not fall to another model's alias with `*`.
         retired_aliases = {name: name for name in self.earlier_models if name not in models}
-        config = replace(config, aliases=retired_aliases | config.aliases)
+        default_costs = dict.fromkeys(self._free_models, 0.0) | config.default_costs
+        config = replace(config, aliases=retired_aliases | config.aliases, default_costs=default_costs)
         if embedding_join:
             space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
         index = langfuse.LangfuseIndex(part.files, part.trace_files, config) if config.preset == "langfuse" else None
@@ -383,7 +384,6 @@ class FileLog:
             score_join=score_join,
             embedding_join=embedding_join,
             langfuse_index=index,
-            free_models=self._free_models,
             accepts_any_model=self._accepts_any_model,
         )
 

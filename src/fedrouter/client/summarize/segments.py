@@ -8,7 +8,14 @@ import msgspec
 import xxhash
 
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, LedgerSegment, get_bytes
-from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource, SegmentedLogSource, set_model_pool
+from fedrouter.client.log_source import (
+    LogBatch,
+    LogSource,
+    MutableLogSource,
+    SegmentedLogSource,
+    list_free_periods,
+    set_model_pool,
+)
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
 # Replaces the fingerprint of a segment that changed while it was read. No content has it, so the rows are read again.
@@ -76,12 +83,18 @@ def is_log_unchanged(header: LedgerHeader, source: LogSource, pool: Sequence[Mod
     )
 
 
+def register_free_models(header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec]) -> None:
+    """Have `source` read a free model's rows also after its retirement. Otherwise they would seem to be deleted."""
+    header.free_models = sorted({*header.free_models, *(model.name for model in pool if any(list_free_periods(model)))})
+    set_model_pool(source, [ModelSpec(name, input_price=0, output_price=0) for name in header.free_models])
+
+
 def _compute_fingerprints(
     header: LedgerHeader, source: SegmentedLogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
 ) -> Iterable[bytes]:
     prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
     context = msgspec.json.encode((header.models, prices))
-    set_model_pool(source, pool)
+    register_free_models(header, source, pool)
     parts = source.list_segments(header.models, space, in_background=not header.segments)
     return (xxhash.xxh3_128_digest(context + part) for part in parts)
 

@@ -18,9 +18,10 @@ from fedrouter.client.ledger.groups import compute_group_mean
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import withhold_queries
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, BarCause, EarlierSpace, Ledger
-from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource, set_model_pool
+from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
+from fedrouter.client.summarize.segments import register_free_models
 from fedrouter.errors import LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
@@ -37,7 +38,7 @@ def follow_embedding_space(
 ) -> None:
     """Convert `ledger` in memory if it is in another space than `space`, and record the source's embedder."""
     if ledger.header.embedding_space not in (None, space):
-        set_model_pool(source, pool)
+        register_free_models(ledger.header, source, pool)
         _convert_ledger(ledger, source, pool, space, settings)
     if isinstance(source, DescribedLogSource) and source.embedder_spec:
         ledger.header.embedder = source.embedder_spec
