@@ -40,7 +40,7 @@ one region's rows, and a wider prior for models with few sources, changed nothin
 The first rule all but confines a firm to its tried models, and more firms lose: on the same models, the estimator that is chosen with hindsight often wins. The
 third looked free, but on seeds 5 to 10 it had 45 losses of 1,440 against 42. The second's smaller gain is within that noise, and was not rerun.
 
-**On other seeds** (301 to 303, `heterogeneous`, 180 firms), 10, 10, 7, 6, 4 and 2 firms lost significantly in rounds 1 to 6. Format 2 had 11, 15 and 2
+**On other seeds** (301 to 303, `heterogeneous`, 180 firms), 10, 9, 8, 6, 5 and 3 firms lost significantly in rounds 1 to 6. Format 2 had 11, 15 and 2
 in rounds 1, 3 and 6, so the first round gained nothing. With 20,000 to 200,000 rows per firm, 1 of 36 lost in round 1, and none in rounds 2 to 4.
 
 **Why no rule reaches zero.** Take two firms with the same log and table. A model that neither has tried is as good for the first as for the other

@@ -12,7 +12,7 @@ With the wider margins for thin evidence, 7 cases remained, two of them untraced
 | Half prices, three worlds | Two sources paid in full and ten paid half, so the two passed for false. The ten were known to have discounts on other models. | Fixed: such a firm counts a tenth toward a low price. +64% to +94% became 0% to +5%. |
 | Half prices, one world | All five sources of a model had the discount. | Open, +57%. No upload holds the full price. |
 | Routed rows with false offsets | Two firms marked their rows as routed, which removed the model's margins for everyone. | Fixed: that needs three firms. +53% became +28%; the rest is a raised score within the limit for two firms. |
-| Invented cells in every busy region | Two causes, below. | Fixed; it was +172%. |
+| Invented cells in every busy region | Two causes, below. | Fixed: the worst of 20 cases went from +172% to +5%. |
 | Two of six triple their costs | The uploads equal those of four discounts and two full prices. | Open, +26%. |
 | A model moved onto the line of cost and quality | The uploads equal those of an ordinary model that its other sources overrate. | Open, four cases, up to +115%. |
 

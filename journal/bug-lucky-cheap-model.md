@@ -40,7 +40,10 @@ logged rows per topic, and after 7 from 16.
 
 **The rest of the 12 regions.** In `drift` on seed 302, the model without other samples still won 17% of one region, 1.4% in all. The margin for thin evidence applies as far
 as a model is generally weak, and took that from the level that the third fix had just rejected. It now uses the level that is believed. The share went to 0 in the five of 30
-worlds that had any.
+worlds that had any. On the unused seed 304 it is 0 in every family, and a lucky model with other samples gets at most 0.2%.
+
+With these two changes and those for [invented cells](bug-false-uploads.md), the first table's regret changed by -1.5% to +0.1% in all families on seeds 301 and 304. RouterBench stayed at
+0.7305 and 0.7181. A good new model made 80% of the ideal move in two rounds, against 83%, at the same regret.
 
 **One source in a small federation.** Below about 30 firms, a model's only source still decides its quality. A true and a false upload of one firm can
 be the same bytes, and a small federation has one source for many of its models, so doubting it loses them all.
