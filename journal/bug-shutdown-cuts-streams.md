@@ -11,6 +11,6 @@
 **Cost.** Up to 2 s more for a shutdown.
 
 **Found in the fix.** A second tester showed that three such streams opened a healthy provider's circuit, which moved a tool exchange
-after the restart. They now count as cancelled.
+after the restart. They now count as cancelled. A stream that began after the timeout was still cut, and now gets the event too.
 
 **Test.** `test_stream_that_outlasts_the_shutdown_gets_an_error_event`.

@@ -79,6 +79,8 @@ class TextRouter:
         self._flush_call = SharedCall(self._flush_files)
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
+        # A read restores a deleted file, which a new process needs even while this one gets no request.
+        self.usage.periodic_callback = functools.partial(self.conversations.find_turn, 1, 0.0)
         self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
         self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
 

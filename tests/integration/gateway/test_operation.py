@@ -6,6 +6,7 @@ import socket
 import ssl
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
@@ -283,17 +284,24 @@ def test_first_request_after_a_restart_is_answered(start_gateway, upstream, serv
 
 
 def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, upstream, services, monkeypatch):
+    """The last stream gets its first content only after the others were interrupted."""
     program = "import fedrouter.http.server.worker as worker; serve = worker.serve_http; "
     program += "worker.serve_http = lambda *arguments: serve(*arguments[:3], 0.1, *arguments[4:]); "
     program += "worker._INTERRUPT_GRACE_SECONDS = 10; from fedrouter.cli.main import main; main()"
     monkeypatch.setattr("tests.support.gateway.FEDROUTER_COMMAND", [sys.executable, "-c", program])
     model = services.models[0]
     upstream.handlers[model] = reply_with_events(encode_chunk(model, "1"), threading.Event())
-    with start_gateway({model: {"base_url": upstream.url}}) as gateway:
-        streams = [create_completion(gateway, stream=True) for _ in range(3)]
+    with start_gateway({model: {"base_url": upstream.url}}) as gateway, ThreadPoolExecutor() as executor:
+        streams, gate = [create_completion(gateway, stream=True) for _ in range(3)], threading.Event()
+        upstream.handlers[model] = reply_with_events(gate, encode_chunk(model, "1"), threading.Event())
+        late_call = executor.submit(create_completion, gateway, stream=True)
+        wait_until(lambda: len(upstream.requests) == 4)
         gateway.process.terminate()
         for stream in streams:
             with pytest.raises(openai.APIError, match="answer is incomplete"):
                 list(stream)
+        gate.set()
+        with pytest.raises(openai.APIError, match="answer is incomplete"):
+            list(late_call.result())
         circuits = Circuits(open_shared_map(gateway.data_directory, "circuits"), (model, "embedder"))
         assert not circuits.get_open_circuits(PROVIDER_SCOPE)

@@ -17,6 +17,7 @@ from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
+from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
@@ -146,3 +147,16 @@ def test_attempt_does_not_wait_for_the_default_executor(tmp_path):
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
             text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
             asyncio.run(start_attempt())
+
+
+def test_idle_process_restores_its_deleted_conversations(tmp_path):
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a"])
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            idle_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            idle_router.usage.start_syncing()
+            idle_router.conversations.record_turn({7}, "a", 10, time.monotonic())
+            get_map_path(router.data_directory, "conversations").unlink()
+            new_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            assert wait_until(lambda: new_router.find_previous_turn([7]), timeout_seconds=20).model == "a"
+            idle_router.usage.close()

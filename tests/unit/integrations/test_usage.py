@@ -34,6 +34,7 @@ from fedrouter.integrations.usage.store import Prices, UsageStore, erase_usage, 
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.locks import open_private_file
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
 
 FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
@@ -137,7 +138,15 @@ def test_record_waits_in_memory_while_it_cannot_be_written(tmp_path):
     assert create_report(tmp_path, "2027-02").total.cost == 0.25
 
 
-def test_requests_expire_after_31_days_and_totals_stay(directory):
+def test_record_from_a_clock_step_expires_no_request(tmp_path):
+    record = replace(RECORDS[1], time=int(time.time()))
+    write_records(tmp_path, [record])
+    write_records(tmp_path, [replace(RECORDS[2], time=record.time + 33 * 86_400)])
+    assert find_usage_record(tmp_path, record.decision_id) == record
+
+
+def test_requests_expire_after_31_days_and_totals_stay(directory, monkeypatch):
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 31 * 86_400)
     write_records(directory, [UsageRecord("d-4", FEBRUARY + 31 * 86_400, "small", "", "", 1, 0, 1, 1.0, False)])
     assert [find_usage_record(directory, decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
     assert create_report(directory, "2027-01").total.cost == 8

@@ -21,6 +21,7 @@ from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.erasure import ErasureRequest, NodeErasureReport, erase_blend_rows, erase_node_records
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command, wait_until
@@ -205,6 +206,7 @@ def send_grade_with_clock_ahead(router, patch, day_count, running_day_count=0):
     """Advance the wall clock by `day_count`, of which `running_day_count` have really passed."""
     now, get_clock = time.time_ns() / 1e9 + day_count * 86400, time.clock_gettime_ns
     patch.setattr("fedrouter.router.engine.get_time_ms", lambda: int(1000 * now))
+    patch.setattr(RETENTION_CLOCK, "__dict__", dict(vars(RETENTION_CLOCK)))  # Restored after the test.
     patch.setattr(time, "time", lambda: now)
     patch.setattr(time, "clock_gettime", lambda clock: get_clock(clock) / 1e9 + running_day_count * 86400)
     router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, 1, 0)
@@ -217,12 +219,17 @@ def test_clock_step_expires_feedback_only_once_it_has_lasted_a_day(open_router, 
     assert [send_grade_with_clock_ahead(router, monkeypatch, *step) for step in steps] == [1, 2, 3, 4, 5, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A clock that is ahead at the start looks like downtime.")
-def test_node_that_starts_with_its_clock_ahead_keeps_its_feedback(open_router, publisher, monkeypatch):
+_START_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A clock that is ahead looks like downtime.")
+
+
+@pytest.mark.parametrize("is_new_program", [False, pytest.param(True, marks=_START_MARK)])
+def test_node_that_starts_with_its_clock_ahead_keeps_its_feedback(open_router, publisher, monkeypatch, is_new_program):
     publisher.publish_table(5)
     with open_router() as router:
         for day_count in (0, 32):
             send_grade_with_clock_ahead(router, monkeypatch, day_count)
+    if is_new_program:
+        RETENTION_CLOCK.trust_wall_clock()
     assert send_grade_with_clock_ahead(open_router(feedback_retention_days=30), monkeypatch, 33) == 3
 
 

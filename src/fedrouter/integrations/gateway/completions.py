@@ -77,6 +77,7 @@ class CompletionService:
         self.listeners: list[Callable[[FinishedExchange], None]] = []
         self._calls: dict[_Call, None] = {}
         self._loop = asyncio.get_running_loop()
+        self._is_interrupting = False
         self._watch_calls()
 
     def start_completion(
@@ -86,7 +87,8 @@ class CompletionService:
         connection.reply_from_task(self._answer_request(connection, head, request, start_time))
 
     def interrupt_streams(self) -> None:
-        """End each stream that has begun with an error event."""
+        """End each stream with an error event, also one that begins later."""
+        self._is_interrupting = True
         for call in self._calls:
             call.upstream.interrupt_stream()
 
@@ -193,6 +195,8 @@ class CompletionService:
         events, identifiers = upstream.events, upstream.answer.identifiers
         recorded_count = None
         self._router.usage.start_answer(call.attempt.estimate)
+        if self._is_interrupting:
+            upstream.interrupt_stream()
         try:
             events[0] = _insert_decision(events[0], decision)
             while True:

@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -51,6 +51,7 @@ class UsageRecorder:
         self._erased_identifiers = ErasedIdentifiers(data_directory)
         self.budget_cost_weight = 0.0
         self.prices: Mapping[str, Prices] = {}
+        self.periodic_callback: Callable[[], object] = lambda: None  # Called by the syncing thread.
         self._reset_process_state()
         self._sync_store()
 
@@ -176,6 +177,7 @@ class UsageRecorder:
         is_stopped = False
         while not is_stopped:
             is_stopped = self._stop_event.wait(SYNC_INTERVAL_SECONDS)
+            self.periodic_callback()
             has_entries = self._spools or self._rotated_spools or self._unwritten_records
             if has_entries or self._monthly_budget is not None:
                 self._sync_store()

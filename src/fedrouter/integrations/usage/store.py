@@ -20,6 +20,7 @@ from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
 from fedrouter.integrations.usage.spool import UsageRecord, read_spools
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 
 FORMAT_VERSION = 1
 DIRECTORY_NAME = "usage"
@@ -146,9 +147,10 @@ class UsageStore:
         if self._erased_hashes:
             records = [remove_erased_labels(record, self._erased_hashes) for record in records]
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
+        now = min(records[0].time, RETENTION_CLOCK.get_time())
         self._execute(
             "DELETE FROM requests WHERE rowid < (SELECT min(rowid) FROM requests) + ? AND time < ?",
-            (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, records[0].time - RETENTION_SECONDS),
+            (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, now - RETENTION_SECONDS),
         )
 
     def _get_document(self, name: str) -> str:

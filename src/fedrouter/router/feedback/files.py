@@ -20,11 +20,9 @@ from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
 from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 
 _MAX_OPEN_INDEX_COUNT = 40
-# A larger forward step of the wall clock expires no file until it has lasted for _STEP_CONFIRMATION_SECONDS.
-_MAX_CLOCK_STEP_SECONDS = 3600
-_STEP_CONFIRMATION_SECONDS = 86400
 
 # Guards the indexes. A fork waits for it, because a child must inherit neither a connection nor a file lock.
 _index_mutex = threading.Lock()
@@ -86,8 +84,6 @@ class FeedbackFiles:
     def __init__(self, data_directory: Path, retention_days: int | None) -> None:
         self._directory, self._index_directory = data_directory / "feedback", data_directory / "feedback-index"
         self._retention_days = retention_days
-        self._boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-        self._step_uptime: float | None = None
         self._erased_identifiers = ErasedIdentifiers(data_directory)
         # Uploads can name the directory before the first row. A full disk must not stop the node.
         with contextlib.suppress(OSError):
@@ -141,18 +137,9 @@ class FeedbackFiles:
         index.add_offsets(file, offsets, size + len(content))
         return errors
 
-    def _get_trusted_time(self) -> float:
-        now, uptime = time.time(), time.clock_gettime(time.CLOCK_BOOTTIME)
-        if now - uptime > self._boot_time + _MAX_CLOCK_STEP_SECONDS:
-            self._step_uptime = self._step_uptime or uptime
-            if uptime < self._step_uptime + _STEP_CONFIRMATION_SECONDS:
-                return self._boot_time + uptime
-        self._boot_time, self._step_uptime = now - uptime, None
-        return now
-
     def _delete_expired_files(self, new_path: Path) -> None:
         if self._retention_days is not None:
-            first_kept_time = datetime.fromtimestamp(self._get_trusted_time(), UTC) - timedelta(
+            first_kept_time = datetime.fromtimestamp(RETENTION_CLOCK.get_time(), UTC) - timedelta(
                 days=self._retention_days
             )
             for path in self._directory.glob("????-??-??.jsonl"):

@@ -1,0 +1,30 @@
+"""The time by which stored rows expire."""
+
+import time
+
+_MAX_STEP_SECONDS = 3600
+_STEP_CONFIRMATION_SECONDS = 86400
+
+
+class RetentionClock:
+    """The wall clock, less any large forward step that has not yet lasted for a day."""
+
+    def __init__(self) -> None:
+        self.trust_wall_clock()
+
+    def trust_wall_clock(self) -> None:
+        self._boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        self._step_uptime: float | None = None
+
+    def get_time(self) -> float:
+        now, uptime = time.time(), time.clock_gettime(time.CLOCK_BOOTTIME)
+        if now - uptime > self._boot_time + _MAX_STEP_SECONDS:
+            self._step_uptime = step_uptime = self._step_uptime or uptime
+            if uptime < step_uptime + _STEP_CONFIRMATION_SECONDS:
+                return self._boot_time + uptime
+        self._boot_time, self._step_uptime = now - uptime, None
+        return now
+
+
+# Created at import, so that a replacement worker inherits the supervisor's reading.
+RETENTION_CLOCK = RetentionClock()
