@@ -161,10 +161,14 @@ def test_repeated_erasure_syncs_what_a_killed_run_has_written(open_router, publi
     assert synced_inodes >= {feedback_path.stat().st_ino, segment.get_path(directory).stat().st_ino}
 
 
-def test_label_of_only_a_feedback_row_is_not_reported_as_unmatched(erase_client, open_router):
+@pytest.mark.usefixtures("erase_client")
+def test_label_of_only_a_feedback_row_is_not_reported_as_unmatched(open_router, tmp_path):
     router = open_router()
     router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01, matter="2041")
-    report = erase_client("--matter", "2041", "--matter", "unknown")
+    options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data", "--unattributed=erase"
+    # Only the ledger knows the query ID.
+    identifiers = "--query-id", ROWS.query_id[0], "--matter", "2041", "--matter", "unknown"
+    report = json.loads(run_command("client", "erase", *options, *identifiers, "--json").stdout)
     assert (report["feedback_row_count"], report["unmatched_identifier_count"]) == (1, 1)
 
 
