@@ -34,12 +34,15 @@ class Federation:
         self.credentials = admin.add_firms({f"firm-{index}": 1000 for index in range(firm_count)})
 
     def run_round(self, logs):
-        """The first `len(logs)` firms upload."""
+        version = self.upload_logs(logs).table_version
+        wait_until(lambda: self.get_served_version() == version)
+
+    def upload_logs(self, logs):
+        """The first `len(logs)` firms upload. Return the closed round."""
         self.admin.open_round()
         for (name, credentials), log in zip(self.credentials.items(), logs, strict=False):
             upload_log(log.write_parquet(self.directory / f"{name}.parquet"), credentials, self.directory / name)
-        version = self.admin.close_round().table_version
-        wait_until(lambda: self.get_served_version() == version)
+        return self.admin.close_round()
 
     def get_served_version(self):
         with contextlib.suppress(RetryLaterError):
@@ -84,6 +87,18 @@ def test_erased_topic_leaves_the_next_table(federation, absent_count):
         )
     federation.run_round(logs[: FIRM_COUNT - absent_count])
     assert federation.node.route(CENTERS[0]).is_unfamiliar
+
+
+@pytest.mark.parametrize("is_erased", [False, True], ids=["rotation", "erasure"])
+def test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one(federation, is_erased):
+    logs = [create_log(firm, range(firm not in (0, 3, 4), 6)) for firm in range(FIRM_COUNT)]
+    federation.run_round(logs)
+    logs[0] = logs[0][logs[0].client != "client-0"]
+    if is_erased:
+        run_command("client", "erase", "--client", "client-0", "--state-directory", federation.directory / "firm-0")
+    assert federation.upload_logs(logs[:1]).state == "refused"
+    federation.run_round(logs[:3])
+    assert federation.node.route(CENTERS[0]).is_unfamiliar == is_erased
 
 
 @pytest.mark.parametrize("federation", [16], indirect=True)

@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Container, Iterator
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -116,7 +117,10 @@ def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[s
 def _read_summary_pairs(
     store: Store, build_input: BuildInput, summaries: list[Summary]
 ) -> Iterator[tuple[Summary, Summary | None]]:
-    """Yield the earlier and the current summary of each firm whose earlier upload is still retained and valid."""
+    """Yield the earlier and the current summary of each firm whose earlier upload is still retained and valid.
+
+    The earlier one's `ledger_sequence` includes the firm's uploads since, whose numbers would pass for erasures.
+    """
     summaries_by_firm = dict.fromkeys(build_input.revoked_firm_ids) | {entry.firm_id: entry for entry in summaries}
     for round_id, uploader_ids in build_input.earlier_uploads.items():
         firm_ids = [firm_id for firm_id in uploader_ids if firm_id in summaries_by_firm]
@@ -125,7 +129,9 @@ def _read_summary_pairs(
             contents = retry_while_unavailable(partial(store.run, read_upload_contents, round_id, batch), math.inf)
             for firm_id, content in contents.items():
                 with suppress(InvalidSummaryError):
-                    yield Summary.from_bytes(content), summaries_by_firm[firm_id]
+                    earlier = Summary.from_bytes(content)
+                    sequence = earlier.ledger_sequence + build_input.intermediate_upload_counts.get(firm_id, 0)
+                    yield replace(earlier, ledger_sequence=sequence), summaries_by_firm[firm_id]
 
 
 def _exit_at_end_of_input() -> None:

@@ -31,6 +31,8 @@ class BuildInput:
     has_absent_firms: bool
     # Round ID -> the firms whose latest upload behind `previous` is from that round.
     earlier_uploads: dict[int, list[str]]
+    # Firm ID -> its uploads between that one and this round, such as those to refused rounds.
+    intermediate_upload_counts: dict[str, int]
     # They uploaded to the round of `previous`, and are no participants of this one.
     revoked_firm_ids: set[str]
 
@@ -81,6 +83,7 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         removal_round_id=transaction.state.removal_round_id,
         has_absent_firms=any(entry.upload_digest is None for entry in entries),
         earlier_uploads=earlier_uploads,
+        intermediate_upload_counts=_count_uploads_between(transaction, previous.round_id, round_id) if previous else {},
         revoked_firm_ids=set(uploader_ids) - {entry.firm_id for entry in entries},
     )
 
@@ -97,6 +100,15 @@ def _list_published_uploads(transaction: Transaction, max_round_id: int) -> dict
     for firm_id, round_id in transaction.execute(query):
         firm_ids.setdefault(round_id, []).append(firm_id)
     return firm_ids
+
+
+def _count_uploads_between(transaction: Transaction, earlier_round_id: int, round_id: int) -> dict[str, int]:
+    query = (
+        select(participants.c.firm_id, func.count(participants.c.upload_digest))
+        .where(participants.c.round_id > earlier_round_id, participants.c.round_id < round_id)
+        .group_by(participants.c.firm_id)
+    )
+    return {firm_id: int(upload_count) for firm_id, upload_count in transaction.execute(query)}
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

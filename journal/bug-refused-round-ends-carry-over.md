@@ -1,0 +1,16 @@
+# A refused round made a rotated log pass for an erasure
+
+**Found by** an independent tester (a model), on real processes, in the unreleased [fix for erased evidence](bug-erased-evidence-in-tables.md).
+
+**How it showed.** Six of 15 firms dropped old rows and uploaded to a round that was refused. Three others missed the next round. No region was carried,
+against 11 without the refused round, and the absent firms' main topic went to a model of quality 0.55 instead of 0.95.
+
+**Cause.** The builder takes fewer samples together with a skipped ledger sequence number for an erasure. It compares with the firm's upload to the last
+published round, so each upload to a refused or cancelled round left a gap.
+
+**Fix.** The coordinator counts the firm's acknowledged uploads between the two rounds, and only a larger gap is an erasure. An upload that took its number and
+never arrived still leaves a gap. The coordinator cannot tell that from an erasure, and then does not carry the regions that the firm's log has dropped rows from.
+
+**Cost.** One more query per build.
+
+**Test.** `test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one` in `tests/integration/test_policy_safeguards.py`.
