@@ -11,6 +11,7 @@ import shutil
 import signal
 import sqlite3
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -234,6 +235,42 @@ def test_locked_database_admits_only_a_share_of_the_remaining_budget(tmp_path, m
         with pytest.raises(RetryLaterError, match="unreadable"):
             asyncio.run(recorder.wait_for_budget())
     assert asyncio.run(recorder.wait_for_budget())
+
+
+def test_admission_counts_a_call_that_is_being_spooled(tmp_path, monkeypatch):
+    def append_after_admission(file, entry, append_entry=spool.SpoolFile.append_entry):
+        admissions.append(executor.submit(asyncio.run, recorder.wait_for_budget()))
+        wait(admissions, 0.5)
+        return append_entry(file, entry)
+
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(spool.SpoolFile, "append_entry", append_after_admission)
+    recorder, admissions = UsageRecorder(tmp_path, 1), []
+    with ThreadPoolExecutor() as executor:
+        recorder.start_call(RECORDS[0])
+    assert isinstance(admissions[0].exception(), RetryLaterError)
+
+
+def test_open_call_counts_when_its_spool_rotates_during_the_read(tmp_path, monkeypatch):
+    def open_after_rotation(path, *arguments, **keywords):
+        monkeypatch.undo()
+        recorder._sync_store()
+        return path.open(*arguments, **keywords)
+
+    (recorder := UsageRecorder(tmp_path, None)).start_call(RECORDS[0])
+    monkeypatch.setattr(Path, "open", open_after_rotation)
+    assert [call.cost for call in spool.read_spools([tmp_path / "usage"]).open_calls] == [8]
+
+
+def test_open_call_counts_while_the_database_is_locked(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
+    (recorder := UsageRecorder(tmp_path, 1)).start_call(RECORDS[0])
+    recorder._sync_store()
+    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
+        connection.execute("BEGIN EXCLUSIVE")
+        with pytest.raises(RetryLaterError):
+            asyncio.run(recorder.wait_for_budget())
 
 
 def test_compaction_and_cache_writes_are_priced():

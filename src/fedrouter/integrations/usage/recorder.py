@@ -147,15 +147,14 @@ class UsageRecorder:
 
     def _read_spend(self) -> tuple[Spend | None, float]:
         """Return the month's spend, or None if it is unreadable, and `_added_cost` before the read."""
-        added_cost = self._added_cost
+        with self._mutex:  # Otherwise it could include a call that is not yet in a spool file.
+            added_cost = self._added_cost
         with contextlib.suppress(FedRouterError):
             spend = read_spend(self._data_directory, time.time())
-            self._set_unchecked_limit(added_cost, sum(spend))
+            remaining_budget = (self._monthly_budget or 0.0) - sum(spend)
+            self._max_unchecked_cost = added_cost + _UNCHECKED_BUDGET_SHARE * remaining_budget
             return spend, added_cost
         return None, added_cost
-
-    def _set_unchecked_limit(self, added_cost: float, spent_cost: float) -> None:
-        self._max_unchecked_cost = added_cost + _UNCHECKED_BUDGET_SHARE * ((self._monthly_budget or 0.0) - spent_cost)
 
     def _open_call(self, estimate: UsageRecord) -> None:
         self._open_calls[estimate.decision_id] = estimate
@@ -195,7 +194,7 @@ class UsageRecorder:
         with self._mutex:
             records = list(self._unwritten_records)
             self._unwritten_records.clear()
-        budget, added_cost = self._monthly_budget, self._added_cost
+        budget = self._monthly_budget
         try:
             create_private_directory(self._data_directory / DIRECTORY_NAME)
             self._rotate_spools()
@@ -204,14 +203,14 @@ class UsageRecorder:
                     store.insert_records(records)
                 store.update_prices(self.prices)
                 if budget is not None:
-                    state = store.update_budget(budget, time.time())
-                    self.budget_cost_weight = state.get_cost_weight(budget)
-                    self._set_unchecked_limit(added_cost, state.spend)
+                    self.budget_cost_weight = store.update_budget(budget, time.time()).get_cost_weight(budget)
             for spool in list(self._spools):
                 spool.flush()
             for spool in self._rotated_spools:
                 spool.delete()
             self._rotated_spools = []
+            if budget is not None:
+                self._read_spend()  # Keeps `_max_unchecked_cost` current in an idle process.
         except (FedRouterError, OSError) as error:
             self._unwritten_records += records
             _logger.error("usage cannot be recorded", extra={"error": str(error)})

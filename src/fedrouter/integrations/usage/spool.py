@@ -8,7 +8,8 @@ import fcntl
 import os
 import threading
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterator, Sequence
+from io import FileIO
 from pathlib import Path
 
 import msgspec
@@ -98,18 +99,30 @@ class SpoolContent(msgspec.Struct):
     orphaned_paths: list[Path]
 
 
-def read_spools(directories: Iterable[Path]) -> SpoolContent:
+def _open_spools(directories: Sequence[Path]) -> Iterator[tuple[Path, FileIO]]:
+    """List the directories again if a file has vanished, because its open calls have moved to a new file."""
+    seen_paths, is_complete = set[Path](), False
+    while not is_complete:
+        paths = {path for directory in directories for path in directory.glob(f"*{SPOOL_SUFFIX}")} - seen_paths
+        seen_paths, is_complete = seen_paths | paths, True
+        for path in sorted(paths):
+            try:
+                yield path, path.open("rb", buffering=0)
+            except FileNotFoundError:
+                is_complete = False
+
+
+def read_spools(directories: Sequence[Path]) -> SpoolContent:
     records, orphaned_paths, ended_ids = [], [], set()
     estimates: dict[str, tuple[UsageRecord, bool]] = {}
     with contextlib.ExitStack() as stack:
         files = []
         # All locks are tested first, so that every file of a process that counts as dead is complete when it is read.
-        for path in (path for directory in directories for path in directory.glob(f"*{SPOOL_SUFFIX}")):
-            with contextlib.suppress(FileNotFoundError):
-                file = stack.enter_context(path.open("rb", buffering=0))
-                is_orphaned = try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink > 0
-                files.append((file, is_orphaned))
-                orphaned_paths += [path] * is_orphaned
+        for path, file in _open_spools(directories):
+            stack.enter_context(file)
+            is_orphaned = try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink > 0
+            files.append((file, is_orphaned))
+            orphaned_paths += [path] * is_orphaned
         for file, is_orphaned in files:
             # After a power loss, the zeros of an unflushed write can directly follow a flushed line.
             for line in file.readall().replace(b"\0", b"\n").splitlines():
