@@ -29,4 +29,6 @@ The first attempt missed 1,315 and 4,973 rounded rows in the two middle cases. S
 timestamps if it is redacted and rounded at once. So does a log that is sorted by a score with few levels, if it is redacted and gets new
 costs: 13,200 such rows were missed, and 12,600 before. No row was missed that was only redacted, or also regraded.
 
-**Test.** The last three tests of `tests/unit/client/test_relocated_rows.py`, and the last of `test_space_change.py`.
+**Test.** `test_new_exports_that_are_sorted_by_a_rounded_value_are_released` and `test_sorted_export_*` in
+`tests/unit/client/test_relocated_rows.py`, and `test_reordered_ties_of_a_log_that_is_sorted_by_a_rounded_score_keep_their_groups` in
+`test_space_change.py`.

@@ -15,4 +15,5 @@ rows before and 3,658 after. Without an upgrade they lack 3,668.
 
 **Cost.** A cell that 0.2.1 froze with other factors may use up its one independent cost correction at the upgrade.
 
-**Test.** The last three tests of `tests/unit/client/test_ledger_upgrade.py`.
+**Test.** `test_cost_correction_at_the_upgrade_applies_after_a_price_change`, `test_upgrade_corrects_costs_as_a_current_ledger_does` and
+`test_prices_that_are_backdated_at_the_upgrade_give_no_row_its_own_weight` in `tests/unit/client/test_ledger_upgrade.py`.

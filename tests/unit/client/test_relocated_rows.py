@@ -242,6 +242,15 @@ def test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_fla
     assert count_released_queries(ledger, 150) == 450
 
 
+def test_run_of_a_common_score_among_continuous_ones_is_released():
+    rows = create_rows(900, dimension=64)
+    rows.quality[300:304] = 1
+    rows.quality[600:][np.random.default_rng(1).random(300) < 0.5] = 1
+    summarize_rows(rows[:600], ledger := Ledger())
+    summarize_rows(rows, ledger)
+    assert count_released_queries(ledger, 600) == 300
+
+
 def create_sorted_export(seed, columns, quality_digits=2):
     rows = create_rows(600, seed, dimension=64)
     rows = rows.replace_columns(quality=rows.quality.round(quality_digits), cost=(3 * rows.cost).round(4), query_id="")

@@ -18,6 +18,7 @@ from fedrouter.client.identity.value_runs import (
     find_run_starts,
     hash_runs,
     mark_runs,
+    select_rare_runs,
     select_run_length,
 )
 from fedrouter.client.ledger.cells import compute_current_values, count_current_rows
@@ -143,6 +144,8 @@ def _match_edited_runs(keys: Array, value_columns: _ValueColumns, is_new: Array,
     new_keys, old_keys = keys[is_new], keys[~is_new]
     length = select_run_length(old_keys, _MAX_EDITED_MATCH_RATE / len(old_keys), _MIN_EDITED_RUN_LENGTH)
     starts = find_run_starts(new_keys, old_keys, length, is_predictable)
+    # The length suits typical values. A run of a frequent one, such as a perfect score, is far more likely.
+    starts = select_rare_runs(new_keys, starts, length, _MAX_FALSE_MATCH_RATE / len(old_keys))
     if value_columns and len(starts):
         new_runs, old_runs = hash_runs(new_keys, length), hash_runs(old_keys, length)
         old_starts = np.flatnonzero(np.isin(old_runs, new_runs))

@@ -46,6 +46,18 @@ def find_run_starts(new_keys: Array, old_keys: Array, length: int, is_predictabl
     return starts
 
 
+def select_rare_runs(keys: Array, starts: Array, length: int, max_probability: float) -> Array:
+    """Return the `starts` of the runs that independent draws from the other `keys` give with <= `max_probability`."""
+    if not len(starts):
+        return starts
+    _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    log_sums = np.append(0, np.cumsum(np.log(np.maximum((counts - 1) / len(keys), max_probability))[indices]))
+    # Consecutive starts form one longer run.
+    _, first_indices, sizes = np.unique(starts - np.arange(len(starts)), return_index=True, return_counts=True)
+    log_probabilities = log_sums[starts[first_indices] + sizes - 1 + length] - log_sums[starts[first_indices]]
+    return np.asarray(starts[log_probabilities.repeat(sizes) <= np.log(max_probability)])
+
+
 def mark_runs(starts: Array, length: int, count: int) -> NDArray[np.bool_]:
     """Return which of `count` entries are in a run of `length` from one of `starts`."""
     changes = np.bincount(starts, minlength=count + 1) - np.bincount(starts + length, minlength=count + 1)
