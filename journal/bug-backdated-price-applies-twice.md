@@ -18,4 +18,12 @@ A third tester (a model) showed that this estimate cancelled a threefold increas
 
 **Within the open round,** found by a fourth tester (a model): a change that was dated after the opening passed for an ordinary one, and applied twice to the rows uploaded in between. Each price history that was in force during the round is now compared with the present one, up to the moment of its replacement. That moment is the time of the table that the change published. This also covers a mistyped price that is corrected within the round. The earlier table is itself restated, which a second backdated change needs.
 
+**Review of that fix.** A fifth tester (a model) found three more faults on real processes:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The 15th backdated price took 39 s | Restating the earlier tables read 2^n of them | Each is restated once per publication |
+| Four of six models doubled their price, and each entry applied twice | Their median change passed for longer requests | Models with a detected cost change are left out of that median. If all have one, longer requests explain that equally well, and all still count |
+| A cut that the table had followed applied twice when entered without `--since` | The command dated it now | It is refused until `--since` gives the time |
+
 **Tests.** `test_backdated_price_applies_once` and all after it, in `tests/unit/coordinator/test_published_costs.py`.

@@ -140,12 +140,15 @@ def restate_costs(
     levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
     if name not in levels:
         return source
-    if name not in old_levels:
+    if earlier is None or name not in old_levels:
         return None
     arrays, index = source.arrays, [entry.name for entry in source.header.models].index(name)
     model, totals = source.header.models[index], arrays.compute_typical_costs().astype(np.float64)
-    # The other models show how the requests have changed since.
-    drifts = [levels[other] / old_levels[other] for other in levels.keys() & old_levels.keys() - {name}]
+    # The other models show how the requests have changed since, unless only some of them have a detected cost change.
+    others, version = levels.keys() & old_levels.keys() - {name}, earlier.header.version
+    changes = [entry for entry in source.header.model_changes if not 0 < entry.detected_version <= version]
+    unchanged_names = others - {entry.model for entry in changes if entry.metric == "cost"}
+    drifts = [levels[other] / old_levels[other] for other in unchanged_names or others]
     level = old_levels[name] * (np.median(drifts) if drifts else 1)
     scale = np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors))
     costs, token_costs = arrays.costs.copy(), arrays.input_token_costs.copy()

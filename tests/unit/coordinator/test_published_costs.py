@@ -1,5 +1,7 @@
 """The costs of the tables that price changes and rounds publish."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
@@ -7,7 +9,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.coordinator.store import builds, recovery, rounds, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
-from fedrouter.formats.table import convert_to_version_2
+from fedrouter.formats.table import ModelChange, convert_to_version_2
 from fedrouter.policy.builder import build_table_data
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.samples import change_table, create_table_data
@@ -25,7 +27,7 @@ def compute_cost(prices, input_tokens=INPUT_TOKENS):
     return (input_tokens * prices[0] + OUTPUT_TOKENS * prices[1]) / 1e6
 
 
-def publish_costs(driver, cost_of_a, round_id=None):
+def publish_costs(driver, cost_of_a, round_id=None, **changes):
     """Publish what a builder finds if `a` costs `cost_of_a` in the uploads, and `b` and `c` have the prices 1/4."""
     round_id = round_id or driver.seal_full_round()
     models = driver.run(builds.read_build_input, round_id).models
@@ -38,7 +40,7 @@ def publish_costs(driver, cost_of_a, round_id=None):
         typical_input_tokens=INPUT_TOKENS,
         has_assumed_split=[not models[0].input_price, 0, 0],
     )
-    driver.run(builds.publish_round, round_id, data, {})
+    driver.run(builds.publish_round, round_id, change_table(data, **changes), {})
     driver.now_ms += HOUR_MS
 
 
@@ -290,3 +292,45 @@ def test_routed_rows_without_timestamps_do_not_undo_a_price_change(driver, monke
         rows += create_routed_rows(seed, prices)
         publish_rows(driver, ledger, rows)
         assert read_cost(driver) == pytest.approx(compute_cost(prices), rel=0.02)
+
+
+def create_cost_change(name, size):
+    return ModelChange(model=name, metric="cost", since_version=1, detected_version=0, size=size, query_share=1)
+
+
+def test_backdated_price_applies_once_if_another_model_has_changed_too(driver):
+    publish_costs(driver, 0.01)
+    new_price = api.NewPrice("a", 2, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    changes = create_cost_change("a", 1), create_cost_change("b", 1)
+    publish_costs(driver, 0.02, costs=[0.01, 0.005, 0.002], model_changes=changes)
+    driver.run(tables.set_price, new_price)
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+
+
+def test_price_change_that_the_table_already_follows_needs_its_time(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.002, model_changes=(create_cost_change("a", -0.8),))
+    with pytest.raises(ConflictError, match="--since"):
+        driver.run(tables.set_price, api.NewPrice("a", 0.2))
+    driver.run(tables.set_price, api.NewPrice("b", 0.2))
+    driver.run(tables.set_price, api.NewPrice("a", 0.2, since_ms))
+    assert read_cost(driver) == pytest.approx(0.002, rel=1e-3)
+    driver.run(tables.set_price, api.NewPrice("a", 0.4))
+    assert read_cost(driver) == pytest.approx(0.004, rel=1e-3)
+
+
+def test_backdated_price_reads_each_earlier_table_once(driver, monkeypatch):
+    new_prices = []
+    for name in "abc":
+        publish_costs(driver, 0.01)
+        new_prices.append(api.NewPrice(name, 2, driver.now_ms - 1))
+    publish_costs(driver, 0.01)
+    monkeypatch.setattr(tables, "read_table_data", read_table_data := Mock(wraps=tables.read_table_data))
+    for new_price in new_prices:
+        read_table_data.reset_mock()
+        driver.run(tables.set_price, new_price)
+        versions = [call.args[1] for call in read_table_data.call_args_list]
+        assert len(versions) == len(set(versions)) > 1

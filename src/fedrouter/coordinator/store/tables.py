@@ -1,5 +1,6 @@
 """Published tables, and the changes of the model pool that publish one without a round."""
 
+import math
 from contextlib import suppress
 
 import msgspec
@@ -27,6 +28,8 @@ from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs
 
+# A change that clients have restated stays in the table, with a size near 0.
+_MIN_FOLLOWED_SIZE = 0.1
 _SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
 _SELECT_LATEST = _SELECT_RECORDS.order_by(routing_tables.c.version.desc()).limit(1)
 
@@ -66,7 +69,7 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     parent = find_table_record(transaction)
     version = transaction.allocate_identifier(0 if parent is None else parent.version)
     parent_digest = "" if parent is None else parent.digest
-    source = _restate_backdated_costs(transaction, source, round_id, cause)
+    source = _restate_backdated_costs(transaction, source, round_id, cause, {})
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
     # A build does not know its table's version, and gives 0 to the changes that it detects.
     model_changes = tuple(
@@ -95,11 +98,13 @@ def _list_published_spaces(transaction: Transaction, next_version: int) -> list[
     return sorted(spaces, key=msgspec.structs.astuple)
 
 
-def _restate_backdated_costs(transaction: Transaction, source: TableData, round_id: int, cause: str = "") -> TableData:
+def _restate_backdated_costs(
+    transaction: Transaction, source: TableData, round_id: int, cause: str, cache: dict[int, TableData]
+) -> TableData:
     """Keep a price from applying twice if the uploads of `round_id` show it, but did not know of the change.
 
     If no table shows a model's cost before such a change, an operator's command is refused. A publication that cannot
-    be refused drops the model's evidence.
+    be refused drops the model's evidence. `cache` holds the earlier rounds' restated tables, by round ID.
     """
     if (row := find_round(transaction, round_id)) is None:
         return source
@@ -118,7 +123,7 @@ def _restate_backdated_costs(transaction: Transaction, source: TableData, round_
         if not corrections:
             continue
         times, factors = zip(*corrections, strict=True)
-        restated = restate_costs(source, model.name, factors, _read_table_before(transaction, min(times)))
+        restated = restate_costs(source, model.name, factors, _read_table_before(transaction, min(times), cache))
         if restated is None and cause.startswith("set-price "):
             raise _create_ambiguity_error(
                 model.name,
@@ -146,12 +151,15 @@ def _drop_evidence(source: TableData, name: str) -> TableData:
     return source
 
 
-def _read_table_before(transaction: Transaction, time_ms: int) -> TableData | None:
+def _read_table_before(transaction: Transaction, time_ms: int, cache: dict[int, TableData]) -> TableData | None:
     """Return the table of the last round that was sealed by `time_ms`, restated for the current price histories."""
     query = select(rounds).where(rounds.c.sealed_ms <= time_ms, rounds.c.table_version.is_not(None))
     if (row := transaction.execute(query.order_by(rounds.c.round_id.desc()).limit(1)).first()) is None:
         return None
-    return _restate_backdated_costs(transaction, read_table_data(transaction, row.table_version), row.round_id)
+    if row.round_id not in cache:
+        data = read_table_data(transaction, row.table_version)
+        cache[row.round_id] = _restate_backdated_costs(transaction, data, row.round_id, "", cache)
+    return cache[row.round_id]
 
 
 def _read_replaced_prices(transaction: Transaction, round_id: int, opened_ms: int) -> list[tuple[ModelSpec, int]]:
@@ -256,7 +264,10 @@ def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange
 def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     """Change the price of a model, which may be retired, and publish."""
     retired = {model.name: model for model in transaction.state.retired_models}
-    model = _change_price(transaction, retired.get(request.name) or _require_model(transaction, request.name), request)
+    old_model = retired.get(request.name) or _require_model(transaction, request.name)
+    model = _change_price(transaction, old_model, request)
+    if request.effective_time_ms is None:
+        _check_followed_change(transaction, model.name, model.price_factor / old_model.price_factor)
     replace_model(transaction, model)
     return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
@@ -278,13 +289,27 @@ def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice)
     return new_model
 
 
+def _check_followed_change(transaction: Transaction, name: str, price_ratio: float) -> None:
+    """Refuse an undated price if the table has learned at least half of that change, which would then apply twice."""
+    if math.isclose(price_ratio, 1) or (latest := find_table_record(transaction)) is None:
+        return
+    for change in read_table_data(transaction, latest.version).header.model_changes:
+        is_learned = (change.model, change.metric, change.is_declared) == (name, "cost", False)
+        if is_learned and abs(change.size) > _MIN_FOLLOWED_SIZE and change.size / (price_ratio**0.5 - 1) >= 1:
+            raise ConflictError(
+                f"the table already follows a cost change of {change.size:+.0%} for model={name!r}, so this price "
+                "could apply twice; give the time of the provider's change with --since, even if that is now",
+                "ambiguous_price",
+            )
+
+
 def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, model: ModelSpec) -> None:
     """Refuse a backdated price that the round's table could not be restated for. An upload may be in progress."""
     row = find_round(transaction)
     if row is None or not is_unfinished(row.state) or model.name not in get_model_names(row):
         return
     corrections = list_price_corrections(old_model, model, min(row.sealed_ms or transaction.now_ms, transaction.now_ms))
-    if corrections and model.name not in get_cost_levels(_read_table_before(transaction, min(corrections)[0])):
+    if corrections and model.name not in get_cost_levels(_read_table_before(transaction, min(corrections)[0], {})):
         raise _create_ambiguity_error(
             model.name, f"the uploads of round_id={row.round_id}", "run `round cancel` and repeat this command"
         )
