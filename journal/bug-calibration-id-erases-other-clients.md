@@ -13,3 +13,5 @@ A sampled query whose ID another has taken gets the hash of its text.
 **Cost.** An erasure by such a shared ID finds the further calibration rows in the ledger by their vectors, but not on the node if they have a label. Erase those by the label.
 
 **Test.** `test_reused_query_id_joins_no_calibration_row_to_other_queries` in `tests/integration/gateway/test_calibration.py`.
+
+**Open.** That cost is new with this fix; a row would need a second ID, which was not built. `test_erasure_by_a_shared_query_id_deletes_all_its_calibration_rows` is a strict `xfail`.

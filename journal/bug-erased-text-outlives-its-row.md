@@ -18,3 +18,5 @@ cannot be told from a new text without embedding it.
 
 **Tests.** `test_unlabeled_copy_of_an_erased_query_is_not_sent` in `tests/integration/gateway/test_calibration.py`, and
 `test_erased_text_stays_withheld_after_its_row_has_left_the_log` in `tests/unit/logs/test_withheld_text.py`.
+
+**Open.** An upload that reads a text under an erased label stores no hash of it. That was not built. `test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row` is a strict `xfail`.

@@ -11,3 +11,5 @@
 **Cost.** If the column has one value, or differs for over a tenth of the answers, it still [counts as the judge](bug-joined-scores-averaged-across-models.md). A file of judges from the pool has the same content.
 
 **Test.** `test_score_of_an_unlogged_answer_is_not_credited_to_the_logged_model` in `tests/unit/logs/test_misreads.py`.
+
+**Open.** That case is `test_scores_of_many_unlogged_answers_are_not_credited_to_the_logged_model`, a strict `xfail`.

@@ -181,6 +181,14 @@ def test_query_with_several_labels_is_graded_and_erased_by_each(calibrate, tmp_p
         assert list(log.read_batches(MODELS, get_test_spec().embedding_space)) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only one calibration row keeps a shared ID")
+def test_erasure_by_a_shared_query_id_deletes_all_its_calibration_rows(calibrate, tmp_path):
+    options = "--queries=5", "--max-spend=50", f"--models={MODELS[0]}"
+    calibrate(*options, logged={"query_id": 7}, log_config="exclude = {}")
+    run_command("client", "erase", "--query-id=7", "--data-directory", tmp_path / "data")
+    assert read_feedback_rows(tmp_path / "data") == []
+
+
 @pytest.mark.parametrize("change", ["ledger_erasure", "node_erasure", "exclusion", "block"])
 def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, change):
     def apply_change():

@@ -210,6 +210,14 @@ def test_score_of_an_unlogged_answer_is_not_credited_to_the_logged_model(tmp_pat
     assert (rows.quality.tolist(), problems) == ([0.25] * 30 + [0.5], {"ambiguous_score": 1})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the column passes for the judges' names")
+def test_scores_of_many_unlogged_answers_are_not_credited_to_the_logged_model(tmp_path):
+    scores = pd.DataFrame([(key, "a", 0.25) if key < 20 else (key, "b", 1) for key in range(30)])
+    scores.to_csv(tmp_path / "scores.csv", header=["id", "model", "score"], index=False)
+    path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"id": key, "model": "a"} for key in range(30)])
+    assert read_log(path, SCORE_JOIN)[0].quality.tolist() == [0.25] * 20
+
+
 def test_model_with_list_prices_of_0_needs_no_default_cost(tmp_path):
     create_frame(200, 64, models="ab").assign(cost=[0.01, 0] * 100).to_parquet(path := tmp_path / "log.parquet")
     models = [ModelSpec("a"), ModelSpec("b", input_price=0, output_price=0)]

@@ -188,6 +188,21 @@ def test_erased_text_stays_withheld_after_its_row_has_left_the_log(tmp_path, ser
     assert texts == [row["query"] for row in (*rows[1:], ROW)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the erasure itself stores text hashes")
+def test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row(tmp_path, server):
+    def summarize_rows(*first_rows):
+        path = write_json_lines(tmp_path / "log.jsonl", [*first_rows, *rows])
+        fedrouter.summarize_log(path, firm_id="f", models=MODELS, **options)
+
+    rows = [ROW | {"query": f"Question {index}"} for index in range(100)]
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
+    summarize_rows()
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    for client in ("Acme", None):
+        summarize_rows(ROW | {"query": MARKER, "client": client})
+    assert MARKER not in server.inputs
+
+
 def test_erased_text_is_no_query_for_calibration(tmp_path, server):
     rows = [ROW | {"query": MARKER, "query_id": query_id} for query_id in ("first", "erased")] + [ROW]
     path, config = write_json_lines(tmp_path / "log.jsonl", rows), write_config(tmp_path, server.config)
