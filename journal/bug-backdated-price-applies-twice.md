@@ -23,7 +23,7 @@ A third tester (a model) showed that this estimate cancelled a threefold increas
 | How it showed | Cause | Fix |
 |---|---|---|
 | The 15th backdated price took 39 s | Restating the earlier tables read 2^n of them | Each is restated once per publication |
-| Four of six models doubled their price, and each entry applied twice | Their median change passed for longer requests | Models with a detected cost change are left out of that median. If all have one, longer requests explain that equally well, and all still count |
+| Four of six models doubled their price, and each entry applied twice | Their median change passed for longer requests | Models with a detected cost change are left out of that median. If all have one, longer requests explain that equally well, and all still count. That case is **open** (`test_backdated_price_applies_once_if_all_models_have_changed`, a strict `xfail`) |
 | A cut that the table had followed applied twice when entered without `--since` | The command dated it now | It is refused until `--since` gives the time |
 
 **Tests.** `test_backdated_price_applies_once` and all after it, in `tests/unit/coordinator/test_published_costs.py`.

@@ -308,6 +308,18 @@ def test_backdated_price_applies_once_if_another_model_has_changed_too(driver):
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: a change of every model's price looks like longer requests")
+def test_backdated_price_applies_once_if_all_models_have_changed(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    changes = tuple(create_cost_change(name, 1) for name in "abc")
+    publish_costs(driver, 0.02, costs=[0.01, 0.005, 0.005], model_changes=changes)
+    for name in "abc":
+        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+
+
 def test_price_change_that_the_table_already_follows_needs_its_time(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms
