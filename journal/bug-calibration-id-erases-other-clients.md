@@ -8,10 +8,11 @@ The same run dropped 12 of 200 paid grades without a message.
 **Cause.** A calibration row has the log's query ID, which need not be unique. The erasure took it for a decision ID and withheld every query with it. A node stores one grade per ID and model.
 
 **Fix.** Only the IDs of decisions lead from a node's records to other rows. A calibration row carries its labels, as does the row that it came from, so it needs no such link.
-A sampled query whose ID another has taken gets the hash of its text.
+A sampled query whose ID another has taken is left out before any call.
 
-**Cost.** An erasure by such a shared ID finds the further calibration rows in the ledger by their vectors, but not on the node if they have a label. Erase those by the label.
+The first version gave such a query the hash of its text as its ID. An independent tester (a model) showed that its row then survived an erasure by the shared ID, and was
+uploaded (`test_erasure_by_a_shared_query_id_deletes_all_its_calibration_rows`).
+
+**Cost.** A log that reuses IDs gives a smaller sample than `--queries`. The report states its size.
 
 **Test.** `test_reused_query_id_joins_no_calibration_row_to_other_queries` in `tests/integration/gateway/test_calibration.py`.
-
-**Open.** That cost is new with this fix; a row would need a second ID, which was not built. `test_erasure_by_a_shared_query_id_deletes_all_its_calibration_rows` is a strict `xfail`.

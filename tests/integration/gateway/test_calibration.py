@@ -144,14 +144,14 @@ def test_reused_query_id_joins_no_calibration_row_to_other_queries(calibrate, tm
     create_text_frame(100).assign(model=MODELS[0], query_id=7, client="Gamma").to_csv(tmp_path / "uploaded.csv")
     (log := open_log(tmp_path / "uploaded.csv")).set_default_embedder(get_test_spec())
     fedrouter.summarize_log(log, firm_id="firm-000", models=MODELS, state_directory=tmp_path / "state")
-    for expected_count in (10, 0):
+    for expected_count in (1, 0):
         report = calibrate(
             "--queries=10", "--max-spend=50", f"--models={MODELS[0]}", logged={"query_id": 7}, log_config="exclude = {}"
         )
         assert (report["graded_count"], report["remaining_count"]) == (expected_count, 0)
     options = "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data", "--json"
     report = json.loads(run_command("client", "erase", *(f"--client={name}" for name in CLIENTS), *options).stdout)
-    assert (report["feedback_row_count"], report["query_count"]) == (10, 0)
+    assert (report["feedback_row_count"], report["query_count"]) == (1, 0)
 
 
 def test_resumed_run_repeats_only_the_anchor_that_failed(calibrate):
@@ -181,7 +181,6 @@ def test_query_with_several_labels_is_graded_and_erased_by_each(calibrate, tmp_p
         assert list(log.read_batches(MODELS, get_test_spec().embedding_space)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only one calibration row keeps a shared ID")
 def test_erasure_by_a_shared_query_id_deletes_all_its_calibration_rows(calibrate, tmp_path):
     options = "--queries=5", "--max-spend=50", f"--models={MODELS[0]}"
     calibrate(*options, logged={"query_id": 7}, log_config="exclude = {}")

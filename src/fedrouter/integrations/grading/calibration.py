@@ -112,7 +112,7 @@ class Calibration:
         # A dry run sends no text to a hosted embedder.
         if source.erased_hashes and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
             plan = plan.omit_queries(self._find_erased_queries([*plan.queries, *plan.anchors]))
-        plan = plan.replace_repeated_ids().omit_queries(erased_hashes)
+        plan = plan.omit_repeated_ids()
         if not plan.queries:
             raise InvalidLogError("the log has no query text that may be sent; check its exclusions and unlabeled_rows")
         self._models, self._query_count = list(dict.fromkeys(models or plan.untried_models)), len(plan.queries)

@@ -25,16 +25,10 @@ class CalibrationPlan(NamedTuple):
         queries, anchors = ([query for query in group if query.query_id_hash not in id_hashes] for group in self[:2])
         return CalibrationPlan(queries, anchors if len(anchors) >= MIN_GRADED_COUNT else [], self.untried_models)
 
-    def replace_repeated_ids(self) -> "CalibrationPlan":
-        """A node stores one grade per ID and model, so each further query with an ID gets the hash of its text."""
-        first_texts = {query.query_id_hash: query.text for query in reversed(self.queries)}
-        queries = [
-            query
-            if first_texts[query.query_id_hash] == query.text
-            else query._replace(query_id_hash=hash_identifier("query_id", query.text))
-            for query in self.queries
-        ]
-        return self._replace(queries=queries)
+    def omit_repeated_ids(self) -> "CalibrationPlan":
+        """A node stores one grade per ID and model. Under another ID, a query would escape an erasure of its own."""
+        first_queries = {query.query_id_hash: query for query in reversed(self.queries)}
+        return self._replace(queries=[query for query in self.queries if first_queries[query.query_id_hash] is query])
 
 
 class _Sample:
