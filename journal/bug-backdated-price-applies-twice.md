@@ -26,4 +26,4 @@ A third tester (a model) showed that this estimate cancelled a threefold increas
 | Four of six models doubled their price, and each entry applied twice | Their median change passed for longer requests | Models with a detected cost change are left out of that median. If all have one, longer requests explain that equally well, and all still count. That case is **open** (`test_backdated_price_applies_once_if_all_models_have_changed`, a strict `xfail`) |
 | A cut that the table had followed applied twice when entered without `--since` | The command dated it now | It is refused until `--since` gives the time |
 
-**Tests.** `test_backdated_price_applies_once` and all after it, in `tests/unit/coordinator/test_published_costs.py`.
+**Tests.** `test_backdated_price_applies_once`, `test_price_that_is_backdated_*`, `test_backdated_price_*` and `test_price_change_that_the_table_already_follows_needs_its_time`, in `tests/unit/coordinator/test_published_costs.py`.

@@ -9,4 +9,4 @@
 
 **Cost.** Two system calls for each upload.
 
-**Tests.** The last two in `tests/unit/coordinator/test_server.py`.
+**Tests.** `test_workers_share_the_limit_of_concurrent_uploads` and the test before it, in `tests/unit/coordinator/test_server.py`.

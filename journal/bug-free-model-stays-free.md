@@ -19,6 +19,8 @@
 - A model with one list price of 0 gets the real factor of that period in its history, like any change of one price.
 - The floor applies only to estimates from before the price, including those of the round that was unfinished then, and while no upload shows a cost.
 
+An independent tester (a model) then showed that free rows passed for a discount on prompts that all firms have: 0.64 of the true cost after an input price of 0, and 0.30 after a free period under release 0.3.0, which left no entry in the history. The builder now assumes no such discount for a model that was free or has a cell with a cost of 0, and the client's rule covers every model with a list price (`test_*_pass_for_a_discount`).
+
 **Cost.** A client of an earlier release with a cost of 0 in `[default_costs]` still adds free and paid rows of one period together, and the floor no longer hides that.
 
 **Tests.** `test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price`, which runs the client, the builder and the store, and the other tests on free models in `tests/unit/coordinator/test_published_costs.py`.

@@ -89,7 +89,7 @@ def raise_free_costs(table: TableData, old_models: Sequence[ModelSpec]) -> Table
     """
     for index, model in enumerate(table.header.models):
         is_newly_priced = any(old.name == model.name and has_replaced_free_price(old, model) for old in old_models)
-        if is_newly_priced or (_was_free(model) and not table.arrays.costs[-1, index]):
+        if is_newly_priced or (was_free(model) and not table.arrays.costs[-1, index]):
             costs, token_costs = table.arrays.costs.copy(), table.arrays.input_token_costs.copy()
             token_cost, output_costs = _compute_list_costs(table, model)
             costs[:, index], token_costs[index] = np.maximum(costs[:, index], output_costs), token_cost
@@ -103,7 +103,7 @@ def has_replaced_free_price(old: ModelSpec, new: ModelSpec) -> bool:
     return any(old_price == 0 and new_price for old_price, new_price in pairs)
 
 
-def _was_free(model: ModelSpec) -> bool:
+def was_free(model: ModelSpec) -> bool:
     """Return whether the input or the output price is above 0 now, and was 0 earlier."""
     *earlier_prices, prices = (model.get_list_prices(change) for change in (None, *model.price_changes))
     return any(old == 0 and new for entry in earlier_prices for old, new in zip(entry, prices, strict=True))
@@ -121,7 +121,7 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
     lengths = [
         arrays.costs[:, index] * TOKENS_PER_PRICE_UNIT / other.output_price
         for index, other in enumerate(models)
-        if has_split and other.output_price and other is not model and arrays.costs[-1, index] and not _was_free(other)
+        if has_split and other.output_price and other is not model and arrays.costs[-1, index] and not was_free(other)
     ]
     costs = output_price * (np.median(lengths, axis=0) if lengths else _DEFAULT_OUTPUT_RATIO * input_lengths)
     costs = (costs + (not has_split) * input_price * input_lengths) / TOKENS_PER_PRICE_UNIT

@@ -9,6 +9,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.coordinator.store import builds, recovery, rounds, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import ModelChange, convert_to_version_2
 from fedrouter.policy.builder import build_table_data
 from tests.support.client_logs import create_rows, summarize_rows
@@ -125,7 +126,7 @@ def test_uploaded_costs_of_a_free_period_do_not_lower_a_later_price(driver, hist
     rows += create_priced_rows(driver, 1, (3, 15), output_tokens)
     for _ in range(2):
         publish_rows(driver, ledger, rows)
-        assert read_cost(driver) == pytest.approx((3 * INPUT_TOKENS + 15 * output_tokens) / 1e6, rel=0.02)
+        assert read_cost(driver) == pytest.approx((3 * INPUT_TOKENS + 15 * output_tokens) / 1e6, rel=1e-3)
     sample_counts = driver.read_table(driver.list_tables()[0].version)[0].arrays.sample_counts
     # Half of the rows are free, and their scores still count.
     assert sample_counts[-1, 0] > 0.75 * np.count_nonzero(rows.model == "a")
@@ -346,3 +347,29 @@ def test_backdated_price_reads_each_earlier_table_once(driver, monkeypatch):
         driver.run(tables.set_price, new_price)
         versions = [call.args[1] for call in read_table_data.call_args_list]
         assert len(versions) == len(set(versions)) > 1
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+def test_rows_with_free_prompts_do_not_pass_for_a_discount(driver):
+    set_prices(driver, "a", (0, 1))
+    ledger, rows = Ledger(), create_priced_rows(driver, 0, (0, 1), 20)
+    set_prices(driver, "a", (3, 1))
+    publish_rows(driver, ledger, rows + create_priced_rows(driver, 1, (3, 1), 20))
+    assert read_cost(driver, 2000) - read_cost(driver, 1000) == pytest.approx(0.003, rel=1e-3)
+
+
+@pytest.mark.parametrize("is_client_upgraded", [False, True])
+def test_free_period_that_release_0_3_0_did_not_record_does_not_pass_for_a_discount(is_client_upgraded):
+    """That release replaced list prices of 0 without an entry in the history."""
+    models = [ModelSpec(name, None, (), 3, 15) for name in "abc"]
+    rows = create_rows(3000, models=("a", "b", "c"))
+    is_free = (rows.model == "a") & ((np.arange(len(rows)) < 2400) | (rows.client == "client-0"))
+    rows = rows.replace_columns(cost=np.where(is_free, 0, 0.004), input_tokens=INPUT_TOKENS)
+    with pytest.MonkeyPatch.context() as patch:
+        if not is_client_upgraded:
+            patch.setattr("fedrouter.client.summarize.release._replace_free_costs", Mock())
+        summary = summarize_rows(rows, models=models)
+    arrays = build_table_data([summary], models, None, version=1).data.arrays
+    assert arrays.input_token_costs[0] == pytest.approx(3e-6, rel=1e-3)
+    if is_client_upgraded:
+        assert arrays.compute_typical_costs()[-1, 0] == pytest.approx(0.004, rel=1e-3)

@@ -92,11 +92,14 @@ def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
 
 
 def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
-    """Return which cells hold a cost of 0 of a model whose price has changed. No factor restates such a cost."""
+    """Return which cells hold a cost of 0 of a model with a price. No factor restates such a cost.
+
+    List prices count too, because release 0.3.0 replaced those of 0 without a price change.
+    """
     cells, evaluations = ledger.cells.values, ledger.evaluations.values
     # The spare last entry is for NO_INDEX.
     is_free = np.zeros(len(cells) + 1, np.bool_)
-    if names := {model.name for model in pool if model.price_changes}:
+    if names := {model.name for model in pool if model.price_changes or any(model.get_list_prices())}:
         is_free[evaluations["cell"][(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]] = True
         is_free[:-1] &= np.array([name in names for name in ledger.header.models])[cells["model"]]
     return is_free[:-1]

@@ -11,6 +11,7 @@ from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
+from fedrouter.policy.derivation import was_free
 from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
 
 # A firm's cells in one region and model count as at most this many prompts.
@@ -88,6 +89,8 @@ def _estimate_paid_shares(
     is_discounted = _find_discounted_sources(design, counts, net_costs)
     discounted_counts, payer_counts = is_discounted.sum(axis=0), np.count_nonzero(totals, axis=0)
     is_believed = (discounted_counts == payer_counts) & (2 * payer_counts >= design.firm_count)
+    # The rows of a free period lower every source's costs too. Release 0.3.0 did not record such a period.
+    is_believed &= ~np.array(list(map(was_free, pool))) & ~np.isin(range(len(pool)), design.models[design.costs == 0])
     is_believed |= has_price_cut & (discounted_counts > _MAX_UNDERPAID_SHARE * payer_counts)
     # Both prices are taken to fall by one factor, and a firm's answers to be as long as those of its other models.
     output_prices = np.array([model.output_price or 0.0 for model in pool])
