@@ -15,3 +15,6 @@ the data directory. Allocating the 24 MiB at the start was rejected, because a f
 
 **Found in the fix.** A second tester showed that no circuit could open then, so no stalled call was hedged. The circuits' 0.4 MiB are
 now allocated at the start, if there is space (`test_circuits_reserve_their_space_at_the_start`).
+
+**Open.** If `/dev/shm` is already full then, no circuit opens. No fix was tried; a map for each process would not be shared by the workers.
+`test_circuits_work_if_the_file_system_is_full_at_the_first_start` is expected to fail.

@@ -13,3 +13,6 @@ get 503 after 60 s. Refusing at once was rejected: a long query on the database 
 is until the database is readable.
 
 **Test.** `test_locked_database_admits_only_a_share_of_the_remaining_budget`.
+
+**Open.** With `cheapest`, a budget that is spent during the lock applies late. The same rule was not built for it, because a damaged database would
+then send every request to the cheapest model without an error. `test_spent_budget_raises_the_weight_while_the_database_is_locked` is expected to fail.

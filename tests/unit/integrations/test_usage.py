@@ -237,6 +237,18 @@ def test_locked_database_admits_only_a_share_of_the_remaining_budget(tmp_path, m
     assert asyncio.run(recorder.wait_for_budget())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the weight changes only when the spend is readable")
+def test_spent_budget_raises_the_weight_while_the_database_is_locked(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
+    record = replace(RECORDS[1], time=int(time.time()))
+    recorder = UsageRecorder(tmp_path, record.cost / 2)
+    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
+        connection.execute("BEGIN EXCLUSIVE")
+        recorder.append_record(record)
+        recorder._sync_store()
+        assert recorder.budget_cost_weight == MAX_COST_WEIGHT
+
+
 def test_admission_counts_a_call_that_is_being_spooled(tmp_path, monkeypatch):
     def append_after_admission(file, entry, append_entry=spool.SpoolFile.append_entry):
         admissions.append(executor.submit(asyncio.run, recorder.wait_for_budget()))

@@ -90,6 +90,15 @@ def test_block_on_a_full_disk_applies_and_is_stored_later(publisher, open_router
     wait_until((router.data_directory / "blocked-models.json").exists)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="circuits have no storage outside /dev/shm")
+def test_circuits_work_if_the_file_system_is_full_at_the_first_start(tmp_path, volatile_directory, monkeypatch):
+    monkeypatch.setattr(os, "posix_fallocate", fail_writing)
+    monkeypatch.setattr(os, "pwrite", fail_writing)
+    circuits = shared_memory.open_shared_map(tmp_path, "circuits")
+    circuits.set_value(1, 10, 1)
+    assert circuits.get_entry(1) == (10, 1)
+
+
 def test_circuits_reserve_their_space_at_the_start(tmp_path, volatile_directory):
     shared_memory.open_shared_map(tmp_path, "circuits")
     status = shared_memory.get_map_path(tmp_path, "circuits").stat()
