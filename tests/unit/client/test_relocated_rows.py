@@ -251,6 +251,15 @@ def test_run_of_a_common_score_among_continuous_ones_is_released():
     assert count_released_queries(ledger, 600) == 300
 
 
+def test_sorted_export_with_few_grades_and_one_cost_that_is_redacted_is_withheld():
+    rows = ROWS.replace_columns(
+        query_id="", cost=0.01, quality=np.sort(np.random.default_rng(1).integers(11, size=300)) / 10
+    )
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    summarize_rows(OTHER_ROWS + redact_rows(rows), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (900, 0)
+
+
 def create_sorted_export(seed, columns, quality_digits=2):
     rows = create_rows(600, seed, dimension=64)
     rows = rows.replace_columns(quality=rows.quality.round(quality_digits), cost=(3 * rows.cost).round(4), query_id="")

@@ -46,6 +46,13 @@ def test_new_evaluations_of_the_same_queries_are_released():
     assert summarize_rows(rows, ledger, POOL).quality_sums.sum(axis=0) == pytest.approx([0, rows.quality.sum(), 0])
 
 
+def test_replay_on_another_model_that_keeps_the_timestamps_is_released():
+    rows, answers = ROWS.replace_columns(timestamp=1000 * np.arange(1, 22)), create_rows(21, seed=1)
+    summarize_rows(rows, ledger := Ledger(), POOL)
+    rows = rows.replace_columns(model="large", quality=answers.quality, cost=answers.cost)
+    assert summarize_rows(rows, ledger, POOL).counts.sum(axis=0).tolist() == [0, 21, 0]
+
+
 def test_binary_scores_of_a_model_that_replaces_another_are_released():
     rows, rng = create_rows(400, topics=[0], models=["small"]), np.random.default_rng(1)
     summarize_rows(rows.replace_columns(quality=np.rint(rows.quality)), ledger := Ledger(), POOL)

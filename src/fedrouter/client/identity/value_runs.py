@@ -16,7 +16,7 @@ _MIN_SORTED_CHANGE_COUNT = 8
 # In units of the last decimal digit.
 _MAX_PREDICTABLE_GAP = 100
 # Two sorted samples seldom have this many consecutive values, each with the same number of ties.
-_SORTED_RUN_LENGTH = 24
+_SORTED_RUN_LENGTHS, _MAX_SORTED_RUN_PROBABILITY = (6, 8, 12, 16), 1e-8
 
 
 def find_predictable_values(values: Array) -> NDArray[np.bool_]:
@@ -39,8 +39,13 @@ def find_run_starts(new_keys: Array, old_keys: Array, length: int, is_predictabl
     starts = _find_shared_runs(new_keys, old_keys, length)
     if len(starts) and is_predictable.any():
         (new_blocks, sizes), (old_blocks, _) = _merge_ties(new_keys), _merge_ties(old_keys)
-        block_starts = _find_shared_runs(new_blocks, old_blocks, _SORTED_RUN_LENGTH)
-        is_confirmed = mark_runs(block_starts, _SORTED_RUN_LENGTH, len(sizes)).repeat(sizes)
+        # Two Poisson counts with the mean n are equal with a probability of about 1 / sqrt(4 pi n).
+        log_sums = np.append(0, np.cumsum(-np.log(4 * np.pi * sizes) / 2))
+        is_confirmed = np.zeros(len(new_keys), np.bool_)
+        for block_count in _SORTED_RUN_LENGTHS:
+            indices = _find_shared_runs(new_blocks, old_blocks, block_count)
+            is_rare = log_sums[indices + block_count] - log_sums[indices] <= np.log(_MAX_SORTED_RUN_PROBABILITY)
+            is_confirmed |= mark_runs(indices[is_rare], block_count, len(sizes)).repeat(sizes)
         unconfirmed_counts = np.cumsum(is_predictable & ~is_confirmed)
         starts = starts[unconfirmed_counts[starts] == unconfirmed_counts[starts + length - 1]]
     return starts

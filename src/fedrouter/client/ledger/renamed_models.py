@@ -84,7 +84,6 @@ def _find_replaced_rows(new: Array, old: Array) -> NDArray[np.bool_]:
         has_same_score.mean() >= min(_MIN_AGREEMENT_SHARE, has_chance_score.mean() + _MIN_UNEDITED_SHARE)
         or has_same_cost.mean() >= has_chance_cost.mean() + _MIN_UNEDITED_SHARE
         or _compute_common_ratio_share(new, old) >= _compute_common_ratio_share(new, other_rows) + _MIN_UNEDITED_SHARE
-        or has_same_time.mean() >= (new["time_ms"] == other_rows["time_ms"]).mean() + _MIN_UNEDITED_SHARE
         or (has_same_score & has_same_time).mean() >= _MIN_UNEDITED_SHARE
         or abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(old_scores)
     ):
