@@ -351,10 +351,12 @@ def test_backdated_price_reads_each_earlier_table_once(driver, monkeypatch):
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
 def test_rows_with_free_prompts_do_not_pass_for_a_discount(driver):
-    set_prices(driver, "a", (0, 1))
-    ledger, rows = Ledger(), create_priced_rows(driver, 0, (0, 1), 20)
-    set_prices(driver, "a", (3, 1))
-    publish_rows(driver, ledger, rows + create_priced_rows(driver, 1, (3, 1), 20))
+    set_prices(driver, "a", (0, 12))
+    rows = create_priced_rows(driver, 0, (0, 12), 50)
+    set_prices(driver, "a", (3, 12))
+    rows += create_priced_rows(driver, 1, (3, 12), 50)
+    # All models have answers of 50 tokens.
+    publish_rows(driver, Ledger(), rows.replace_columns(cost=np.where(rows.model == "a", rows.cost, 0.0012)))
     assert read_cost(driver, 2000) - read_cost(driver, 1000) == pytest.approx(0.003, rel=1e-3)
 
 
