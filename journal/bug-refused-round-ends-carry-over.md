@@ -14,3 +14,4 @@ never arrived still leaves a gap. The coordinator cannot tell that from an erasu
 **Cost.** One more query per build.
 
 **Test.** `test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one` in `tests/integration/test_policy_safeguards.py`.
+`test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over` is expected to fail.

@@ -210,6 +210,12 @@ def test_rows_of_a_later_period_do_not_hide_an_erasure(cooperative, summaries):
     assert rebuild_after_change(cooperative, summaries, replace(changed, period_sums=entries), 2)[:3] == [1, 0, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a firm that erased rows")
+def test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over(cooperative, summaries):
+    changed = cooperative.create_summary(0, 90, range(1, 12))
+    assert rebuild_after_change(cooperative, summaries, changed, 2) == [1] * 12
+
+
 def test_centroid_that_moves_after_a_failed_upload_is_no_erasure(cooperative, summaries):
     changed = cooperative.create_summary(0, 100, [2, *range(2, 12)])
     assert rebuild_after_change(cooperative, summaries, changed, 2) == [1] * 12
