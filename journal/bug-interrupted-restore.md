@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_killed_restore_can_be_repeated_and_is_not_initialized` in `tests/unit/coordinator/test_recovery.py`, and `test_cluster_starts_after_an_interrupted_initialization` in `tests/integration/test_cluster_launcher.py`.
+**Tests.** `test_killed_restore_can_be_repeated_and_is_not_initialized` in `tests/unit/coordinator/test_recovery.py`, and `test_interrupted_initialization_can_be_repeated` in `tests/integration/test_cluster_launcher.py`.

@@ -143,7 +143,7 @@ def test_invalid_command_creates_nothing(tmp_path, arguments, message):
     assert list(Path(tmp_path).iterdir()) == []
 
 
-def test_cluster_starts_after_an_interrupted_initialization(tmp_path, monkeypatch):
+def test_interrupted_initialization_can_be_repeated(tmp_path, monkeypatch):
     def run_and_interrupt(*arguments, run_process=subprocess.run, **options):
         run_process(*arguments, **options)
         # `coordinator init` writes this file last.

@@ -38,10 +38,11 @@ class Federation:
         wait_until(lambda: self.get_served_version() == version)
 
     def upload_logs(self, logs):
-        """The first `len(logs)` firms upload. Return the closed round."""
+        """The first `len(logs)` firms upload, unless their log is None. Return the closed round."""
         self.admin.open_round()
         for (name, credentials), log in zip(self.credentials.items(), logs, strict=False):
-            upload_log(log.write_parquet(self.directory / f"{name}.parquet"), credentials, self.directory / name)
+            if log is not None:
+                upload_log(log.write_parquet(self.directory / f"{name}.parquet"), credentials, self.directory / name)
         return self.admin.close_round()
 
     def get_served_version(self):
@@ -90,13 +91,16 @@ def test_erased_topic_leaves_the_next_table(federation, absent_count):
 
 
 @pytest.mark.parametrize("is_erased", [False, True], ids=["rotation", "erasure"])
-def test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one(federation, is_erased):
+@pytest.mark.parametrize("misses_round", [False, True])
+def test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one(federation, is_erased, misses_round):
     logs = [create_log(firm, range(firm not in (0, 3, 4), 6)) for firm in range(FIRM_COUNT)]
     federation.run_round(logs)
     logs[0] = logs[0][logs[0].client != "client-0"]
     if is_erased:
         run_command("client", "erase", "--client", "client-0", "--state-directory", federation.directory / "firm-0")
     assert federation.upload_logs(logs[:1]).state == "refused"
+    if misses_round:
+        federation.run_round([None, *logs[1:]])
     federation.run_round(logs[:3])
     assert federation.node.route(CENTERS[0]).is_unfamiliar == is_erased
 

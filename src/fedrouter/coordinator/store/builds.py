@@ -83,7 +83,7 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         removal_round_id=transaction.state.removal_round_id,
         has_absent_firms=any(entry.upload_digest is None for entry in entries),
         earlier_uploads=earlier_uploads,
-        intermediate_upload_counts=_count_uploads_between(transaction, previous.round_id, round_id) if previous else {},
+        intermediate_upload_counts=_count_uploads_between(transaction, earlier_uploads, round_id),
         revoked_firm_ids=set(uploader_ids) - {entry.firm_id for entry in entries},
     )
 
@@ -102,13 +102,19 @@ def _list_published_uploads(transaction: Transaction, max_round_id: int) -> dict
     return firm_ids
 
 
-def _count_uploads_between(transaction: Transaction, earlier_round_id: int, round_id: int) -> dict[str, int]:
-    query = (
-        select(participants.c.firm_id, func.count(participants.c.upload_digest))
-        .where(participants.c.round_id > earlier_round_id, participants.c.round_id < round_id)
-        .group_by(participants.c.firm_id)
-    )
-    return {firm_id: int(upload_count) for firm_id, upload_count in transaction.execute(query)}
+def _count_uploads_between(
+    transaction: Transaction, earlier_uploads: dict[int, list[str]], round_id: int
+) -> dict[str, int]:
+    upload_counts: dict[str, int] = {}
+    for earlier_round_id, firm_ids in earlier_uploads.items():
+        query = (
+            select(participants.c.firm_id, func.count(participants.c.upload_digest))
+            .where(participants.c.round_id > earlier_round_id, participants.c.round_id < round_id)
+            .where(participants.c.firm_id.in_(firm_ids))
+            .group_by(participants.c.firm_id)
+        )
+        upload_counts |= {firm_id: int(upload_count) for firm_id, upload_count in transaction.execute(query)}
+    return upload_counts
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
