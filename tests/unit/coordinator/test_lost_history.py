@@ -238,6 +238,29 @@ def test_list_prices_on_the_restored_store_follow_lost_ones_that_return_one_by_o
     assert list_price_history(driver) == list_price_history(restored)
 
 
+@pytest.mark.parametrize(
+    ("input_price", "expected_input_price"),
+    [
+        (1, 1),
+        pytest.param(
+            None, 2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log holds both prices")
+        ),
+    ],
+)
+def test_output_price_on_the_restored_store_keeps_a_lost_input_price(
+    driver, restore_store, input_price, expected_input_price
+):
+    driver.run(tables.set_price, api.NewPrice("a", None, None, 1, 4))
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    driver.now_ms = restored.now_ms + 1000
+    driver.run(tables.set_price, api.NewPrice("a", None, None, 2, None))
+    restored.now_ms += 2000
+    restored.run(tables.set_price, api.NewPrice("a", None, None, input_price, 8))
+    return_copy(driver, restored, "node")
+    assert list_price_history(restored)[-2:] == [(2, 4), (expected_input_price, 8)]
+
+
 def test_backdated_price_on_the_restored_store_replaces_later_lost_changes(driver, restore_store):
     since_ms = driver.now_ms - 1
     driver.run(tables.set_price, api.NewPrice("a", 2))
