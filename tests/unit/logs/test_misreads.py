@@ -196,7 +196,7 @@ def test_boolean_scores_are_the_ends_of_the_range(tmp_path, score_range, expecte
 
 
 def test_model_column_that_names_the_judges_is_ignored(tmp_path):
-    (tmp_path / "scores.csv").write_text("id,model,score\n1,b,1\n1,c,0\n2,b,1\n2,c,0.5\n3,b,1\n3,b,0\n")
+    (tmp_path / "scores.csv").write_text("id,model,score\n1,x,1\n1,y,0\n2,x,1\n2,y,0.5\n3,x,1\n3,x,0\n")
     rows = [ROW | {"id": key, "model": model} for key, model in ((1, "a"), (2, "b"), (3, "a"), (3, "b"))]
     rows, problems = read_log(write_json_lines(tmp_path / "log.jsonl", rows), SCORE_JOIN)
     assert (rows.quality.tolist(), problems) == ([0.5, 0.75], {"ambiguous_score": 2})
@@ -210,12 +210,15 @@ def test_score_of_an_unlogged_answer_is_not_credited_to_the_logged_model(tmp_pat
     assert (rows.quality.tolist(), problems) == ([0.25] * 30 + [0.5], {"ambiguous_score": 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the column passes for the judges' names")
-def test_scores_of_many_unlogged_answers_are_not_credited_to_the_logged_model(tmp_path):
-    scores = pd.DataFrame([(key, "a", 0.25) if key < 20 else (key, "b", 1) for key in range(30)])
+@pytest.mark.parametrize("own_count", [20, 0])
+def test_scores_of_many_unlogged_answers_are_not_credited_to_the_logged_model(tmp_path, own_count):
+    scores = pd.DataFrame([(key, "a", 0.25) if key < own_count else (key, "b", 1) for key in range(30)])
     scores.to_csv(tmp_path / "scores.csv", header=["id", "model", "score"], index=False)
     path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"id": key, "model": "a"} for key in range(30)])
-    assert read_log(path, SCORE_JOIN)[0].quality.tolist() == [0.25] * 20
+    with pytest.raises(InvalidLogError, match=rf"scores\.csv.* {30 - own_count} logged answers.*rename"):
+        read_log(path, SCORE_JOIN)
+    scores.to_csv(tmp_path / "scores.csv", header=["id", "judge", "score"], index=False)
+    assert read_log(path, SCORE_JOIN)[0].quality.tolist() == scores[2].tolist()
 
 
 def test_model_with_list_prices_of_0_needs_no_default_cost(tmp_path):

@@ -203,7 +203,7 @@ class ScoreJoin:
         self._pool_keys = np.unique(scores["key"][np.isin(scores["model"], self._pool_hashes)])
         trace_scores = scores[scores["key"] == 0]
         self._trace_scores = _MeanScores(trace_scores["trace"], trace_scores["quality"])
-        self._shared_traces = shared_traces
+        self._shared_traces, self._path_names = shared_traces, path_names
 
     def find_shared_keys(self, log_batches: Iterable[RawBatch]) -> None:
         """Note the IDs that several models answered in the log. Call this before `get_quality`."""
@@ -217,12 +217,19 @@ class ScoreJoin:
         is_scored = ~np.isnan(self._row_scores.get_quality(keys)) & np.isin(model_hashes, self._pool_hashes)
         lacks_own_score = np.isnan(self._model_scores.get_quality(keys ^ model_hashes))
         is_unexplained = is_scored & lacks_own_score & ~find_keys(shared_keys, keys)[1]
+        other_model_keys = np.intersect1d(keys[is_unexplained], self._pool_keys)
         if len(self._scored_models) == 1 or is_unexplained.sum() > _MAX_UNEXPLAINED_SHARE * is_scored.sum():
+            if len(other_model_keys):
+                raise InvalidLogError(
+                    f"in {self._path_names}, the column 'model' names another model of the pool for "
+                    f"{len(other_model_keys)} logged answers; rename the column if it names the judge, "
+                    "or else remove the scores of answers that the log lacks"
+                )
             # The scores' column `model` names something else, such as the judge.
             self._model_scores, self._shared_keys = _MeanScores(keys[:0], np.empty(0)), keys[:0]
         else:
             # A score under another model of the pool belongs to an answer that the log lacks.
-            shared_keys = np.union1d(shared_keys, np.intersect1d(keys[is_unexplained], self._pool_keys))
+            shared_keys = np.union1d(shared_keys, other_model_keys)
         self._shared_keys = np.union1d(self._shared_keys, shared_keys)
 
     def _hash_models(self, batch: RawBatch) -> NDArray[np.uint64]:
