@@ -13,10 +13,8 @@ a vector. So an erasure also stores in the ledger a 64-bit hash of each text who
 Such hashes had been rejected because they confirm a guess of the text. The ledger's signatures already do that, and both stay in the firm, while the text went outside.
 
 **Cost.** One hash per erased text in the ledger's header. After an erasure, calibration embeds its sample twice, and exits 75 if an upload holds the ledger at its start.
-No hash exists for a text that 0.3.0 erased, or that no command had read with its label before the erasure. Once its row is deleted, an unlabeled repeat
+No hash exists for a text that 0.3.0 erased, unless [a later upload read its row](bug-text-labeled-after-its-erasure.md). Once its row is deleted, an unlabeled repeat
 cannot be told from a new text without embedding it.
 
 **Tests.** `test_unlabeled_copy_of_an_erased_query_is_not_sent` in `tests/integration/gateway/test_calibration.py`, and
 `test_erased_text_stays_withheld_after_its_row_has_left_the_log` in `tests/unit/logs/test_withheld_text.py`.
-
-**Open.** An upload that reads a text under an erased label stores no hash of it. That was not built. `test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row` is a strict `xfail`.

@@ -9,6 +9,6 @@
 **Fix.** Exclusion also compares the plain digits, of the cell and of the entry. Folding them in `normalize_label` was rejected: it would change stored hashes,
 and firms write `1.042` for client 1, matter 42, which an erasure of 1042 must not take.
 
-**Cost.** Excluding 1042 also withholds a matter that is really named `1.042`. An erasure needs the label as the log spells it.
+**Cost.** Excluding 1042 also withholds a matter that is really named `1.042`. An erasure [takes the other separators](bug-erasure-misses-a-formatted-number.md).
 
 **Test.** `test_exclusion_ignores_the_format_of_a_number` in `tests/unit/logs/test_withheld_text.py`.

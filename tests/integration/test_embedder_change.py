@@ -1,15 +1,18 @@
 """A firm's text log needs no log config, and its evidence outlives a change of the federation's embedder."""
 
 import json
+import shutil
+from pathlib import Path
 
 import pytest
 
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs import open_log
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.support.cluster import run_cluster, run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
-from tests.support.logs import create_text_frame
+from tests.support.logs import MARKER, create_text_frame, serve_embeddings, write_config, write_json_lines
 
 
 def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path):
@@ -43,3 +46,43 @@ def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path
             assert check["embedding_space"]["name"] == get_test_spec(seed=seed).embedding_space.name
             assert upload["statistics"]["released_query_count"] == expected_count
             assert admin.close_round().state == "published"
+
+
+@pytest.mark.parametrize("has_version_1_list", [False, True])
+def test_erased_text_is_not_sent_to_a_later_hosted_embedder(tmp_path, has_version_1_list):
+    row = {"query": MARKER, "model": "small", "quality": 0.5, "cost": 0.01}
+    rows = [row | {"query": f"Question {index}", "query_id": index} for index in range(100)]
+    path = write_json_lines(tmp_path / "log.jsonl", [*rows, row | {"client": "Acme"}])
+    options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state"
+    with serve_embeddings() as server:
+
+        def configure_embedder(model):
+            config = write_config(tmp_path, f'[embedder]\nmodel = "{model}"\ndimension = 12\nbase_url = "{server.url}"')
+            return config, open_log(path, config).detect_embedding_space()
+
+        config, space = configure_embedder("first")
+        with (
+            run_cluster(tmp_path / "cluster", ["small", "large"], embedding_space=space.name, dimension=12) as cluster,
+            AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+        ):
+            admin.add_firm("firm", 100).save(tmp_path / "firm.json")
+            admin.open_round(600)
+            run_command("client", "upload", path, "--log-config", config, *options)
+            assert admin.close_round().state == "published"
+            run_command("client", "erase", "--client", "Acme", *options)
+            write_json_lines(path, rows)
+            config, space = configure_embedder("second")
+            change = "set-embedder", "--embedding-space", space.name, "--dimension", "12"
+            run_command("admin", "--credentials", cluster.admin_credentials, *change)
+            admin.open_round(600)
+            options += "--log-config", config
+            run_command("client", "upload", path, "--accept-embedding-space", space.name, *options)
+            assert admin.close_round().state == "published"
+            if has_version_1_list:
+                fixture = Path(__file__).parents[1] / "fixtures/cache-directories-v1.json"
+                shutil.copy(fixture, tmp_path / "state/cache-directories.json")
+            server.inputs.clear()
+            write_json_lines(path, [*rows, row, row | {"query": "A new question"}])
+            admin.open_round(600)
+            run_command("client", "upload", path, *options)
+            assert server.inputs == ["A new question"]

@@ -150,6 +150,10 @@ class FileLogSource(LogSource, Protocol):
         """Accept a cost of 0 for each model that has ever had list prices of 0."""
         ...
 
+    def hash_erased_texts(self) -> set[int]:
+        """Return a hash of each text that the passes so far have read with an erased identifier."""
+        ...
+
     def take_cut_embeddings(self) -> list[NDArray[np.float32]]:
         """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""
         ...

@@ -100,6 +100,16 @@ def remove_number_format(label: str) -> str:
     return re.sub(r"\D", "", match[1]) if (match := _NUMBER_PATTERN.fullmatch(label)) else label
 
 
+def list_number_spellings(label: str) -> list[str]:
+    """Return an integer `label` with and without thousands separators. `1.042` can be matter 42 of client 1."""
+    match = _NUMBER_PATTERN.fullmatch(normalize_label(label))
+    if not match or "." in match[1]:
+        return []
+    digits = remove_number_format(match[1])
+    groups = [digits[max(end - 3, 0) : end] for end in reversed(range(len(digits), 0, -3))]
+    return [digits, *(separator.join(groups) + decimals for separator in ",' " for decimals in ("", ".0", ".00"))]
+
+
 class _Value(NamedTuple):
     """`keys` lead from the outermost object to `text`."""
 

@@ -16,6 +16,7 @@ from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
+from tests.support.embedder import get_test_spec
 from tests.support.logs import MARKER, MODELS, create_frame, serve_embeddings, write_config, write_json_lines
 
 EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
@@ -188,7 +189,6 @@ def test_erased_text_stays_withheld_after_its_row_has_left_the_log(tmp_path, ser
     assert texts == [row["query"] for row in (*rows[1:], ROW)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the erasure itself stores text hashes")
 def test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row(tmp_path, server):
     def summarize_rows(*first_rows):
         path = write_json_lines(tmp_path / "log.jsonl", [*first_rows, *rows])
@@ -201,6 +201,31 @@ def test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row(t
     for client in ("Acme", None):
         summarize_rows(ROW | {"query": MARKER, "client": client})
     assert MARKER not in server.inputs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a static embedder caches no text hash")
+def test_text_erased_under_a_static_embedder_is_not_sent_to_a_later_hosted_one(tmp_path, server):
+    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    log = open_source(path := write_json_lines(tmp_path / "log.jsonl", [*rows, EXCLUDED_ROW]), None, store)
+    log.set_default_embedder(get_test_spec())
+    fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
+    if erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]}).query_count != 1:
+        pytest.fail("expected the erasure of one query")
+    write_json_lines(path, [*rows, EXCLUDED_ROW | {"client": None}])
+    log = open_source(path, write_config(tmp_path, server.config), store)
+    list(log.read_batches(MODELS, log.detect_embedding_space()))
+    assert MARKER not in server.inputs
+
+
+def test_text_of_a_cut_row_is_embedded_once_its_label_is_another(tmp_path, server):
+    rows = [ROW | {"query": f"Question {index}"} for index in range(100)]
+    content = pd.DataFrame([*rows, ROW | {"query": MARKER, "client": "Acme Two"}]).to_csv(index=False)
+    options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
+    for end in (content.index(MARKER), -len(" Two\n"), None):
+        (tmp_path / "log.csv").write_text(content[:end])
+        fedrouter.summarize_log(tmp_path / "log.csv", firm_id="f", models=MODELS, **options)
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+        assert (MARKER in server.inputs) == (end is None)
 
 
 def test_erased_text_is_no_query_for_calibration(tmp_path, server):
@@ -289,3 +314,13 @@ def test_binary_column_that_may_name_a_client_does_not_stop_the_read(tmp_path, s
     frame = pd.DataFrame([ROW, EXCLUDED_ROW | {"client": "Beta"}]).rename(columns={"client": "customer"})
     frame.assign(client_id=[b"\xff" * 16, "Müller GmbH".encode()]).to_parquet(path := tmp_path / "log.parquet")
     assert read_texts(server, path, f'[columns]\nclient = "customer"\n{EXCLUSION}') == {"excluded": 1}
+
+
+@pytest.mark.parametrize("label", ["2040", "2,040"])
+def test_erasure_finds_a_matter_number_with_thousands_separators(tmp_path, label):
+    matters = ["2040", "2,040", "2\u202f040", "2'040", "2,040.00", "2.040", "20,40", "2,041"]
+    create_frame(200, 64).assign(matter=matters * 25).to_parquet(path := tmp_path / "log.parquet")
+    fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=tmp_path / "state")
+    assert erase_rows(tmp_path / "state", {"matter": ["2.040"]}, dry_run=True).query_count == 25
+    report = erase_rows(tmp_path / "state", {"matter": [label]})
+    assert (report.query_count, report.unmatched_identifier_count) == (125, 0)

@@ -1,4 +1,4 @@
-"""Remembers where embeddings are cached, so that an erasure by any user finds every cache."""
+"""Remembers where and in which spaces embeddings are cached, so that an erasure by any user applies to all."""
 
 import contextlib
 import pwd
@@ -7,26 +7,43 @@ from typing import Literal
 
 import msgspec
 
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.embedders.cache import get_default_cache_directory
-from fedrouter.errors import LedgerError
+from fedrouter.errors import InvalidSummaryError, LedgerError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
+from fedrouter.formats.summary import Summary
 
 _FILE_NAME = "cache-directories.json"
 
 
 class _CacheLocations(msgspec.Struct):
     directories: list[str] = []
-    format_version: Literal[1] = 1
+    space_names: list[str] = []
+    format_version: Literal[1, 2] = 1
 
 
-def record_cache_directory(state_directory: Path, cache_directory: Path | None) -> None:
-    """Record `cache_directory` and this user's default, which commands without a state directory use."""
+def record_cache_directory(state_directory: Path, cache_directory: Path | None, space_name: str) -> list[str]:
+    """Record `cache_directory` and this user's default, which commands without a state directory use.
+
+    Return `space_name` and the names of all earlier spaces. The hash of an erased text covers one of them.
+    """
     path = create_private_directory(state_directory) / _FILE_NAME
-    known_names = _read_names(path)
+    known = _read_locations(path)
     names = {str(directory.resolve()) for directory in (cache_directory, get_default_cache_directory()) if directory}
-    if not names <= known_names:
-        content = msgspec.json.encode(_CacheLocations(sorted(known_names | names)))
-        write_file_atomically(path, content, template=path if path.exists() else None)
+    space_names = known.space_names or _list_released_spaces(LedgerStore(state_directory))
+    locations = _CacheLocations(sorted({*known.directories, *names}), sorted({*space_names, space_name}), 2)
+    if locations != known:
+        write_file_atomically(path, msgspec.json.encode(locations), template=path if path.exists() else None)
+    return locations.space_names
+
+
+def _list_released_spaces(store: LedgerStore) -> list[str]:
+    """Return the spaces of the ledger and of the readable uploads, for a list that is missing or of version 1."""
+    spaces = [store.recover_header().embedding_space]
+    for sequence in range(store.get_last_upload_sequence() + 1):
+        with contextlib.suppress(FileNotFoundError, InvalidSummaryError):
+            spaces.append(Summary.from_bytes(store.get_upload_path(sequence).read_bytes()).embedding_space)
+    return [space.name for space in spaces if space]
 
 
 def list_cache_directories(state_directory: Path) -> set[Path]:
@@ -34,15 +51,15 @@ def list_cache_directories(state_directory: Path) -> set[Path]:
     directories = {
         state_directory,
         get_default_cache_directory(),
-        *map(Path, _read_names(state_directory / _FILE_NAME)),
+        *map(Path, _read_locations(state_directory / _FILE_NAME).directories),
     }
     with contextlib.suppress(KeyError):  # A container's user may have no account.
         directories.add(Path(pwd.getpwuid(state_directory.stat().st_uid).pw_dir, ".cache", "fedrouter"))
     return directories
 
 
-def _read_names(path: Path) -> set[str]:
+def _read_locations(path: Path) -> _CacheLocations:
     try:
-        return set(msgspec.json.decode(path.read_bytes(), type=_CacheLocations).directories if path.exists() else ())
+        return msgspec.json.decode(path.read_bytes(), type=_CacheLocations) if path.exists() else _CacheLocations()
     except msgspec.DecodeError as error:
         raise LedgerError(f"{path} is damaged: {error}; delete it, and the next upload writes it again") from error

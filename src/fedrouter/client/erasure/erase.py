@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.erasure.cache_locations import list_cache_directories
+from fedrouter.client.erasure.exclusion import record_erased_texts
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
@@ -26,7 +27,7 @@ from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes
+from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, list_number_spellings
 from fedrouter.http.transport import CoordinatorConnection
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
@@ -86,7 +87,12 @@ def find_unmatched_identifiers(
 
 def _list_hash_sets(identifiers: Identifiers) -> list[frozenset[int]]:
     pairs = ((kind, value) for kind, values in identifiers.items() for value in values if value.strip())
-    return [frozenset(list_identifier_hashes(*pair)) for pair in pairs]
+    return [_hash_spellings(*pair) for pair in pairs]
+
+
+def _hash_spellings(kind: IdentifierKind, value: str) -> frozenset[int]:
+    spellings = [value, *(() if kind == "query_id" else list_number_spellings(value))]
+    return frozenset().union(*(list_identifier_hashes(kind, spelling) for spelling in spellings))
 
 
 def erase_rows(
@@ -239,6 +245,7 @@ def withhold_existing_queries(
     ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:
         raise LedgerError("the log has no usable row; a reset needs every row that may have been released")
+    record_erased_texts(ledger, source)
     if isinstance(source, FileLog) and source.cached_texts:
         # The pass omitted every row with an erased text that has no cached vector, also those of other clients.
         text_hashes = map(hash_text, source.cached_texts.get_erased_texts())

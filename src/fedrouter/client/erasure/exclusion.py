@@ -73,6 +73,13 @@ def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
         withhold_queries(ledger, queries[queries != NO_INDEX], BarCause.ERASED)
 
 
+def record_erased_texts(ledger: Ledger, source: LogSource) -> None:
+    """Call after a pass, so that the texts stay withheld from a hosted embedder once their rows have left the log."""
+    if isinstance(source, FileLogSource):
+        header = ledger.header
+        header.erased_decision_hashes = sorted(source.hash_erased_texts().union(header.erased_decision_hashes))
+
+
 def _find_queries_with_lost_rows(ledger: Ledger, old_row_keys: Array) -> NDArray[np.bool_]:
     """A row is lost if the pass before had it, or if its evaluation has none, or fewer than when it was frozen."""
     evaluations, keys = ledger.evaluations.values, compute_row_keys(ledger)

@@ -10,26 +10,41 @@ from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.cache import EmbeddingCache, hash_cached_text
+from fedrouter.formats.federation import EmbeddingSpace
 
 
 class CachedTexts:
     """The text of an excluded or erased row never reaches `embedder`, which may be another company's service."""
 
-    def __init__(self, embedder: Embedder, directory: Path | None, erased_hashes: Sequence[int]) -> None:
+    def __init__(
+        self, embedder: Embedder, directory: Path | None, erased_hashes: Sequence[int], space_names: Sequence[str]
+    ) -> None:
+        """`space_names` are all spaces in which a text may have been erased."""
         self._embedder, self._directory, self._erased_hashes = embedder, directory, frozenset(erased_hashes)
+        self._spaces = list(map(EmbeddingSpace, space_names))
         self._erased_texts: set[str] = set()
+        self._erased_text_hashes: set[int] = set()
 
     def find_erased_texts(self, batches: Iterable[ConvertedBatch]) -> None:
         """Call this with the whole log before `embed_rows`. A row without an erased identifier can repeat the text."""
         for batch in batches:
             rows = batch.texts.keys() & batch.list_identifiers().find_rows(self._erased_hashes).tolist()
             self._erased_texts.update(batch.texts[row] for row in rows)
+            # The label of a last row without a line break may be the start of another.
+            self._erased_text_hashes.update(
+                hash_cached_text(self._embedder.embedding_space, batch.texts[row])
+                for row in rows
+                if batch.row_numbers[row] != batch.unterminated_row
+            )
             self._erased_texts.update(filter(self.has_erased_hash, batch.texts.values()))
 
     def has_erased_hash(self, text: str) -> bool:
-        """Return whether an erasure has deleted the cached vector of `text`."""
+        """Return whether the ledger has `text` as an erased one."""
         hashes = self._erased_hashes
-        return bool(hashes) and hash_cached_text(self._embedder.embedding_space, text) in hashes
+        return bool(hashes) and any(hash_cached_text(space, text) in hashes for space in self._spaces)
+
+    def get_erased_text_hashes(self) -> set[int]:
+        return self._erased_text_hashes
 
     def get_erased_texts(self) -> frozenset[str]:
         return frozenset(self._erased_texts)

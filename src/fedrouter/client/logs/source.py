@@ -115,9 +115,10 @@ class FileLog:
     def cached_texts(self) -> CachedTexts | None:
         if not self.embedder or self.embedder.is_inline:
             return None
+        directory, space_names = self.config.cache_directory, [self.embedder.embedding_space.name]
         if self._cache_directory:
-            record_cache_directory(self._cache_directory, self.config.cache_directory)
-        return CachedTexts(self.embedder, self.config.cache_directory or self._cache_directory, self.erased_hashes)
+            space_names = record_cache_directory(self._cache_directory, directory, space_names[0])
+        return CachedTexts(self.embedder, directory or self._cache_directory, self.erased_hashes, space_names)
 
     def accept_all_queries(self, pool: Sequence[str]) -> None:
         """Stop skipping rows for their model, cost or exclusion, for a caller that releases none of them."""
@@ -279,6 +280,10 @@ class FileLog:
             batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
             if len((rows := batch.select_usable_rows()).quality):
                 yield rows
+
+    def hash_erased_texts(self) -> set[int]:
+        """Return a hash of each text that the passes so far have read with an erased identifier."""
+        return self.cached_texts.get_erased_text_hashes() if self.cached_texts else set()
 
     def delete_erased_embeddings(self) -> None:
         """Delete the cached vectors of rows that got an erased identifier after they were embedded.

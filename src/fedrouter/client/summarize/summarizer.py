@@ -10,7 +10,12 @@ from typing import TYPE_CHECKING
 import msgspec
 import numpy as np
 
-from fedrouter.client.erasure.exclusion import compute_row_keys, retire_excluded_queries, withhold_cut_queries
+from fedrouter.client.erasure.exclusion import (
+    compute_row_keys,
+    record_erased_texts,
+    retire_excluded_queries,
+    withhold_cut_queries,
+)
 from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
@@ -149,6 +154,7 @@ def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
     """Yield the stored ledger for a pass over `source`, and commit it unless the body raises."""
     with store.update_ledger() as ledger:
         yield ledger
+        record_erased_texts(ledger, source)
     if isinstance(source, DescribedLogSource):
         source.delete_erased_embeddings()
 
