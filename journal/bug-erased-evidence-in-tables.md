@@ -1,6 +1,6 @@
 # Erased evidence stayed in later tables
 
-**Found by** a review of the docs (by a model), and reproduced on a real cluster. **Fixed for erased topics; two cases stay open.**
+**Found by** a review of the docs (by a model), and reproduced on a real cluster. **Fixed for erased topics; one case stays open.** Clients now [state their erasures](bug-erasures-were-inferred.md), and the comparison below remains only for earlier clients.
 
 **How it showed.** Three firms erased a client whose questions made up one topic, and the next table still had the topic's region.
 
@@ -23,9 +23,6 @@ after each erasure would end the protection of absent firms, because among 400 f
 
 **Still open.**
 
-- A region is still carried, for at most 3 rounds, if the uploads do not show the erasure: rows of the same periods were released in its place, or the earlier
-  upload is no longer retained. The first case has the uploads of a firm that erased nothing and had one failed upload. Only a mark in the upload could separate
-  them, and a coordinator of release 0.3.0 refuses an unknown field. A firm that is itself absent has not yet replaced the upload that it sent.
 - In a sequential region that other queries still support, erased scores stay in the estimate and fade. A Kalman update cannot give back one firm's part. The only
   other estimate is a new fit to routed rows alone, whose regret was 2.4 to 3.4 times as high ([expiring logs](expiring-logs.md)).
 
@@ -35,4 +32,4 @@ from 22.3 to 23.4 in `rare-topics`. Tables of rounds without an erasure are othe
 
 **Tests.** `test_erased_topic_leaves_the_next_table` (real processes), `test_erased_topic_leaves_a_sequential_table`,
 `test_topic_without_centroids_expires_from_a_sequential_table`, and those on erasure in `tests/unit/policy/test_carry_over.py`. Expected to fail:
-`test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over` and `test_erased_scores_leave_a_sequential_region_that_other_firms_share`.
+`test_erased_scores_leave_a_sequential_region_that_other_firms_share`.

@@ -8,6 +8,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.builder.succession.withdrawals import SummaryPair
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows, get_topic_centers
 
@@ -53,7 +54,7 @@ class ClosedLoop:
             for firm, log in enumerate(self.logs)
         ]
         previous, version = (self.table.data, self.table.version + 10) if self.table else (None, 10)
-        previous, pairs = (previous, zip(self._summaries, summaries, strict=False)) if has_previous else (None, ())
+        previous, pairs = (previous, map(SummaryPair, self._summaries, summaries)) if has_previous else (None, ())
         result = build_table_data(summaries, self.pool, previous, version=version, summary_pairs=pairs)
         self.table, self._summaries = RoutingTable(result.data), summaries
         return result.flagged_firms

@@ -49,6 +49,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `is_ledger_restored` means that `ledger_sequence` comes from a restored store, and may be too low.
     `summary_format_version` is the highest that every coordinator accepts. `rubric` tells graders how to score.
+    The next table can carry over the evidence of uploads from `oldest_carried_round_id` on.
     """
 
     embedding_space: EmbeddingSpace
@@ -62,6 +63,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_ledger_restored: bool = False
     latest_receipt: Receipt | None = None
     summary_format_version: int = 1
+    oldest_carried_round_id: int = 0
     rubric: str = DEFAULT_RUBRIC
     embedder: EmbedderSpec | None = None
 

@@ -1,14 +1,14 @@
 """A firm's summary: the only data derived from queries that leaves a firm."""
 
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import InputTooLargeError, InvalidSummaryError, check_type
-from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.container import ContainerFormat, read_metadata
 from fedrouter.formats.federation import (
     MAX_CENTROID_COUNT,
     MIN_CELL_SIZE,
@@ -22,6 +22,8 @@ from fedrouter.formats.federation import (
 from fedrouter.formats.period_sums import MAX_OFFSET, OPTIONAL_SUM_FIELDS, PERIOD_SUM_DTYPE, SumFlag, is_in_totals
 from fedrouter.formats.proofs import Receipt
 
+# The version of the container. Format version 3 adds `Withdrawals` as metadata to a container of version 1 or 2, so
+# coordinators of every release accept the same bytes.
 SUMMARY_FORMAT_VERSION = 2
 # A summary lists this many of its latest periods separately.
 RECENT_PERIOD_COUNT = 6
@@ -32,6 +34,25 @@ MAX_COUNT = 2**40
 MAX_MEAN_COST = 10_000.0
 _ROUNDING_TOLERANCE = 1e-3
 _ARRAY_NAMES = ("centroids", "sizes", "counts", "quality_sums", "cost_sums")
+
+
+class WithdrawnCentroids(msgspec.Struct, frozen=True):
+    """The `indices` of an earlier upload's centroids that had a withdrawn sum, or None if the client lacks them."""
+
+    round_id: NonNegativeInteger
+    ledger_sequence: NonNegativeInteger
+    indices: Annotated[tuple[NonNegativeInteger, ...], msgspec.Meta(max_length=MAX_CENTROID_COUNT)] | None
+
+
+class Withdrawals(msgspec.Struct, frozen=True):
+    """What the firm has withdrawn from its recent `uploads`. Those before `reset_round_id` are withdrawn whole."""
+
+    uploads: tuple[WithdrawnCentroids, ...] = ()
+    reset_round_id: NonNegativeInteger = 0
+    format_version: Annotated[int, msgspec.Meta(ge=3)] = 3
+
+    def affects_round(self, round_id: int) -> bool:
+        return round_id < self.reset_round_id or any(upload.round_id == round_id for upload in self.uploads)
 
 
 class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -57,7 +78,7 @@ class Summary:
     withheld cell. `round_id` is 0 for a summary that was not made for a round.
 
     `period_sums` (PERIOD_SUM_DTYPE) lists the parts of those totals about which more is known, and the pooled and
-    expired sums, which the totals omit.
+    expired sums, which the totals omit. Only an upload of format version 3 has `withdrawals`.
     """
 
     firm_id: str
@@ -72,6 +93,7 @@ class Summary:
     ledger_sequence: int = 0
     latest_receipt: Receipt | None = None
     period_sums: NDArray[Any] = field(default_factory=lambda: np.empty(0, PERIOD_SUM_DTYPE), repr=False)
+    withdrawals: Withdrawals | None = None
 
     @property
     def summarized_weight(self) -> int:
@@ -80,10 +102,11 @@ class Summary:
 
     def to_bytes(self) -> bytes:
         header = _Header(**{name: getattr(self, name) for name in _Header.__struct_fields__})
+        metadata = {"withdrawals": msgspec.json.encode(self.withdrawals).decode()} if self.withdrawals else None
         if not len(self.period_sums):
-            return _TOTALS_FORMAT.encode(header, self._get_arrays())
+            return _TOTALS_FORMAT.encode(header, self._get_arrays(), metadata)
         records = np.frombuffer(self.period_sums.tobytes(), np.uint8).reshape(len(self.period_sums), -1)
-        return _FORMAT.encode(header, {**self._get_arrays(), "period_sums": records})
+        return _FORMAT.encode(header, {**self._get_arrays(), "period_sums": records}, metadata)
 
     @classmethod
     def from_bytes(cls, content: bytes) -> "Summary":
@@ -101,7 +124,7 @@ class Summary:
             shape = (max(records.size // PERIOD_SUM_DTYPE.itemsize, 1), PERIOD_SUM_DTYPE.itemsize)
             _FORMAT.check_arrays({"period_sums": records}, {"period_sums": (np.uint8, shape)})
             arrays["period_sums"] = np.frombuffer(records.tobytes(), PERIOD_SUM_DTYPE)
-        summary = cls(**{**msgspec.structs.asdict(header), **arrays})
+        summary = cls(**{**msgspec.structs.asdict(header), **arrays}, withdrawals=_decode_withdrawals(content))
         summary.validate()
         return summary
 
@@ -183,6 +206,14 @@ class Summary:
 
     def _get_arrays(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in _ARRAY_NAMES}
+
+
+def _decode_withdrawals(content: bytes) -> Withdrawals | None:
+    try:
+        text = read_metadata(content).get("withdrawals")
+        return None if text is None else msgspec.json.decode(text, type=Withdrawals)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise InvalidSummaryError(f"summary has invalid withdrawals: {error}") from error
 
 
 def _check_sums(

@@ -108,6 +108,11 @@ def test_ledger_of_format_version_3_keeps_its_sums_and_restrictions(tmp_path):
     assert (summary.ledger_sequence, summary.sizes.sum()) == (3, 60)
 
 
+def test_ledger_of_format_version_4_keeps_its_centroid_indices():
+    ledger = LedgerStore(Path(__file__).parents[2] / "fixtures" / "ledger-v4").load_ledger()
+    assert (ledger.header.centroid_indices, ledger.groups.values["size"].sum()) == ({3: [0]}, 60)
+
+
 def test_ledger_of_format_version_2_recognizes_rows_that_are_redacted_at_the_upgrade(tmp_path):
     shutil.copytree(Path(__file__).parents[2] / "fixtures" / "ledger-v2", tmp_path, dirs_exist_ok=True)
     ledger, frame = LedgerStore(tmp_path / "state").load_ledger(), pd.read_parquet(tmp_path / "log.parquet")

@@ -1,7 +1,10 @@
 from pathlib import Path
 
+import pytest
+
+from fedrouter.errors import InvalidSummaryError
 from fedrouter.formats.credentials import load_credentials
-from fedrouter.formats.summary import Summary
+from fedrouter.formats.summary import Summary, Withdrawals, WithdrawnCentroids
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -15,3 +18,20 @@ def test_version_1_summary_receipt_and_credentials_open():
     assert summary.counts.tolist() == [[33, 33, 33]] * 2
     assert (summary.latest_receipt.round_id, summary.latest_receipt.credited_weight) == (7, 200)
     summary.latest_receipt.verify(credentials.public_key)
+
+
+def test_version_3_summary_opens_and_has_a_container_of_version_2():
+    content = (FIXTURE_DIRECTORY / "summary-v3.summary").read_bytes()
+    summary = Summary.from_bytes(content)
+
+    uploads = WithdrawnCentroids(7, 3, (0, 1)), WithdrawnCentroids(6, 2, None)
+    assert summary.withdrawals == Withdrawals(uploads, reset_round_id=6)
+    assert content.startswith(b"FRSUMMRY\2\0") and summary.to_bytes() == content
+    assert Summary.from_bytes((FIXTURE_DIRECTORY / "summary-v2.summary").read_bytes()).withdrawals is None
+
+
+@pytest.mark.parametrize("replacement", [b"[-11]", b"[0.1]", b"[0,1}"])
+def test_invalid_withdrawals_are_refused(replacement):
+    content = (FIXTURE_DIRECTORY / "summary-v3.summary").read_bytes().replace(b"[0,1]", replacement)
+    with pytest.raises(InvalidSummaryError, match="withdrawals"):
+        Summary.from_bytes(content)

@@ -5,8 +5,10 @@ import pytest
 from numpy.testing import assert_allclose
 
 from fedrouter import build_table
+from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
+from fedrouter.policy.builder.succession.withdrawals import SummaryPair
 from fedrouter.policy.table import reference
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cooperative import MODELS, create_cooperative
@@ -187,10 +189,11 @@ def test_round_without_absent_firms_carries_no_withdrawn_evidence(cooperative, s
     assert not table.data.arrays.region_ages.any() and table.route(cooperative.centers[0]).is_unfamiliar
 
 
-def rebuild_after_change(cooperative, summaries, changed_summary, sequence_step):
+def rebuild_after_change(cooperative, summaries, changed_summary, sequence_step, withdrawals=None):
     """Return the age of each topic's region after firm 0 uploads `changed_summary` and the last 8 firms are absent."""
     changed_summary = replace(changed_summary, ledger_sequence=summaries[0].ledger_sequence + sequence_step)
-    previous, pairs = build_table(summaries, MODELS).data, [(summaries[0], changed_summary)]
+    pairs = [SummaryPair(replace(summaries[0], round_id=7), replace(changed_summary, withdrawals=withdrawals))]
+    previous = build_table(summaries, MODELS).data
     result = build_table_data([changed_summary, *summaries[1:32]], MODELS, previous, version=2, summary_pairs=pairs)
     return [get_age(RoutingTable(result.data), center) for center in cooperative.centers]
 
@@ -210,10 +213,12 @@ def test_rows_of_a_later_period_do_not_hide_an_erasure(cooperative, summaries):
     assert rebuild_after_change(cooperative, summaries, replace(changed, period_sums=entries), 2)[:3] == [1, 0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a firm that erased rows")
-def test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over(cooperative, summaries):
+@pytest.mark.parametrize(
+    "uploads", [(), (WithdrawnCentroids(8, 1, (0,)),)], ids=["no_erasure", "erasure_of_unsent_rows"]
+)
+def test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over(cooperative, summaries, uploads):
     changed = cooperative.create_summary(0, 90, range(1, 12))
-    assert rebuild_after_change(cooperative, summaries, changed, 2) == [1] * 12
+    assert rebuild_after_change(cooperative, summaries, changed, 2, Withdrawals(uploads)) == [1] * 12
 
 
 def test_centroid_that_moves_after_a_failed_upload_is_no_erasure(cooperative, summaries):
@@ -221,7 +226,13 @@ def test_centroid_that_moves_after_a_failed_upload_is_no_erasure(cooperative, su
     assert rebuild_after_change(cooperative, summaries, changed, 2) == [1] * 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a firm that erased nothing")
 def test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over(cooperative, summaries):
     changed = cooperative.create_summary(0, 100, range(1, 12))
-    assert rebuild_after_change(cooperative, summaries, changed, 2)[1] == 0
+    withdrawals = Withdrawals((WithdrawnCentroids(7, 0, (0,)),))
+    assert rebuild_after_change(cooperative, summaries, changed, 2, withdrawals) == [1, 0, *[1] * 10]
+
+
+def test_erasure_from_an_upload_of_an_earlier_release_is_located_by_its_losses(cooperative, summaries):
+    changed = cooperative.create_summary(0, 100, range(2, 12))
+    withdrawals = Withdrawals((WithdrawnCentroids(7, 0, None),))
+    assert rebuild_after_change(cooperative, summaries, changed, 1, withdrawals) == [1, 0, *[1] * 10]

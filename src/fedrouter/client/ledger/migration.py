@@ -16,7 +16,9 @@ from fedrouter.client.ledger.state import (
 from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.numerics.arrays import Array
 
-LEDGER_FORMAT_VERSION = 3
+LEDGER_FORMAT_VERSION = 4
+# Version 4 adds only a header field.
+_RECORD_FORMAT_VERSION = 3
 # Array name -> its current dtype, and the number of leading fields by format version.
 _RECORD_TYPES = {
     "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13}),
@@ -35,7 +37,7 @@ def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
 
 
 def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
-    if format_version == LEDGER_FORMAT_VERSION:
+    if format_version >= _RECORD_FORMAT_VERSION:
         return
     for name, (dtype, _) in _RECORD_TYPES.items():
         old_records, array = getattr(ledger, name).values, GrowableArray(dtype)

@@ -79,7 +79,7 @@ def find_unlabeled_evaluations(ledger: Ledger, kind: IdentifierKind) -> NDArray[
     return np.asarray(ledger.evaluations.values["label_kinds"] & (LABEL_BITS[kind] | UNKNOWN_LABEL_BIT) == 0)
 
 
-def _find_unattributed_evaluations(ledger: Ledger, required_kinds: Collection[IdentifierKind]) -> NDArray[np.bool_]:
+def find_unattributed_evaluations(ledger: Ledger, required_kinds: Collection[IdentifierKind]) -> NDArray[np.bool_]:
     """Return the unlabeled evaluations whose rows left the log before an erasure or exclusion could be applied to them.
 
     Such a row may have got the erased label after the last pass that read it.
@@ -115,7 +115,7 @@ class LogCoverage:
             self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
         self._is_query_rotated = self._find_queries(self._is_evaluation_rotated)
-        self._is_unattributed = _find_unattributed_evaluations(ledger, required_kinds)
+        self._is_unattributed = find_unattributed_evaluations(ledger, required_kinds)
 
     def classify_groups(self) -> Liveness:
         queries = self._ledger.queries.values

@@ -63,7 +63,8 @@ class _Restrictions(msgspec.Struct):
 
 _FORMAT = ContainerFormat("ledger", b"FRLEDGER", LEDGER_FORMAT_VERSION, _Manifest, LedgerError)
 _EARLIER_FORMATS = {
-    _FORMAT.magic + version.to_bytes(2, "little"): replace(_FORMAT, format_version=version) for version in (1, 2)
+    _FORMAT.magic + version.to_bytes(2, "little"): replace(_FORMAT, format_version=version)
+    for version in range(1, LEDGER_FORMAT_VERSION)
 }
 
 

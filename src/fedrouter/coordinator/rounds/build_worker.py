@@ -22,14 +22,17 @@ from fedrouter.coordinator.settings import open_store, retry_while_unavailable
 from fedrouter.coordinator.store.builds import BuildInput, FirmRemovedError, publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.coordinator.store.tables import read_table_content
 from fedrouter.coordinator.store.transactions import Store
 from fedrouter.coordinator.store.uploads import read_upload_contents
-from fedrouter.errors import FedRouterError, InvalidSummaryError
+from fedrouter.errors import FedRouterError, InvalidSummaryError, InvalidTableError
 from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
+from fedrouter.formats.table import TableArrays, decode_table
 from fedrouter.logging_setup import configure_logging
 from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.builder.succession.withdrawals import SummaryPair
 
 READ_BATCH_SIZE = 32
 PREFETCH_INTERVAL_SECONDS = 1.0
@@ -114,24 +117,45 @@ def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[s
             yield digest, Summary.from_bytes(content)
 
 
-def _read_summary_pairs(
-    store: Store, build_input: BuildInput, summaries: list[Summary]
-) -> Iterator[tuple[Summary, Summary | None]]:
-    """Yield the earlier and the current summary of each firm whose earlier upload is still retained and valid.
+def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[Summary]) -> Iterator[SummaryPair]:
+    """Yield a pair for each earlier upload of which the firm may have withdrawn a part."""
+    current = dict.fromkeys(build_input.revoked_firm_ids) | {entry.firm_id: entry for entry in summaries}
+    withdrawals = {entry.firm_id: entry.withdrawals for entry in summaries}
+    # A client up to release 0.3.1 states no withdrawals. They are inferred from its latest upload, if that is retained.
+    legacy_ids = {firm_id for firm_id, entry in withdrawals.items() if entry is None}
+    for age, earlier_round in enumerate(build_input.earlier_rounds):
+        round_id, upload_counts = earlier_round.round_id, earlier_round.intermediate_upload_counts
+        firm_ids = {firm_id for firm_id, entry in withdrawals.items() if entry and entry.affects_round(round_id)}
+        firm_ids = (firm_ids | build_input.revoked_firm_ids | legacy_ids) & upload_counts.keys()
+        table = _read_table_arrays(store, earlier_round.table_version) if age and firm_ids else None
+        for firm_id, earlier in _read_retained_summaries(store, round_id, sorted(firm_ids)):
+            if firm_id not in legacy_ids:
+                yield SummaryPair(earlier, current[firm_id], age, table)
+            elif earlier is not None:
+                # The numbers of the uploads in between would pass for erasures.
+                sequence = earlier.ledger_sequence + upload_counts[firm_id]
+                yield SummaryPair(replace(earlier, ledger_sequence=sequence), current[firm_id], age, table)
+        legacy_ids -= firm_ids
 
-    The earlier one's `ledger_sequence` includes the firm's uploads since, whose numbers would pass for erasures.
-    """
-    summaries_by_firm = dict.fromkeys(build_input.revoked_firm_ids) | {entry.firm_id: entry for entry in summaries}
-    for round_id, uploader_ids in build_input.earlier_uploads.items():
-        firm_ids = [firm_id for firm_id in uploader_ids if firm_id in summaries_by_firm]
-        for start_index in range(0, len(firm_ids), READ_BATCH_SIZE):
-            batch = firm_ids[start_index : start_index + READ_BATCH_SIZE]
-            contents = retry_while_unavailable(partial(store.run, read_upload_contents, round_id, batch), math.inf)
-            for firm_id, content in contents.items():
-                with suppress(InvalidSummaryError):
-                    earlier = Summary.from_bytes(content)
-                    sequence = earlier.ledger_sequence + build_input.intermediate_upload_counts.get(firm_id, 0)
-                    yield replace(earlier, ledger_sequence=sequence), summaries_by_firm[firm_id]
+
+def _read_table_arrays(store: Store, version: int) -> TableArrays | None:
+    """Return None for a damaged table, which must not prevent a build."""
+    with suppress(InvalidTableError):
+        content = retry_while_unavailable(partial(store.run, read_table_content, version), math.inf)
+        return decode_table(content)[0].arrays
+    return None
+
+
+def _read_retained_summaries(store: Store, round_id: int, firm_ids: list[str]) -> Iterator[tuple[str, Summary | None]]:
+    """Yield each firm's ID and its upload to `round_id`, or None if that is deleted or invalid."""
+    for start_index in range(0, len(firm_ids), READ_BATCH_SIZE):
+        batch = firm_ids[start_index : start_index + READ_BATCH_SIZE]
+        contents = retry_while_unavailable(partial(store.run, read_upload_contents, round_id, batch), math.inf)
+        for firm_id in batch:
+            summary = None
+            with suppress(InvalidSummaryError):
+                summary = Summary.from_bytes(contents.get(firm_id, b""))
+            yield firm_id, summary
 
 
 def _exit_at_end_of_input() -> None:

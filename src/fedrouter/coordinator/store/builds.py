@@ -11,8 +11,15 @@ from fedrouter.coordinator.rounds.rules import (
     MAX_BUILD_FAILURE_COUNT,
     has_lease_expired,
 )
-from fedrouter.coordinator.store.rounds import change_state, get_manifest, list_participants, require_round
-from fedrouter.coordinator.store.schema import participants, rounds
+from fedrouter.coordinator.store.rounds import (
+    RoundRow,
+    change_state,
+    get_manifest,
+    list_carried_rounds,
+    list_participants,
+    require_round,
+)
+from fedrouter.coordinator.store.schema import members, participants, rounds
 from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.coordinator.store.uploads import get_round_models
@@ -23,17 +30,23 @@ from fedrouter.formats.table import TableData
 
 
 @dataclass(frozen=True)
+class EarlierRound:
+    round_id: int
+    table_version: int
+    # ID of each firm that uploaded -> its uploads between that round and the one that is built.
+    intermediate_upload_counts: dict[str, int]
+
+
+@dataclass(frozen=True)
 class BuildInput:
     manifest: Manifest
     models: tuple[ModelSpec, ...]
     previous: TableData | None
     removal_round_id: int
     has_absent_firms: bool
-    # Round ID -> the firms whose latest upload behind `previous` is from that round.
-    earlier_uploads: dict[int, list[str]]
-    # Firm ID -> its uploads between that one and this round, such as those to refused rounds.
-    intermediate_upload_counts: dict[str, int]
-    # They uploaded to the round of `previous`, and are no participants of this one.
+    # The rounds whose uploads the build can carry over from `previous`, latest first.
+    earlier_rounds: list[EarlierRound]
+    # They are no longer active, and have no upload in this round.
     revoked_firm_ids: set[str]
 
 
@@ -74,47 +87,30 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         previous = None
     data = None if previous is None else read_table_data(transaction, previous.version)
     entries = list_participants(transaction, round_id)
-    earlier_uploads = {} if previous is None else _list_published_uploads(transaction, previous.round_id)
-    uploader_ids = earlier_uploads.get(previous.round_id, []) if previous else []
+    rows = list_carried_rounds(transaction, previous.round_id) if previous else []
+    inactive_firms = select(members.c.name).where(members.c.role == "firm", members.c.state != "active")
+    uploader_ids = {entry.firm_id for entry in entries if entry.upload_digest}
     return BuildInput(
         manifest=get_manifest(transaction, RoundSelector(round_id)),
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
         previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
         removal_round_id=transaction.state.removal_round_id,
         has_absent_firms=any(entry.upload_digest is None for entry in entries),
-        earlier_uploads=earlier_uploads,
-        intermediate_upload_counts=_count_uploads_between(transaction, earlier_uploads, round_id),
-        revoked_firm_ids=set(uploader_ids) - {entry.firm_id for entry in entries},
+        earlier_rounds=[_describe_earlier_round(transaction, row, round_id) for row in rows],
+        revoked_firm_ids=set(transaction.execute(inactive_firms).scalars()) - uploader_ids,
     )
 
 
-def _list_published_uploads(transaction: Transaction, max_round_id: int) -> dict[int, list[str]]:
+def _describe_earlier_round(transaction: Transaction, row: RoundRow, round_id: int) -> EarlierRound:
+    columns = participants.c
     query = (
-        select(participants.c.firm_id, func.max(participants.c.round_id))
-        .join(rounds, rounds.c.round_id == participants.c.round_id)
-        .where(rounds.c.round_id <= max_round_id, rounds.c.state == "published")
-        .where(participants.c.upload_digest.is_not(None))
-        .group_by(participants.c.firm_id)
+        select(columns.firm_id, func.count())
+        .where(columns.round_id >= row.round_id, columns.round_id < round_id, columns.upload_digest.is_not(None))
+        .group_by(columns.firm_id)
+        .having(func.min(columns.round_id) == row.round_id)
     )
-    firm_ids: dict[int, list[str]] = {}
-    for firm_id, round_id in transaction.execute(query):
-        firm_ids.setdefault(round_id, []).append(firm_id)
-    return firm_ids
-
-
-def _count_uploads_between(
-    transaction: Transaction, earlier_uploads: dict[int, list[str]], round_id: int
-) -> dict[str, int]:
-    upload_counts: dict[str, int] = {}
-    for earlier_round_id, firm_ids in earlier_uploads.items():
-        query = (
-            select(participants.c.firm_id, func.count(participants.c.upload_digest))
-            .where(participants.c.round_id > earlier_round_id, participants.c.round_id < round_id)
-            .where(participants.c.firm_id.in_(firm_ids))
-            .group_by(participants.c.firm_id)
-        )
-        upload_counts |= {firm_id: int(upload_count) for firm_id, upload_count in transaction.execute(query)}
-    return upload_counts
+    upload_counts = {firm_id: upload_count - 1 for firm_id, upload_count in transaction.execute(query)}
+    return EarlierRound(row.round_id, row.table_version, upload_counts)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -27,6 +27,7 @@ from fedrouter.formats.admin_messages import (
     RoundSelector,
     RoundState,
 )
+from fedrouter.formats.federation import MAX_REGION_AGE
 from fedrouter.formats.table import decode_table
 
 RoundRow = Row[*tuple[Any, ...]]
@@ -46,6 +47,12 @@ def require_round(transaction: Transaction, round_id: int | None) -> RoundRow:
     if row is None:
         raise NotFoundError("no round has been opened" if round_id is None else f"round_id={round_id} does not exist")
     return row
+
+
+def list_carried_rounds(transaction: Transaction, table_round_id: int) -> list[RoundRow]:
+    """Return the rounds, latest first, whose uploads a build can carry over from the table of `table_round_id`."""
+    query = _SELECT_LATEST.where(rounds.c.round_id <= table_round_id, rounds.c.state == "published")
+    return list(transaction.execute(query.limit(MAX_REGION_AGE)))
 
 
 def get_model_names(row: RoundRow) -> tuple[str, ...]:

@@ -12,7 +12,7 @@ from sqlalchemy.exc import IntegrityError
 from fedrouter.coordinator.rounds.rules import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
-from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
+from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names, list_carried_rounds
 from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record
@@ -112,8 +112,10 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
     # A restored store would report an old ledger sequence number, which an old ledger could match.
     state.check_alarm()
     upload = transaction.execute(_SELECT_LATEST_UPLOAD, {"firm": caller.name}).first()
+    carried_rounds = list_carried_rounds(transaction, table.round_id) if table else []
     return msgspec.structs.replace(
         status,
+        oldest_carried_round_id=carried_rounds[-1].round_id if carried_rounds else 0,
         ledger_sequence=member.ledger_sequence,
         ledger_digest=member.ledger_digest,
         # Earlier releases also set the column at enrolment.

@@ -132,7 +132,7 @@ def _fit_table(
             regions.metric,
             (quality, cost),
             succession.has_new_change,
-            find_erased_regions(previous.arrays, summary_pairs),
+            find_erased_regions(previous, summary_pairs),
             settings,
             executor,
         )

@@ -5,6 +5,8 @@
 
 from dataclasses import dataclass
 
+from fedrouter.formats.federation import MAX_REGION_AGE
+
 
 @dataclass(frozen=True)
 class PolicySettings:
@@ -72,7 +74,7 @@ class PolicySettings:
     thin_scale: float = 0.38
 
     # Rounds for which a region may be carried over.
-    max_region_age: int = 3
+    max_region_age: int = MAX_REGION_AGE
     seed: int = 0
 
 

@@ -87,7 +87,7 @@ class Succession:
             first_period = int(periods.searchsorted(self._previous_period, "right"))
             arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
             arrays = replace(arrays, region_ages=compute_region_ages(previous, self.evidence.centroids))
-            max_ages = np.where(find_erased_regions(arrays, summary_pairs), 0, settings.max_region_age)
+            max_ages = np.where(find_erased_regions(previous, summary_pairs), 0, settings.max_region_age)
             is_kept = arrays.region_ages <= max_ages
             arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
             provisional_models = tuple(

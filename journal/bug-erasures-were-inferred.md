@@ -1,0 +1,33 @@
+# The coordinator inferred erasures, and missed revoked firms
+
+**Found by** independent testers and a review (models). Each case was reproduced on real processes.
+
+| How it showed | Cause |
+|---|---|
+| After a failed or late upload from a log that drops rows, absent firms lost their carried regions (a regression of 0.3.1) | A skipped sequence number with fewer samples passed for an erasure |
+| Erased evidence was carried if late rows replaced it | No count had decreased |
+| Likewise if the earlier upload was no longer retained | There was nothing to compare with |
+| Likewise if the rows were deleted from the log one round before the erasure | Only the latest upload was compared, and a carried region can rest on the two before it |
+| A firm that missed a round and was then revoked stayed in carried regions | Only the uploaders of the previous round were checked. A *removed* firm was never affected, because its removal discards the previous table |
+
+**Fix.** The client states what it has withdrawn: for each upload that a table can still carry, the indices of that upload's centroids which had a sum that is now
+erased or excluded. It derives the statement from the ledger in every run, so a failed upload loses nothing. The coordinator looks up those centroids, and all
+centroids of a revoked firm, in the uploads and tables of the last 3 published rounds. If such an upload is deleted, it carries no region that is old enough to hold it.
+
+The statement is in the safetensors metadata, which earlier coordinators ignore, so it needs no negotiation, and the receipt's digest covers it.
+
+**Privacy.** The difference of two uploads already shows the mean of each group that left. The statement adds that the cause was a withdrawal, which the
+sequence number showed in most cases. It has no vector and no count, and its indices mean nothing once the earlier upload is deleted.
+
+**Attempts.**
+
+- What the coordinator learns during `erase` does not suffice. Without `--credentials` it learns nothing, and with them it gets the same request as before an upload.
+- The first version marked centroids of the *current* upload, which needs no new ledger field. But a small cluster disappears with its only group, and is merged into
+  another topic's cluster in the next pass. The mark was first missing and then wrong.
+- Region indices of the table in force would need no retained upload, but a crafted table could probe the erased queries with them. Not built.
+
+**Cost.** Summary format 3 and ledger format 4. A build now reads the earlier uploads only of firms that have withdrawn something. An exclusion now ends the carry-over of
+its regions too. With `--retained-rounds` below 3, or after refused rounds, an erasure or a revocation can end the carry-over of unrelated regions. Clients up to 0.3.1 state
+nothing, so the inference and its faults remain for them, and for builds by a coordinator of 0.3.1. An erasure from an upload that such a client sent is located by the firm's losses.
+
+**Tests.** `tests/integration/test_withdrawals.py`, and those on erasure in `tests/unit/policy/test_carry_over.py`.
