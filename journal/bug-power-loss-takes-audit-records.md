@@ -37,8 +37,8 @@ On a machine whose cores and disk were busy with tests, with `python -m benchmar
 | `Router.route`, one thread | 35,400 to 46,100 | 1,190 to 1,390 | |
 | `Router.route`, 64 threads | | 2,200 to 2,950 | |
 
-The thread gains nothing, and would need every reply on a connection to be ordered behind it. A disk that stalls now stalls the node,
-and an event loop that calls `Router.route` waits for one flush. A process of release 0.3.0 relies on the follower for its flush, so it
+The thread gains nothing, and would need every reply on a connection to be ordered behind it. 
+An event loop that calls `Router.route` waits for one flush. A process of release 0.3.0 relies on the follower for its flush, so it
 gets only the kernel's writeback while it shares a data directory with a newer follower.
 
 **Test.** `test_record_is_on_the_disk_before_its_reply`, `test_records_are_flushed_while_the_workers_serve`,
@@ -47,5 +47,5 @@ gets only the kernel's writeback while it shares a data directory with a newer f
 
 **Found in the fix,** by an independent tester (a model). The gateway's flush waited in the default executor behind a judge's calls to a
 dead coordinator, for up to 5 s. It now has its own thread (`test_attempt_does_not_wait_for_the_default_executor`). With an `fsync` that
-blocked for 25 s, a server answered neither queries nor `/healthz`, and its worker was replaced; release 0.3.0 kept serving. That cost
-stays: a timeout would answer without a durable record, which is this bug again. No timeout was built.
+blocked for 25 s, a server answered neither queries nor `/healthz`, and its worker was replaced; release 0.3.0 kept serving.
+A [timeout](bug-stalled-disk-stalls-node.md) now applies `--on-audit-failure` to that case.

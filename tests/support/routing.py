@@ -1,5 +1,6 @@
 """A stand-in for the coordinator's poll endpoint, and a routing node in a real process."""
 
+import contextlib
 import dataclasses
 import errno
 import http.server
@@ -9,6 +10,7 @@ import signal
 import subprocess
 import sys
 import threading
+from unittest import mock
 
 import httpx
 import msgspec
@@ -195,3 +197,22 @@ class RouterProcess:
     def get_metric(self, name):
         lines = self.send_request("GET", "/metrics").text.splitlines()
         return next(float(line.split()[-1]) for line in lines if line.startswith(f"fedrouter_router_{name} "))
+
+
+@contextlib.contextmanager
+def stall_function(owner, name):
+    """Block every call of the function `name` of `owner` until the block ends. Fail if the block waits for one."""
+
+    def call_after_stall(*arguments):
+        resume_event.wait()
+        return function(*arguments)
+
+    function, resume_event = getattr(owner, name), threading.Event()
+    (timer := threading.Timer(30, resume_event.set)).start()
+    try:
+        with mock.patch.object(owner, name, call_after_stall):
+            yield
+        assert not resume_event.is_set(), f"the block waited for {name}"
+    finally:
+        timer.cancel()
+        resume_event.set()

@@ -1,8 +1,10 @@
 """What all requests of one gateway worker or LiteLLM plug-in share."""
 
 import asyncio
+import contextlib
 import functools
 import logging
+import math
 import os
 import threading
 import time
@@ -43,6 +45,7 @@ from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
 from fedrouter.policy.decision import Decision
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.writer import FLUSH_TIMEOUT_SECONDS
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
@@ -76,7 +79,7 @@ class TextRouter:
         # This copy outlasts a reboot. It has the keys of providers' IDs, and none that depends on a prompt.
         self._durable_buffer = FileBuffer(node.data_directory, "conversations")
         self.durable_conversations = Conversations(SharedMap(self._durable_buffer), models)
-        self._flush_call = SharedCall(self._flush_files)
+        self._flush_call, self._flush_start_time = SharedCall(self._flush_files), math.inf
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
         # A read restores a deleted file, which a new process needs even while this one gets no request.
@@ -131,12 +134,20 @@ class TextRouter:
         await asyncio.get_running_loop().run_in_executor(executor, self.node.flush_decision, decision)
 
     async def flush_records(self) -> None:
-        """Call this before an answer ends, so that its usage and its IDs survive a power loss."""
-        await self._flush_call.get_result()
+        """Call this before an answer ends, so that its usage and its IDs survive a power loss.
+
+        Like a failing disk, a stalled one fails no request.
+        """
+        elapsed_seconds = max(time.monotonic() - self._flush_start_time, 0.0)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FLUSH_TIMEOUT_SECONDS - elapsed_seconds):
+                await self._flush_call.get_result()
 
     def _flush_files(self) -> None:
+        self._flush_start_time = time.monotonic()
         self.usage.flush_records()
         self._durable_buffer.flush()
+        self._flush_start_time = math.inf
 
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""

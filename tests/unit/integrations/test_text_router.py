@@ -19,11 +19,12 @@ from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
+from fedrouter.integrations.usage.store import read_spend
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
-from tests.support.routing import TablePublisher, create_embeddings
+from tests.support.routing import TablePublisher, create_embeddings, stall_function
 
 MESSAGES = [{"role": "user", "content": "word " * 600}]
 
@@ -112,6 +113,24 @@ def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
             asyncio.run(answer_request())
     for ending in (".spool", "/usage", "/conversations.v1"):
         assert any(path.endswith(ending) for path in flushed_paths)
+
+
+def test_stalled_flush_blocks_no_answer_and_loses_no_usage(tmp_path):
+    async def answer_requests():
+        for _ in range(20):
+            routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
+            costs.append(routing.record_usage(await routing.start_attempt(MESSAGES), Answer(CHAT_API)).cost)
+            await text_router.flush_records()
+
+    costs = []
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a"], embedder=get_test_spec())
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            with stall_function(os, "fsync"):
+                asyncio.run(answer_requests())
+            text_router.usage.close()
+    assert read_spend(tmp_path / "data", time.time()).recorded_cost == pytest.approx(sum(costs))
 
 
 def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(tmp_path):

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.blend import Blend, apply_blend
@@ -20,12 +20,13 @@ from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, create_counters
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
-from tests.support.routing import create_blend, create_embeddings, fail_writing
+from tests.support.routing import create_blend, create_embeddings, fail_writing, stall_function
 from tests.support.samples import add_input_costs, change_table, create_table_data
 
 RECORD_SIZE = get_record_dtype(256).itemsize
@@ -51,9 +52,9 @@ def test_single_batch_and_explored_decisions_replay_across_tables(publisher, ope
     assert router.route_batch(embeddings, 3.0).exploration_indices
     publisher.publish_table(6)
     wait_until(lambda: router.table.version == 6)
-    router.route(embeddings[0], allowed_models=["b"], min_quality=0.01)
     with pytest.raises(InvalidInputError):
         router.route(np.full(256, np.nan))
+    router.route(embeddings[0], allowed_models=["b"], min_quality=0.01)
     report = replay()
     assert (report.is_verified, report.replayed_count, report.table_versions, report.gaps) == (True, 5002, [5, 6], [])
     assert {stat.S_IMODE(path.stat().st_mode) for path in (directory / "audit").iterdir()} == {0o600}
@@ -111,7 +112,7 @@ def test_old_blend_is_deleted_unless_the_audit_log_or_late_feedback_needs_it(pub
 def test_decision_without_embedding_replays_and_is_explained_with_its_reasons(open_router, replay, directory):
     router, reasons = open_router(), DecisionReason.HELD_FOR_CACHE | DecisionReason.BUDGET
     options = annotate_options(RouteOptions(input_tokens=900, explore=False), reasons)
-    decision = router.route_with_table_options(None, lambda table: options)
+    decision = router.flush_decision(router.route_with_table_options(None, lambda table: options))
     explanation = explain_decision(decision.decision_id, find_record(directory, decision.decision_id), router.table)
     assert explanation.reasons == ["exploration_refused", "held_for_cache", "budget"]
     assert (explanation.has_embedding, explanation.input_tokens) == (False, 900)
@@ -393,3 +394,50 @@ def test_failed_flush_counts_as_an_audit_failure(open_router, replay, monkeypatc
             router.route(embedding)
     router.route(embedding)
     assert (counters[AUDIT_FAILURE_COUNT], replay().is_verified) == (1, True)
+
+
+@pytest.mark.parametrize("target", [(os, "fsync"), (writer, "_write_content")], ids=["fsync", "write"])
+def test_stalled_disk_with_drop_serves_counts_and_records_later(open_router, replay, target):
+    counters, embeddings = create_counters(1)[0], create_embeddings(50)
+    (router := open_router(counters=counters)).route(embeddings[0])
+    with stall_function(*target):
+        for embedding in embeddings:
+            router.route(embedding)
+        router.route_batch(embeddings)
+    assert counters[AUDIT_FAILURE_COUNT] == 100
+    router.close()
+    assert (replay().is_verified, replay().replayed_count, replay().gaps) == (True, 101, [])
+
+
+def test_stalled_disk_with_block_refuses_until_it_recovers(open_router, replay, directory):
+    def try_route():
+        with contextlib.suppress(RetryLaterError):
+            return router.route(embedding)
+
+    (router := open_router(on_audit_failure="block")).route(embedding := create_embeddings(1)[0])
+    with stall_function(os, "fsync"):
+        for _ in range(50):
+            with pytest.raises(RetryLaterError, match="audit log"):
+                router.route(embedding)
+    _, sequence, _ = parse_decision_id(wait_until(try_route).decision_id)
+    assert replay().is_verified and get_gaps(replay()) == [(2, sequence - 2, "dropped")]
+
+
+def test_backlog_of_a_stalled_disk_is_bounded(open_router, replay, monkeypatch):
+    monkeypatch.setattr(writer, "_MAX_BACKLOG_SIZE", 3 * RECORD_SIZE)
+    router = open_router()
+    with stall_function(os, "fsync"):
+        for embedding in create_embeddings(10):
+            router.route(embedding)
+    router.close()
+    assert (replay().replayed_count, get_gaps(replay())) == (4, [(4, 6, "dropped")])
+
+
+def test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure(open_router, replay, directory):
+    router = open_router()
+    with stall_function(writer.AuditWriter, "_flush_segment"):
+        for embedding in create_embeddings(10):
+            router.route(embedding, client="Acme")
+        ErasedIdentifiers(directory).add_hashes([hash_identifier("client", "Acme")])
+    router.close()
+    assert (replay().replayed_count, get_gaps(replay())) == (1, [(1, 9, "dropped")])

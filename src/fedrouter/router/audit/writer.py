@@ -11,29 +11,49 @@ import threading
 import time
 from collections.abc import Callable
 from io import FileIO
+from typing import NamedTuple
 
 import numpy as np
 
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
+from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME, format_label_list
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import Segment, SegmentHeader, SegmentState
+from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import open_private_file
 
 _SEGMENTS_PER_LOG = 64
 _MAX_SEGMENT_SIZE = 256 << 20
 _RETRY_SECONDS = 0.25
-# The records of one system call stay in the L2 cache until the operating system has copied them.
-_WRITE_RECORD_COUNT = 512
+# A disk that takes longer for a flush counts as stalled.
+FLUSH_TIMEOUT_SECONDS = 2.0
+_TIMEOUT_TICK_COUNT = 20
+_CLOSE_TIMEOUT_SECONDS = 30.0
+# While the disk is stalled, this many bytes of records wait in memory.
+_MAX_BACKLOG_SIZE = 32 << 20
 
 _logger = logging.getLogger(__name__)
 
 
+class _QueuedRecords(NamedTuple):
+    """The records of one `append_records` call. `label_lists` must be durable before them."""
+
+    table: RoutingTable
+    first_sequence: int
+    records: Array
+    label_lists: bytes
+
+
 class AuditWriter:
-    """Call `flush_records` between `append_records` and the reply. Only `flush_records` is thread-safe."""
+    """Call `flush_records` between `append_records` and the reply. Only `flush_records` is thread-safe.
+
+    A thread makes all system calls, because any of them can block on a stalled disk.
+    """
 
     def __init__(self, settings: NodeSettings, store_blend_copy: Callable[[str], None]) -> None:
         """`store_blend_copy` takes a blend's digest, and raises OSError if a replay would lack that blend."""
@@ -45,58 +65,70 @@ class AuditWriter:
             os.mkdir(self._directory, 0o700)
             inherit_owner(self._directory)
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
+        # With `block`, a stalled disk refuses the decisions, so they need no record.
+        self._max_backlog_size = _MAX_BACKLOG_SIZE if settings.on_audit_failure == "drop" else 0
+        self._erased_identifiers = ErasedIdentifiers(settings.data_directory)
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
         self._table: RoutingTable | None = None
         self._size = 0
         self._retry_time: float | None = None
-        self._records = np.zeros((0, 0), np.uint32)
-        self._record_bytes, self._record_size = memoryview(b""), 0
-        self._pending_label_lists = bytearray()
+        self._pending_label_lists, self._unwritten_label_lists = bytearray(), bytearray()
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
-        # The ends of the records that were written, that a flush has covered, and that a failed flush has covered.
-        self._written_sequence = self._flushed_sequence = self._failed_sequence = 0
-        self._flush_mutex = threading.Lock()
+        # The ends of the records that were queued, were written, that a flush has covered, and that have failed.
+        self._queued_sequence = self._written_sequence = self._flushed_sequence = self._failed_sequence = 0
+        self._queue: list[_QueuedRecords] = []
+        self._queue_size = 0
+        self._is_stalled = self._is_closed = False
+        mutex = threading.RLock()  # The garbage collector can call `close` in a thread that holds it.
+        self._queue_condition, self._flush_condition = threading.Condition(mutex), threading.Condition(mutex)
+        self._thread = threading.Thread(target=self._write_queue, name="fedrouter-audit", daemon=True)
+        self._thread.start()
 
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
-        """Record the first `row_count` of `rows`, which start at `next_sequence`. Return whether that succeeded.
+        """Queue the first `row_count` of `rows`, which start at `next_sequence`. Return False if they are dropped.
 
         Sequence numbers are used up in either case, so a failure leaves a visible gap.
         """
-        try:
-            if self._retry_time is not None and time.monotonic() < self._retry_time:
-                return False
-            if table is not self._table or self._size >= self._max_segment_size:
-                self._open_segment(table)
-            assert self._file is not None
-            if self._pending_label_lists:
-                self._write_label_lists()
-            pack_records = load_record_packing()
-            for start in range(0, row_count, _WRITE_RECORD_COUNT):
-                end = min(start + _WRITE_RECORD_COUNT, row_count)
-                pack_records(self._records, *rows, start, end)
-                self._size += _write_content(self._file, self._record_bytes[: (end - start) * self._record_size])
-            self._retry_time, self._written_sequence = None, self.next_sequence + row_count
-            return True
-        except OSError as error:
-            self._record_failure(error)
-            self._update_header(SegmentState.OPEN)
+        first_sequence, self.next_sequence = self.next_sequence, self.next_sequence + row_count
+        is_backlog_full = self._is_stalled and self._queue_size >= self._max_backlog_size
+        if is_backlog_full or time.monotonic() < (self._retry_time or 0):
             return False
-        finally:
-            self.next_sequence += row_count
+        records = np.zeros((row_count, get_record_dtype(table.embedding_space.dimension).itemsize // 4), np.uint32)
+        load_record_packing()(records, *rows, 0, row_count)
+        with self._queue_condition:
+            self._queue.append(_QueuedRecords(table, first_sequence, records, bytes(self._pending_label_lists)))
+            self._queued_sequence, self._queue_size = self.next_sequence, self._queue_size + records.nbytes
+            self._queue_condition.notify()
+        self._pending_label_lists.clear()
+        return True
 
     def flush_records(self, first_sequence: int) -> bool:
-        """Make the records durable that were appended at `first_sequence`. Return False if the flush failed.
+        """Wait until the records that were queued at `first_sequence` are durable. Return False if that fails.
 
-        Threads that wait during one flush share the next.
+        After one timeout, no call waits until the disk has recovered. Threads that wait share a flush.
         """
-        with self._flush_mutex:
-            if self._flushed_sequence <= first_sequence < self._written_sequence:
-                self._flush_segment()
-            return first_sequence >= self._failed_sequence
+
+        def is_finished() -> bool:
+            return not self._flushed_sequence <= first_sequence < self._queued_sequence
+
+        with self._flush_condition:
+            # Counting ticks, not reading a clock, keeps a pause of this process from passing for a stalled disk.
+            for _ in range(_TIMEOUT_TICK_COUNT):
+                if self._flush_condition.wait_for(
+                    lambda: is_finished() or self._is_stalled, FLUSH_TIMEOUT_SECONDS / _TIMEOUT_TICK_COUNT
+                ):
+                    return is_finished() and first_sequence >= self._failed_sequence
+            self._is_stalled = True
+            return False
 
     def close(self) -> None:
-        self._end_segment(SegmentState.CLOSED)
+        """If the disk is stalled, the thread closes the segment later, or the segment reads as crashed."""
+        with self._queue_condition:
+            self._is_closed = True
+            self._queue_condition.notify()
+        if self._thread is not threading.current_thread():
+            self._thread.join(_CLOSE_TIMEOUT_SECONDS)
 
     def abandon_segment(self) -> None:
         """Close the file without changing it, as a forked child must do with its parent's segment."""
@@ -105,24 +137,74 @@ class AuditWriter:
                 self._file.close()
         self._file = self._table = None
 
-    def _end_segment(self, state: SegmentState) -> None:
-        with self._flush_mutex:
-            self._update_header(state)
-            self._flush_segment()
-            self.abandon_segment()
+    def _write_queue(self) -> None:
+        erased_hashes, is_closed = frozenset[int](), False
+        while not is_closed:
+            with self._queue_condition:
+                self._queue_condition.wait_for(lambda: self._queue or self._is_closed)
+                queue, self._queue, self._queue_size = self._queue, [], 0
+                end_sequence, is_backlog, is_closed = self._queued_sequence, self._is_stalled, self._is_closed
+            start_time, earlier_hashes = time.monotonic(), erased_hashes
+            with contextlib.suppress(FedRouterError, OSError):
+                erased_hashes = self._erased_identifiers.get_hashes()
+            self._unwritten_label_lists += b"".join([entry.label_lists for entry in queue])
+            # A backlog's decisions were already answered, so an erasure in the meantime may have missed them.
+            if is_backlog and erased_hashes != earlier_hashes:
+                self._failed_sequence = end_sequence
+            else:
+                self._write_records(queue, end_sequence)
+            queue.clear()
+            is_slow = (duration_seconds := time.monotonic() - start_time) >= FLUSH_TIMEOUT_SECONDS
+            if is_slow and self._is_stalled:
+                _logger.error("audit log was stalled", extra={"duration_seconds": round(duration_seconds, 1)})
+            with self._flush_condition:
+                self._flushed_sequence = end_sequence
+                self._is_stalled &= bool(self._queue) and (is_slow or not is_backlog)
+                self._flush_condition.notify_all()
+        self._end_segment(SegmentState.CLOSED, self.next_sequence)
+
+    def _write_records(self, queue: list[_QueuedRecords], end_sequence: int) -> None:
+        try:
+            parts: list[Array] = []
+            next_sequence = self._written_sequence
+            for table, sequence, records, _ in queue:
+                if table is not self._table or sequence != next_sequence or self._size >= self._max_segment_size:
+                    self._write_parts(parts, next_sequence)
+                    self._open_segment(table, sequence)
+                parts.append(records)
+                self._size, next_sequence = self._size + records.nbytes, sequence + len(records)
+            self._write_parts(parts, next_sequence)
+        except Exception as error:  # Any uncaught error would end the thread, and with it the log.
+            self._failed_sequence = end_sequence
+            self._record_failure(error)
+            self._update_header(SegmentState.OPEN, end_sequence)
+        self._flush_segment()
+
+    def _write_parts(self, parts: list[Array], end_sequence: int) -> None:
+        """Empty `parts` with one system call, because this thread waits for the interpreter lock after each."""
+        if parts:
+            assert self._file is not None
+            if self._unwritten_label_lists:
+                self._write_label_lists()
+            _write_content(self._file, (np.concatenate(parts) if len(parts) > 1 else parts[0]).data.cast("B"))
+            self._retry_time, self._written_sequence = None, end_sequence
+            parts.clear()
+
+    def _end_segment(self, state: SegmentState, end_sequence: int) -> None:
+        self._update_header(state, end_sequence)
+        self._flush_segment()
+        self.abandon_segment()
 
     def _flush_segment(self) -> None:
-        sequence = self._written_sequence
         try:
             if self._file is not None:
                 os.fsync(self._file.fileno())
         except OSError as error:
             # Linux reports a failed writeback once, so a second attempt would prove nothing.
-            self._failed_sequence = sequence
+            self._failed_sequence = max(self._failed_sequence, self._written_sequence)
             self._record_failure(error)
-        self._flushed_sequence = sequence
 
-    def _record_failure(self, error: OSError) -> None:
+    def _record_failure(self, error: Exception) -> None:
         if self._retry_time is None:
             _logger.error("audit log cannot be written", extra={"error": str(error)})
         # A record's position must match its sequence number, so the stream continues in a new segment.
@@ -136,20 +218,16 @@ class AuditWriter:
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
         with FileIO(os.open(f"{self._directory}/{LABEL_LISTS_FILE_NAME}", flags, 0o600), "a") as file:
             inherit_owner(f"{self._directory}/{LABEL_LISTS_FILE_NAME}")
-            _write_content(file, bytes(self._pending_label_lists))
+            _write_content(file, bytes(self._unwritten_label_lists))
             os.fsync(file.fileno())
         sync_directory(self._directory)
-        self._pending_label_lists.clear()
+        self._unwritten_label_lists.clear()
 
-    def _open_segment(self, table: RoutingTable) -> None:
-        sequence, dimension = self.next_sequence, table.embedding_space.dimension
+    def _open_segment(self, table: RoutingTable, sequence: int) -> None:
+        dimension = table.embedding_space.dimension
         header = SegmentHeader(
             SegmentState.OPEN, dimension, table.version, sequence, sequence, table.blend_digest or ""
         )
-        if self._header is None or dimension != self._header.dimension:
-            self._record_size = get_record_dtype(dimension).itemsize
-            self._records = np.zeros((_WRITE_RECORD_COUNT, self._record_size // 4), np.uint32)
-            self._record_bytes = self._records.data.cast("B")
         if self._header is None and sequence > 0:
             # An empty first segment tells a replay that the stream's start was dropped, not rotated out.
             self._create_file(0, table.version).close()
@@ -168,7 +246,7 @@ class AuditWriter:
             if sequence > 0:
                 os.unlink(self._get_path(sequence, table.version))
             raise
-        self._end_segment(SegmentState.ROTATED)
+        self._end_segment(SegmentState.ROTATED, sequence)
         self._file, self._header, self._table, self._size = file, header, table, 0
 
     def _get_path(self, sequence: int, table_version: int) -> str:
@@ -181,10 +259,10 @@ class AuditWriter:
             create_private_directory(self._directory)
             return open_private_file(self._get_path(sequence, table_version))
 
-    def _update_header(self, state: SegmentState) -> None:
+    def _update_header(self, state: SegmentState, end_sequence: int) -> None:
         """Overwrite the header in place, which needs no free space. If that fails, the segment reads as crashed."""
         if self._file is not None and self._header is not None:
-            header = self._header._replace(state=state, end_sequence=self.next_sequence)
+            header = self._header._replace(state=state, end_sequence=end_sequence)
             with contextlib.suppress(OSError):
                 os.pwrite(self._file.fileno(), header.to_bytes(), 0)
 
