@@ -37,6 +37,7 @@ from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.locks import open_private_file
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
+from tests.support.routing import fail_writing
 
 FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
 RECORDS = [
@@ -228,6 +229,7 @@ def test_locked_database_admits_only_a_share_of_the_remaining_budget(tmp_path, m
     monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
     monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
     recorder, record = UsageRecorder(tmp_path, 10), replace(RECORDS[1], time=int(time.time()))
+    (tmp_path / "usage/spend-snapshot.v1.json").unlink()
     with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
         connection.execute("BEGIN EXCLUSIVE")
         assert asyncio.run(recorder.wait_for_budget())
@@ -237,7 +239,6 @@ def test_locked_database_admits_only_a_share_of_the_remaining_budget(tmp_path, m
     assert asyncio.run(recorder.wait_for_budget())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the weight changes only when the spend is readable")
 def test_spent_budget_raises_the_weight_while_the_database_is_locked(tmp_path, monkeypatch):
     monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
     record = replace(RECORDS[1], time=int(time.time()))
@@ -247,6 +248,34 @@ def test_spent_budget_raises_the_weight_while_the_database_is_locked(tmp_path, m
         recorder.append_record(record)
         recorder._sync_store()
         assert recorder.budget_cost_weight == MAX_COST_WEIGHT
+
+
+def test_locked_database_admits_requests_until_all_processes_have_spent_the_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
+    records = (replace(RECORDS[1], decision_id=f"d-{index}", time=int(time.time()), cost=1.0) for index in range(6))
+    recorders = [UsageRecorder(tmp_path, 6) for _ in range(2)]
+    for recorder in recorders:
+        recorder.append_record(next(records))
+    recorders[0]._sync_store()  # The other's record is now both in the database and in its spool file.
+    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
+        connection.execute("BEGIN EXCLUSIVE")
+        for recorder in [*recorders, *[UsageRecorder(tmp_path, 6)] * 2]:
+            assert asyncio.run(recorder.wait_for_budget())
+            recorder.append_record(next(records))
+        assert read_spend(tmp_path, time.time()) == (6, 0)
+        assert not asyncio.run(recorders[0].wait_for_budget())
+
+
+@pytest.mark.parametrize("has_directory", [False, True])
+def test_budget_applies_if_a_full_disk_has_no_space_for_the_database(tmp_path, monkeypatch, has_directory):
+    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
+    if not has_directory:
+        monkeypatch.setattr("fedrouter.integrations.usage.recorder.create_private_directory", fail_writing)
+    monkeypatch.setattr(sqlite3, "connect", lambda *arguments, **keywords: fail_writing())
+    recorder = UsageRecorder(tmp_path, RECORDS[1].cost)
+    assert asyncio.run(recorder.wait_for_budget())
+    recorder.append_record(replace(RECORDS[1], time=int(time.time())))
+    assert not asyncio.run(recorder.wait_for_budget())
 
 
 def test_admission_counts_a_call_that_is_being_spooled(tmp_path, monkeypatch):

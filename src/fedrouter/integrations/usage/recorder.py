@@ -19,6 +19,7 @@ from fedrouter.integrations.shared_call import SharedCall
 from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
 from fedrouter.integrations.usage.store import (
     DIRECTORY_NAME,
+    LOCK_TIMEOUT_SECONDS,
     OVERHEAD_SUFFIX,
     Prices,
     Spend,
@@ -31,6 +32,8 @@ from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 
 SYNC_INTERVAL_SECONDS = 1.0
+# A longer wait for the database's lock would delay a worker's start and the weight of a spent budget.
+_SYNC_TIMEOUT_SECONDS = 1.0
 # If no spool file can be written, this many records wait in memory.
 _MAX_UNWRITTEN_COUNT = 500_000
 _ADMISSION_INTERVAL_SECONDS = 0.1
@@ -143,6 +146,7 @@ class UsageRecorder:
         self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
         self._mutex, self._start_mutex, self._stop_event = threading.Lock(), threading.Lock(), threading.Event()
         self._thread = None
+        self._error_log_time = time.monotonic() + LOCK_TIMEOUT_SECONDS  # A shorter lock is no error.
         self._spend_call = SharedCall(self._read_spend)
 
     def _read_spend(self) -> tuple[Spend | None, float]:
@@ -179,7 +183,7 @@ class UsageRecorder:
             self.periodic_callback()
             has_entries = self._spools or self._rotated_spools or self._unwritten_records
             if has_entries or self._monthly_budget is not None:
-                self._sync_store()
+                self._sync_store(LOCK_TIMEOUT_SECONDS if is_stopped else _SYNC_TIMEOUT_SECONDS)
 
     def _rotate_spools(self) -> None:
         """The new file starts with the open calls."""
@@ -190,7 +194,7 @@ class UsageRecorder:
                 for estimate in self._open_calls.values():
                     self._write_entry(CallStart(remove_erased_labels(estimate, erased_hashes)))
 
-    def _sync_store(self) -> None:
+    def _sync_store(self, timeout_seconds: float = _SYNC_TIMEOUT_SECONDS) -> None:
         with self._mutex:
             records = list(self._unwritten_records)
             self._unwritten_records.clear()
@@ -198,7 +202,7 @@ class UsageRecorder:
         try:
             create_private_directory(self._data_directory / DIRECTORY_NAME)
             self._rotate_spools()
-            with open_usage_store(self._data_directory) as store:
+            with open_usage_store(self._data_directory, timeout_seconds=timeout_seconds) as store:
                 if records:
                     store.insert_records(records)
                 store.update_prices(self.prices)
@@ -208,12 +212,15 @@ class UsageRecorder:
                 spool.flush()
             for spool in self._rotated_spools:
                 spool.delete()
-            self._rotated_spools = []
+            self._rotated_spools, self._error_log_time = [], time.monotonic() + LOCK_TIMEOUT_SECONDS
             if budget is not None:
                 self._read_spend()  # Keeps `_max_unchecked_cost` current in an idle process.
         except (FedRouterError, OSError) as error:
             self._unwritten_records += records
-            _logger.error("usage cannot be recorded", extra={"error": str(error)})
+            is_locked = getattr(error.__cause__, "sqlite_errorname", None) == "SQLITE_BUSY"
+            if not is_locked or time.monotonic() >= self._error_log_time:
+                self._error_log_time = time.monotonic() + LOCK_TIMEOUT_SECONDS
+                _logger.error("usage cannot be recorded", extra={"error": str(error)})
             if budget is not None and (spend := self._read_spend()[0]) is not None:
                 weight = self.budget_cost_weight if self.budget_cost_weight < MAX_COST_WEIGHT else 0.0
                 self.budget_cost_weight = MAX_COST_WEIGHT if spend.recorded_cost >= budget else weight

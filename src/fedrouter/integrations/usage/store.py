@@ -2,9 +2,11 @@
 
 A process appends each request to its own spool file before the reply ends. About once a second, the spool files move
 into one SQLite database. Any process may do that, any number of times, because a decision ID is inserted only once.
+Before each commit, it saves a snapshot of the spend, which readers use while the database is locked or damaged.
 """
 
 import contextlib
+import io
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -20,6 +22,7 @@ from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
 from fedrouter.integrations.usage.spool import UsageRecord, read_spools
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.state.locks import open_private_file
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 
 FORMAT_VERSION = 1
@@ -28,9 +31,10 @@ DIRECTORY_NAME = "usage"
 RETENTION_SECONDS = 31 * 86_400
 # This follows the model of a call that gave no caller an answer. No model name has a space.
 OVERHEAD_SUFFIX = " overhead"
-_LOCK_TIMEOUT_SECONDS = 30.0
+LOCK_TIMEOUT_SECONDS = 30.0
 # Requests wait for this read.
-_READ_TIMEOUT_SECONDS = 1.0
+_READ_TIMEOUT_SECONDS = 0.05
+_DATABASE_NAME, _SNAPSHOT_NAME = "usage.sqlite3", "spend-snapshot.v1.json"
 _MIN_EXPIRED_ROW_COUNT = 1000
 
 _SUM_COLUMNS = ("request_count", "estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost")
@@ -76,6 +80,13 @@ class Spend(NamedTuple):
 
     recorded_cost: float
     open_cost: float
+
+
+class _SpendSnapshot(msgspec.Struct, frozen=True):
+    """`costs_by_month` includes the spooled records with `decision_ids`, and no other spooled record."""
+
+    costs_by_month: dict[str, float]
+    decision_ids: frozenset[str]
 
 
 class UsageTotal(msgspec.Struct, frozen=True):
@@ -163,12 +174,14 @@ class UsageStore:
 
 
 @contextlib.contextmanager
-def open_usage_store(data_directory: PathLike, is_read_only: bool = False) -> Iterator[UsageStore]:
+def open_usage_store(
+    data_directory: PathLike, is_read_only: bool = False, timeout_seconds: float = LOCK_TIMEOUT_SECONDS
+) -> Iterator[UsageStore]:
     """Move the spooled records into the database, run the block, and commit durably.
 
     With `is_read_only`, the transaction stays in memory and is discarded, so it needs no disk space.
     """
-    with _connect_database(data_directory) as connection:
+    with _connect_database(data_directory, timeout_seconds) as connection:
         if is_read_only:
             connection.executescript("PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY; PRAGMA temp_store=MEMORY")
         connection.execute("BEGIN IMMEDIATE")
@@ -178,15 +191,64 @@ def open_usage_store(data_directory: PathLike, is_read_only: bool = False) -> It
         yield store
         if is_read_only:
             return
+        costs_by_month = dict(connection.execute("SELECT month, cost FROM months").fetchall())
+        snapshot = _SpendSnapshot(costs_by_month, frozenset(record.decision_id for record in content.records))
+        is_saved = _save_snapshot(snapshot_path := Path(data_directory, DIRECTORY_NAME, _SNAPSHOT_NAME), snapshot)
         connection.commit()
+        if not is_saved:  # The earlier snapshot is valid only until a spool file is deleted.
+            snapshot_path.unlink(missing_ok=True)
         for path in content.orphaned_paths:
             path.unlink(missing_ok=True)
 
 
 def read_spend(data_directory: PathLike, now: float) -> Spend:
     """Return the spend of the month of `now`. This writes nothing, so it works on a full disk."""
+    try:
+        return _read_database_spend(data_directory, get_month(now))
+    except (NotFoundError, RetryLaterError):
+        with contextlib.suppress(OSError, ValueError):
+            return _read_snapshot_spend(data_directory, get_month(now))
+        raise
+
+
+def _read_snapshot_spend(data_directory: PathLike, month: str) -> Spend:
+    path = Path(data_directory, DIRECTORY_NAME, _SNAPSHOT_NAME)
+    while True:
+        snapshot, content = _load_snapshot(path), read_spools(list_spool_directories(data_directory))
+        if _load_snapshot(path) == snapshot:  # Otherwise a spool file that it lacks may have been deleted.
+            break
+    costs = {record.decision_id: record.cost for record in content.records if get_month(record.time) == month}
+    return Spend(
+        snapshot.costs_by_month.get(month, 0.0) + sum(costs[key] for key in costs if key not in snapshot.decision_ids),
+        sum(call.cost for call in content.open_calls if call.decision_id not in snapshot.decision_ids),
+    )
+
+
+def _load_snapshot(path: Path) -> _SpendSnapshot:
+    """On a full disk, the database may never have been created. Then the spool files hold all records."""
+    database_path = path.with_name(_DATABASE_NAME)
+    if not path.exists() and not (database_path.exists() and database_path.stat().st_size):
+        return _SpendSnapshot({}, frozenset())
+    return msgspec.json.decode(path.read_bytes(), type=_SpendSnapshot)
+
+
+def _save_snapshot(path: Path, snapshot: _SpendSnapshot) -> bool:
+    """Call this with the database's write lock. The file is not flushed, because each transaction restores it."""
+    content, temporary_path = msgspec.json.encode(snapshot, order="deterministic"), path.with_suffix(".tmp")
+    try:
+        if not path.exists() or path.read_bytes() != content:
+            with io.BufferedWriter(open_private_file(temporary_path)) as file:
+                file.write(content)
+                file.truncate()
+            temporary_path.replace(path)
+    except OSError:
+        return False
+    return True
+
+
+def _read_database_spend(data_directory: PathLike, month: str) -> Spend:
     with _connect_database(data_directory, _READ_TIMEOUT_SECONDS) as connection:
-        content, month = read_spools(list_spool_directories(data_directory)), get_month(now)
+        content = read_spools(list_spool_directories(data_directory))
         records = {record.decision_id: record for record in content.records if get_month(record.time) == month}
         groups = (_encode_json(entries) for entries in (list(records.values()), content.open_calls))
         statement = f"SELECT (SELECT total(cost) FROM months WHERE month = ?) + ({_SUM_NEW_COSTS}), ({_SUM_NEW_COSTS})"
@@ -227,9 +289,9 @@ def erase_usage(
 
 @contextlib.contextmanager
 def _connect_database(
-    data_directory: PathLike, timeout_seconds: float = _LOCK_TIMEOUT_SECONDS
+    data_directory: PathLike, timeout_seconds: float = LOCK_TIMEOUT_SECONDS
 ) -> Iterator[sqlite3.Connection]:
-    path = Path(data_directory, DIRECTORY_NAME, "usage.sqlite3")
+    path = Path(data_directory, DIRECTORY_NAME, _DATABASE_NAME)
     if not path.parent.is_dir():
         raise NotFoundError(f"data_directory={str(data_directory)!r} has no usage record of a gateway or plug-in")
     try:
