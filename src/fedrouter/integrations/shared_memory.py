@@ -1,6 +1,9 @@
 """The storage in which all processes of one data directory share circuits and conversations."""
 
 import contextlib
+import fcntl
+import functools
+import mmap
 import os
 import time
 import uuid
@@ -14,14 +17,12 @@ from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_SIZE, SharedMap
 from fedrouter.router.state.external_files import register_external_file
-from fedrouter.router.state.locks import open_private_file
+from fedrouter.router.state.locks import open_private_file, try_lock_file
 
 _FORMAT_VERSION = 1
 _IDENTITY_FILE_NAME = "shared-memory-id"
 # A bucket has 4 entries. The files are sparse, and grow to 0.4 and 24 MiB.
 _BUCKET_COUNTS = {"circuits": 1 << 12, "conversations": 1 << 18}
-# A file up to this size, that of the circuits, is allocated at once. It then works after /dev/shm has filled up.
-_MAX_RESERVED_SIZE = 1 << 20
 _CHECK_INTERVAL_SECONDS = 0.1
 
 
@@ -50,6 +51,12 @@ def open_shared_map(data_directory: Path, name: str) -> SharedMap:
     return SharedMap(_VolatileBuffer(data_directory, name))
 
 
+@functools.lru_cache(16)
+def get_circuit_memory(data_directory: Path) -> mmap.mmap:
+    """Return the circuits' storage for a full /dev/shm. Processes that are forked after the first call share it."""
+    return mmap.mmap(-1, _BUCKET_COUNTS["circuits"] * BUCKET_SIZE)
+
+
 class _VolatileBuffer:
     """A sparse file that is created again once it is deleted, as systemd-logind does when its owner logs out.
 
@@ -60,6 +67,7 @@ class _VolatileBuffer:
     def __init__(self, data_directory: Path, name: str) -> None:
         self._data_directory, self._path = data_directory, get_map_path(data_directory, name)
         self._size, self._check_time = _BUCKET_COUNTS[name] * BUCKET_SIZE, 0.0
+        self._fallback_memory = get_circuit_memory(data_directory) if name == "circuits" else None
         with self._open_file() as file:
             self._descriptor = os.dup(file.fileno())
         weakref.finalize(self, os.close, self._descriptor).atexit = False
@@ -75,18 +83,23 @@ class _VolatileBuffer:
                 if not os.fstat(self._descriptor).st_nlink:
                     self._restore_file()
         size = indices.stop - indices.start
-        return os.pread(self._descriptor, size, indices.start).ljust(size, b"\0")
+        content = os.pread(self._descriptor, size, indices.start).ljust(size, b"\0")
+        return content if self._fallback_memory is None else merge_entries(content, self._fallback_memory[indices])
 
     def __setitem__(self, indices: slice, content: bytes) -> None:
+        is_written = False
         with contextlib.suppress(OSError):
-            os.pwrite(self._descriptor, content, indices.start)
+            is_written = os.pwrite(self._descriptor, content, indices.start) == len(content)
+        if self._fallback_memory is not None:
+            self._fallback_memory[indices] = bytes(len(content)) if is_written else content
 
     def _open_file(self) -> FileIO:
         register_external_file(self._path, self._data_directory)
         file = open_private_file(self._path)
         with contextlib.suppress(OSError):
+            try_lock_file(file, fcntl.LOCK_SH)  # See `register_external_file`.
             file.truncate(self._size)
-            if self._size <= _MAX_RESERVED_SIZE:
+            if self._fallback_memory is not None:  # Unrelated processes then share it after /dev/shm has filled up.
                 os.posix_fallocate(file.fileno(), 0, self._size)
         return file
 
@@ -110,6 +123,7 @@ class FileBuffer:
     def __init__(self, data_directory: Path, name: str) -> None:
         self._path, self._size = data_directory / f"{name}.v{_FORMAT_VERSION}", _BUCKET_COUNTS[name] * BUCKET_SIZE
         self._is_dirty = self._is_linked = False
+        self._unwritten_entries: dict[int, bytes] = {}  # By offset. A full disk has refused them.
 
     def __len__(self) -> int:
         return self._size
@@ -118,12 +132,27 @@ class FileBuffer:
         size, content = indices.stop - indices.start, b""
         with contextlib.suppress(OSError), self._path.open("rb", buffering=0) as file:
             content = os.pread(file.fileno(), size, indices.start)
-        return content.ljust(size, b"\0")
+        content = content.ljust(size, b"\0")
+        if not self._unwritten_entries:
+            return content
+        offsets = range(indices.start, indices.stop, ENTRY_SIZE)
+        return merge_entries(content, b"".join(self._unwritten_entries.get(key, bytes(ENTRY_SIZE)) for key in offsets))
 
     def __setitem__(self, indices: slice, content: bytes) -> None:
+        self._unwritten_entries[indices.start] = content
         with contextlib.suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
-            os.pwrite(file.fileno(), content, indices.start)
+            if os.pwrite(file.fileno(), content, indices.start) == len(content):
+                self._unwritten_entries.pop(indices.start, None)
             self._is_dirty = True
+
+    def retry_writes(self) -> None:
+        """Write and flush the entries that a full disk has refused, as far as it has space now."""
+        if self._unwritten_entries:
+            for offset in list(self._unwritten_entries):
+                self[offset : offset + ENTRY_SIZE] = self[offset : offset + ENTRY_SIZE]
+                if offset in self._unwritten_entries:
+                    break
+            self.flush()
 
     def flush(self) -> None:
         if self._is_dirty:

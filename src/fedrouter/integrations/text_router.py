@@ -82,8 +82,7 @@ class TextRouter:
         self._flush_call, self._flush_start_time = SharedCall(self._flush_files), math.inf
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
-        # A read restores a deleted file, which a new process needs even while this one gets no request.
-        self.usage.periodic_callback = functools.partial(self.conversations.find_turn, 1, 0.0)
+        self.usage.periodic_callback = functools.partial(_repair_files, self.conversations, self._durable_buffer)
         self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
         self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
 
@@ -204,6 +203,12 @@ class TextRouter:
             self._open_batches.pop(key, None)
             batch.embeddings = embedder.embed_texts(batch.texts)
         return np.asarray(batch.embeddings[index])
+
+
+def _repair_files(conversations: Conversations, durable_buffer: FileBuffer) -> None:
+    # A read restores a deleted file, which a new process needs even while this one gets no request.
+    conversations.find_turn(1, 0.0)
+    durable_buffer.retry_writes()
 
 
 @functools.cache

@@ -1,5 +1,6 @@
 """The files that a node or a gateway keeps outside its data directory, by default in /dev/shm."""
 
+import multiprocessing
 import os
 import shutil
 
@@ -8,6 +9,7 @@ import pytest
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.integrations import shared_memory
+from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.router.in_process import Router
 from fedrouter.router.state import block_list
 from tests.support.cluster import wait_until
@@ -90,13 +92,45 @@ def test_block_on_a_full_disk_applies_and_is_stored_later(publisher, open_router
     wait_until((router.data_directory / "blocked-models.json").exists)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="circuits have no storage outside /dev/shm")
 def test_circuits_work_if_the_file_system_is_full_at_the_first_start(tmp_path, volatile_directory, monkeypatch):
     monkeypatch.setattr(os, "posix_fallocate", fail_writing)
     monkeypatch.setattr(os, "pwrite", fail_writing)
     circuits = shared_memory.open_shared_map(tmp_path, "circuits")
     circuits.set_value(1, 10, 1)
     assert circuits.get_entry(1) == (10, 1)
+
+
+def test_forked_workers_share_circuits_during_and_after_a_full_file_system(tmp_path, volatile_directory, monkeypatch):
+    circuits = shared_memory.open_shared_map(tmp_path, "circuits")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwrite", fail_writing)
+        (worker := multiprocessing.get_context("fork").Process(target=circuits.set_value, args=(1, 10, 1))).start()
+        worker.join()
+    assert circuits.get_entry(1) == (10, 1)
+    circuits.set_value(1, 11, 1)
+    assert circuits.get_entry(1) == (11, 1)
+
+
+def test_map_of_a_running_process_stays_if_its_data_directory_is_invisible(tmp_path, volatile_directory):
+    shared_maps = []
+    for index in range(8):
+        directory = create_private_directory(tmp_path / f"container-{index}")
+        shared_maps.append(shared_memory.open_shared_map(directory, "conversations"))
+        directory.rename(tmp_path / f"invisible-{index}")
+    assert len(list(volatile_directory.glob("*.conversations-v1"))) == len(shared_maps)
+
+
+def test_durable_entries_that_a_full_disk_has_refused_are_written_later(tmp_path, monkeypatch):
+    shared_map = SharedMap(buffer := shared_memory.FileBuffer(tmp_path, "conversations"))
+    keys = 1, 2, 1 + 2**32  # The first and the last share a bucket.
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwrite", fail_writing)
+        for key in keys:
+            shared_map.set_value(key, key, 1)
+        buffer.retry_writes()
+    buffer.retry_writes()
+    new_map = SharedMap(shared_memory.FileBuffer(tmp_path, "conversations"))
+    assert [new_map.get_entry(key) for key in keys] == [(key, 1) for key in keys]
 
 
 def test_circuits_reserve_their_space_at_the_start(tmp_path, volatile_directory):

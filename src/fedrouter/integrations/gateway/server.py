@@ -28,6 +28,7 @@ from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream
 from fedrouter.integrations.grading.judge import Judge, load_exclusions
+from fedrouter.integrations.shared_memory import get_circuit_memory
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.serving.warm_up import warm_up_kernels
@@ -70,6 +71,7 @@ class GatewayServer:
             load_exclusions(config.judge)
         # This keeps the active version while no worker lives, so that a replacement serves at once.
         self._state = SharedState(self._settings)
+        get_circuit_memory(self._data_directory)
         self.embedder = None if config.embedder is None else create_embedder(config.embedder)
         self.token_path = token_path or self._data_directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)

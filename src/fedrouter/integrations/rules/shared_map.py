@@ -17,6 +17,14 @@ def compute_key(content: str | bytes, seed: int = 0) -> int:
     return xxhash.xxh3_64_intdigest(content.encode(errors="replace") if isinstance(content, str) else content, seed)
 
 
+def merge_entries(content: bytes, other_content: bytes) -> bytes:
+    """Return the later entry at each position, or that of `other_content` if their times are equal."""
+    if other_content == bytes(len(other_content)):
+        return content
+    pairs = zip(_ENTRY.iter_unpack(other_content), _ENTRY.iter_unpack(content), strict=True)
+    return b"".join(_ENTRY.pack(*max(pair, key=lambda words: words[2])) for pair in pairs)
+
+
 class _Buffer(Protocol):
     def __len__(self) -> int: ...
     def __getitem__(self, indices: slice, /) -> bytes | bytearray: ...
