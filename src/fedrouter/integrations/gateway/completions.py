@@ -163,7 +163,7 @@ class CompletionService:
             return None
 
     def _watch_calls(self, due_time: float = math.inf) -> None:
-        """Enforce the deadlines, and hedge the stalled calls of models whose circuit is open, oldest first."""
+        """Enforce the deadlines, and hedge stalled calls, oldest first."""
         now = time.monotonic()
         if now > due_time + _WATCH_INTERVAL_SECONDS:
             # This process was paused or busy, so answers may be waiting in its sockets.
@@ -174,7 +174,7 @@ class CompletionService:
         failing_models, stalled_calls = self._router.get_failing_models(), []
         for call in self._calls:
             call.upstream.enforce_deadline(now)
-            if call.is_waiting and call.attempt.call.has_stalled and call.attempt.decision.model in failing_models:
+            if call.is_waiting and call.attempt.call.needs_hedge(failing_models, now):
                 stalled_calls.append(call)
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))

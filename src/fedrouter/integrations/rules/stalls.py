@@ -1,5 +1,7 @@
 """Detects a provider that accepts calls but answers none, long before their timeout."""
 
+from collections.abc import Container
+
 import msgspec
 
 # A call has stalled when its model has answered no call for this multiple of its slowest recent latency.
@@ -10,6 +12,8 @@ _BUSY_CALL_COUNT = 200
 _MIN_BUSY_STALL_SECONDS = 0.25
 # This applies until a model has answered.
 INITIAL_STALL_SECONDS = 30.0
+# A stalled call waits this long for others to open its circuit. An earlier hedge would bill long answers twice.
+MAX_STREAM_STALL_SECONDS, MAX_REPLY_STALL_SECONDS = 120.0, 300.0
 # A slower answer raises the latency at once, and a faster one lowers it by this share of the difference.
 _LATENCY_DECAY = 0.05
 
@@ -26,7 +30,11 @@ class PendingCall(msgspec.Struct, eq=False):
     latency: _Latency
     # The limit at the start. A later increase does not apply, or each stalled call would prolong the others.
     max_silence_seconds: float
+    hedge_time: float
     has_stalled: bool = False
+
+    def needs_hedge(self, failing_models: Container[str], now: float) -> bool:
+        return self.has_stalled and (self.model in failing_models or now >= self.hedge_time)
 
     def is_overdue(self, now: float) -> bool:
         return _get_silence(self, now) > min(self.max_silence_seconds, _get_limit(self.latency))
@@ -43,7 +51,8 @@ class StallDetector:
         if (latency := self._latencies.get((model, is_stream))) is None:
             latency = self._latencies[model, is_stream] = _Latency()
         latency.unanswered_count += 1
-        self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency)))
+        hedge_time = now + (MAX_STREAM_STALL_SECONDS if is_stream else MAX_REPLY_STALL_SECONDS)
+        self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency), hedge_time))
         return call
 
     def record_answer(self, call: PendingCall, now: float) -> None:
