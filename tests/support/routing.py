@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from unittest import mock
 
 import httpx
@@ -60,6 +61,7 @@ class TablePublisher:
         self.file_paths = {}
         self.polls = []
         self.is_available = True
+        self.clock_offset_seconds = 0
         self._latest = (0, b"")
         self._condition = threading.Condition()
         publisher = self
@@ -78,6 +80,9 @@ class TablePublisher:
                 self.send_header("content-length", str(len(content)))
                 self.end_headers()
                 self.wfile.write(content)
+
+            def date_time_string(self):
+                return super().date_time_string(time.time_ns() / 1e9 + publisher.clock_offset_seconds)
 
             def log_message(self, *arguments):
                 pass

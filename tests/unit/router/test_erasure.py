@@ -219,14 +219,12 @@ def send_grade_with_clock_ahead(router, patch, day_count, running_day_count=0):
 
 def test_clock_step_expires_feedback_only_once_it_has_lasted_a_day(open_router, publisher, monkeypatch):
     publisher.publish_table(5)
+    publisher.clock_offset_seconds = 42 * 86400  # Its clock confirms every step.
     router, steps = open_router(feedback_retention_days=30), [(0, 0), (32, 0), (33, 0), (2, 2), (40, 3), (42, 5)]
     assert [send_grade_with_clock_ahead(router, monkeypatch, *step) for step in steps] == [1, 2, 3, 4, 5, 4]
 
 
-_START_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A clock that is ahead looks like downtime.")
-
-
-@pytest.mark.parametrize("is_new_program", [False, pytest.param(True, marks=_START_MARK)])
+@pytest.mark.parametrize("is_new_program", [False, True])
 def test_node_that_starts_with_its_clock_ahead_keeps_its_feedback(open_router, publisher, monkeypatch, is_new_program):
     publisher.publish_table(5)
     with open_router() as router:
@@ -235,6 +233,28 @@ def test_node_that_starts_with_its_clock_ahead_keeps_its_feedback(open_router, p
     if is_new_program:
         RETENTION_CLOCK.trust_wall_clock()
     assert send_grade_with_clock_ahead(open_router(feedback_retention_days=30), monkeypatch, 33) == 3
+
+
+def test_feedback_expires_after_a_downtime_that_the_coordinator_confirms(open_router, publisher, monkeypatch):
+    publisher.publish_table(5)
+    with open_router() as router:
+        send_grade_with_clock_ahead(router, monkeypatch, 0)
+    publisher.clock_offset_seconds = 33 * 86400
+    publisher.publish_table(6)
+    router = open_router(feedback_retention_days=30)
+    wait_until(lambda: router.table.version == 6)
+    assert send_grade_with_clock_ahead(router, monkeypatch, 33, 33) == 1
+
+
+def test_feedback_expires_during_an_outage_of_the_coordinator(open_router, publisher, monkeypatch):
+    publisher.publish_table(5)
+    router = open_router(feedback_retention_days=30)
+    publisher.set_available(False)
+    publisher.wait_for_polls()
+    for day_count in (0, 33):
+        send_grade_with_clock_ahead(router, monkeypatch, day_count, day_count)
+    publisher.wait_for_polls()
+    assert send_grade_with_clock_ahead(router, monkeypatch, 34, 34) == 2
 
 
 def test_record_that_a_power_loss_has_torn_stays_a_gap_after_its_erasure(open_router, publisher, tmp_path):

@@ -23,7 +23,7 @@ from fedrouter.integrations.usage.budget import BudgetState, get_month, update_b
 from fedrouter.integrations.usage.spool import UsageRecord, read_spools
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.locks import open_private_file
-from fedrouter.router.state.retention_clock import RETENTION_CLOCK
+from fedrouter.router.state.retention_clock import get_retention_time
 
 FORMAT_VERSION = 1
 DIRECTORY_NAME = "usage"
@@ -116,8 +116,9 @@ _INSERT_RECORDS = "INSERT OR IGNORE INTO requests SELECT {} FROM json_each(?)".f
 class UsageStore:
     """One transaction, in which the database holds every spooled record."""
 
-    def __init__(self, connection: sqlite3.Connection, erased_hashes: frozenset[int]) -> None:
-        self._execute, self._erased_hashes = connection.execute, erased_hashes
+    def __init__(self, connection: sqlite3.Connection, data_directory: Path) -> None:
+        self._execute, self._data_directory = connection.execute, data_directory
+        self._erased_hashes = ErasedIdentifiers(data_directory).get_hashes()
 
     def list_totals(self, month: str) -> list[UsageTotal]:
         return [UsageTotal(*row[1:]) for row in self._execute("SELECT * FROM totals WHERE month = ?", (month,))]
@@ -158,7 +159,7 @@ class UsageStore:
         if self._erased_hashes:
             records = [remove_erased_labels(record, self._erased_hashes) for record in records]
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
-        now = min(records[0].time, RETENTION_CLOCK.get_time())
+        now = min(records[0].time, get_retention_time(self._data_directory))
         self._execute(
             "DELETE FROM requests WHERE rowid < (SELECT min(rowid) FROM requests) + ? AND time < ?",
             (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, now - RETENTION_SECONDS),
@@ -185,7 +186,7 @@ def open_usage_store(
         if is_read_only:
             connection.executescript("PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY; PRAGMA temp_store=MEMORY")
         connection.execute("BEGIN IMMEDIATE")
-        store = UsageStore(connection, ErasedIdentifiers(Path(data_directory)).get_hashes())
+        store = UsageStore(connection, Path(data_directory))
         if (content := read_spools(list_spool_directories(data_directory))).records:
             store.insert_records(content.records)
         yield store

@@ -20,7 +20,7 @@ from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
 from fedrouter.router.state.locks import open_private_file, try_lock_file
-from fedrouter.router.state.retention_clock import RETENTION_CLOCK
+from fedrouter.router.state.retention_clock import get_retention_time
 
 _MAX_OPEN_INDEX_COUNT = 40
 
@@ -139,9 +139,8 @@ class FeedbackFiles:
 
     def _delete_expired_files(self, new_path: Path) -> None:
         if self._retention_days is not None:
-            first_kept_time = datetime.fromtimestamp(RETENTION_CLOCK.get_time(), UTC) - timedelta(
-                days=self._retention_days
-            )
+            now = datetime.fromtimestamp(get_retention_time(self._directory.parent), UTC)
+            first_kept_time = now - timedelta(days=self._retention_days)
             for path in self._directory.glob("????-??-??.jsonl"):
                 if path.stem < str(first_kept_time.date()) and path != new_path:
                     _delete_unchanged_file(path, first_kept_time.timestamp())

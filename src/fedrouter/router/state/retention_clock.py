@@ -1,6 +1,9 @@
 """The time by which stored rows expire."""
 
 import time
+from pathlib import Path
+
+from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
 
 _MAX_STEP_SECONDS = 3600
 _STEP_CONFIRMATION_SECONDS = 86400
@@ -28,3 +31,9 @@ class RetentionClock:
 
 # Created at import, so that a replacement worker inherits the supervisor's reading.
 RETENTION_CLOCK = RetentionClock()
+
+
+def get_retention_time(data_directory: Path) -> float:
+    """At a start, only a second clock can tell a clock that is ahead from downtime."""
+    time_ms, now = read_stored_word(data_directory, COORDINATOR_TIME_MS), RETENTION_CLOCK.get_time()
+    return now if time_ms is None else min(now, time_ms / 1000)

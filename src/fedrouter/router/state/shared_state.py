@@ -8,6 +8,7 @@ processes attach to the new file beside the second floor.
 import fcntl
 import mmap
 import os
+import sys
 from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
@@ -23,7 +24,10 @@ REFUSED_MS = 3  # When a coordinator last refused the token, or sent something t
 # The mask can fall. Both words outlast a restart, which is safe because they apply to one table only.
 RETIREMENT_VERSION, RETIRED_MASK = 4, 5
 _INODE = 6  # Of the file itself, so that a copy of the file can be recognized.
+# A lower bound of the time: that of a coordinator's last reply, plus the follower's running time since. It can fall.
+COORDINATOR_TIME_MS = 7
 _SIZE = 64
+_FILE_NAME = "state"
 FOLLOWER_LOCK_NAME = "sync.lock"
 
 
@@ -56,10 +60,18 @@ class _WordFile:
         self._file.close()
 
 
+def read_stored_word(data_directory: Path, index: int) -> int | None:
+    """Read a word without joining the node. Return None if no node has used `data_directory`."""
+    try:
+        return int.from_bytes((data_directory / _FILE_NAME).read_bytes()[8 * index : 8 * index + 8], sys.byteorder)
+    except FileNotFoundError:
+        return None
+
+
 class SharedState:
     def __init__(self, settings: NodeSettings) -> None:
         floor_path = open_floors(settings)[1].path
-        self._files = [_WordFile(settings.data_directory / "state"), _WordFile(floor_path.with_suffix(".state"))]
+        self._files = [_WordFile(settings.data_directory / _FILE_NAME), _WordFile(floor_path.with_suffix(".state"))]
         self._highest_version = 0
         self._first_words, self._second_words = (file.words for file in self._files)
         self.follower_lock_paths = settings.data_directory / FOLLOWER_LOCK_NAME, floor_path.with_suffix(".sync.lock")

@@ -2,8 +2,10 @@
 
 import logging
 import os
+import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
+from email.utils import parsedate_to_datetime
 
 import httpx
 
@@ -23,6 +25,7 @@ from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.identity import NodeIdentity, load_identity
 from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
+    COORDINATOR_TIME_MS,
     LAST_CONTACT_MS,
     RETIRED_MASK,
     RETIREMENT_VERSION,
@@ -69,6 +72,7 @@ class Synchronizer:
         self._trusted = TrustedVersion()
         self._table: SignedTable | None = None
         self._has_delta_failed = False
+        self._poll_uptime: float | None = None
 
     def load_stored_state(self) -> None:
         """Read the floors and the change log, and take the newest intact table that is at or above the floors."""
@@ -99,6 +103,7 @@ class Synchronizer:
 
     def poll_coordinator(self, wait_seconds: float) -> None:
         """Send one poll and act on its reply."""
+        self._update_coordinator_time(None)
         self.connection.credentials = self._settings.reload_credentials(self.connection.credentials)
         if self._table is not None and self._trusted.is_confirmed:
             with self._lock_changes():
@@ -107,7 +112,8 @@ class Synchronizer:
         elif self._table is not None:
             wait_seconds = 0.0  # Only an immediate reply confirms a table.
         held = None if self._table is None else self._table.proof
-        reply = decode_poll_reply(self._send_poll(held, self._read_blocks(), wait_seconds))
+        reply = decode_poll_reply(response := self._send_poll(held, self._read_blocks(), wait_seconds))
+        self._update_coordinator_time(response)
         if isinstance(reply, PollReply):
             self._apply_reply(reply)
         else:
@@ -122,6 +128,14 @@ class Synchronizer:
             self._send_poll(self._trusted.proof, blocks, 0.0, node_id)
         with self._lock_changes():
             self.block_list.update_copies(blocks)
+
+    def _update_coordinator_time(self, response: httpx.Response | None) -> None:
+        """Without `response`, add the time since the last call, so that rows also expire during an outage."""
+        uptime = time.clock_gettime(time.CLOCK_BOOTTIME)
+        elapsed_ms, self._poll_uptime = max(int(1000 * (uptime - (self._poll_uptime or uptime))), 0), uptime
+        with self._lock_changes():
+            time_ms = self._state.get_word(COORDINATOR_TIME_MS) + elapsed_ms
+            self._state.set_word(COORDINATOR_TIME_MS, time_ms if response is None else _parse_time_ms(response))
 
     def _load_table_copy(self) -> SignedTable | None:
         path = self._table_copy_path
@@ -229,3 +243,11 @@ class Synchronizer:
 
     def _set_change_log(self, log: ChangeLog) -> None:
         self._change_log, self._change_digest = log, log.compute_prefix_digests()[-1]
+
+
+def _parse_time_ms(response: httpx.Response) -> int:
+    """Return the local time if a proxy has removed the Date header."""
+    try:
+        return max(int(1000 * parsedate_to_datetime(response.headers.get("date", "")).timestamp()), 0)
+    except (ValueError, OverflowError):
+        return get_time_ms()
