@@ -15,9 +15,9 @@ import numpy as np
 
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
-from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_SIZE, SharedMap
+from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_SIZE, SharedMap, merge_entries
 from fedrouter.router.state.external_files import register_external_file
-from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.locks import get_file_signature, open_private_file, try_lock_file
 
 _FORMAT_VERSION = 1
 _IDENTITY_FILE_NAME = "shared-memory-id"
@@ -31,19 +31,23 @@ def get_map_path(data_directory: Path, name: str) -> Path:
     identity_path = data_directory / _IDENTITY_FILE_NAME
     with lock_directory(data_directory):
         if not identity_path.exists():
-            write_file_atomically(identity_path, uuid.uuid4().hex.encode())
-    return _get_volatile_path(identity_path.read_text(), name)
+            try:
+                write_file_atomically(identity_path, uuid.uuid4().hex.encode())
+            except OSError:  # An empty file needs no free space.
+                open_private_file(identity_path).close()
+    return _get_volatile_path(identity_path, name)
 
 
 def find_volatile_path(data_directory: Path, name: str) -> Path | None:
     """Return None if no gateway or plug-in has used `data_directory`."""
     try:
-        return _get_volatile_path((data_directory / _IDENTITY_FILE_NAME).read_text(), name)
+        return _get_volatile_path(data_directory / _IDENTITY_FILE_NAME, name)
     except OSError:
         return None
 
 
-def _get_volatile_path(identity: str, name: str) -> Path:
+def _get_volatile_path(identity_path: Path, name: str) -> Path:
+    identity = identity_path.read_text() or get_file_signature(identity_path)
     return create_volatile_directory() / f"{identity}.{name}-v{_FORMAT_VERSION}"
 
 

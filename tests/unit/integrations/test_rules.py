@@ -126,6 +126,13 @@ def test_many_unanswered_calls_stall_sooner(call_count, expected_count):
     assert len(detector.take_stalled_calls(1.5)) == expected_count
 
 
+@pytest.mark.parametrize(("is_stream", "expected_seconds"), [(False, 300), (True, 120)])
+def test_lone_stalled_call_is_hedged_without_an_open_circuit(is_stream, expected_seconds):
+    call = (detector := StallDetector()).start_call("a", is_stream, 0)
+    assert detector.take_stalled_calls(31) == [call] and call.needs_hedge({"a"}, 31)
+    assert [call.needs_hedge((), now) for now in (expected_seconds - 1, expected_seconds)] == [False, True]
+
+
 def test_profile_counts_every_part_of_the_prompt():
     text, source = "x" * 400, {"type": "base64", "data": "A" * 100_000}
     messages = [{"role": "user", "content": [{"type": "text", "text": text}, {"type": "image", "source": source}]}]

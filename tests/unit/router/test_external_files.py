@@ -120,6 +120,14 @@ def test_map_of_a_running_process_stays_if_its_data_directory_is_invisible(tmp_p
     assert len(list(volatile_directory.glob("*.conversations-v1"))) == len(shared_maps)
 
 
+def test_data_directories_get_their_own_maps_on_a_full_disk(tmp_path, volatile_directory, monkeypatch):
+    directories = [create_private_directory(tmp_path / name) for name in "ab"]
+    with monkeypatch.context() as patch:
+        patch.setattr(shared_memory, "write_file_atomically", fail_writing)
+        paths = [shared_memory.get_map_path(directory, "circuits") for directory in directories]
+    assert paths[1] != paths[0] == shared_memory.get_map_path(directories[0], "circuits")
+
+
 def test_durable_entries_that_a_full_disk_has_refused_are_written_later(tmp_path, monkeypatch):
     shared_map = SharedMap(buffer := shared_memory.FileBuffer(tmp_path, "conversations"))
     keys = 1, 2, 1 + 2**32  # The first and the last share a bucket.
