@@ -268,3 +268,22 @@ def test_timeout_covers_calls_that_wait_for_their_turn():
     )
     assert set(results) == {RetryLaterError}
     assert sum(sum(connection.read_counts) for connection in connections) < 2000
+
+
+def test_newest_queued_call_starts_first_from_a_timeout_until_the_queue_is_empty(monkeypatch):
+    def answer_unless_first(connection, cost_weights):
+        received_weights.extend(cost_weights)
+        if 0 not in cost_weights:
+            answer_all(connection, cost_weights)
+
+    async def overload_client(client):
+        first_task = asyncio.create_task(route_all(client, [0]))
+        await asyncio.sleep(1.5)
+        return await route_all(client, [1, 2, 3]) + await first_task + await route_all(client, [4, 5, 6])
+
+    received_weights = []
+    monkeypatch.setattr("fedrouter.router.client.dispatcher._MAX_ACTIVE_CALL_COUNT", 1)
+    monkeypatch.setitem(async_connections.LIMITS_BY_CLASS, "query", async_connections.LIMITS_BY_CLASS["large"])
+    results, _ = run_client(overload_client, answer_unless_first, hedge_seconds=NO_HEDGE_SECONDS, timeout_seconds=3)
+    assert results == [1, 2, 3, RetryLaterError, 4, 5, 6]
+    assert received_weights == [0, 3, 2, 1, 4, 5, 6]

@@ -35,6 +35,8 @@ _COALESCING_FACTOR = 2
 _COALESCING_LATENCY_SHARE, _MAX_COALESCING_SECONDS = 0.5, 0.004
 # The resolution of the event loops' timers.
 _MIN_TIMER_SECONDS = 0.001
+# Queued calls expire in groups, because the timer also visits every active call.
+_MIN_EXPIRY_INTERVAL_SECONDS = 0.02
 
 
 class _ActiveCall(Call[Any]):
@@ -78,6 +80,8 @@ class Dispatcher:
         self._query_call_count = 0
         self._is_dispatch_scheduled = False
         self._is_coalescing = False
+        # From a timeout until the queue is empty, the newest call starts first. The oldest has too little time left.
+        self._is_overloaded = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
@@ -135,15 +139,21 @@ class Dispatcher:
         self._is_dispatch_scheduled = False
         now, queue, active_calls = time.monotonic(), self._queue, self._active_calls
         calls, self._due_calls = self._due_calls, []
-        while queue and len(active_calls) < _MAX_ACTIVE_CALL_COUNT:
-            request, future, queued_time = queue.popleft()
+        timeout_seconds = self._pool.timeout_seconds
+        while queue:
+            is_expired = now >= queue[0][2] + timeout_seconds  # Such a call fails without an attempt.
+            if not is_expired and len(active_calls) >= _MAX_ACTIVE_CALL_COUNT:
+                break
+            request, future, queued_time = queue.pop() if self._is_overloaded and not is_expired else queue.popleft()
             call = _ActiveCall(self._pool, request, now, queued_time)
             call.future, call.attempts, call.dispatcher = future, [], self
             active_calls[call] = None
             self._query_call_count += request.request_class == "query"
             calls.append(call)
         used_pools: dict[ConnectionPool, None] = {}
-        node, run_length, wake_time = None, 0, math.inf
+        self._is_overloaded &= bool(queue)
+        node, run_length = None, 0
+        wake_time = max(queue[0][2] + timeout_seconds, now + _MIN_EXPIRY_INTERVAL_SECONDS) if queue else math.inf
         for call in calls:
             if call not in active_calls:
                 continue
@@ -167,6 +177,7 @@ class Dispatcher:
         try:
             node = None if call.future.cancelled() else call.advance(now, preferred_node)
         except FedRouterError as error:
+            self._is_overloaded |= bool(self._queue) and isinstance(error, RetryLaterError)
             self.finish_call(call, error)
             return None
         if call.reply is not None or call.future.cancelled():
