@@ -16,5 +16,8 @@ the data directory. Allocating the 24 MiB at the start was rejected, because a f
 **Found in the fix.** A second tester showed that no circuit could open then, so no stalled call was hedged. The circuits' 0.4 MiB are
 now allocated at the start, if there is space (`test_circuits_reserve_their_space_at_the_start`).
 
-**Open.** If `/dev/shm` is already full then, no circuit opens. No fix was tried; a map for each process would not be shared by the workers.
-`test_circuits_work_if_the_file_system_is_full_at_the_first_start` is expected to fail.
+**If it is already full then.** No circuit opened: with release 0.3.1, all of 30 requests tried a failing model first. An entry that
+finds no space now goes to anonymous memory, which the limit of `/dev/shm` does not cover, and a read takes the later of the two
+entries. A gateway maps that memory before it forks, so its workers share it. Then 4 of 30 requests tried the model. Unrelated processes
+of the plug-in each count their own three failures meanwhile. The tests are `test_circuits_work_if_the_file_system_is_full_at_the_first_start`
+and `test_forked_workers_share_circuits_during_and_after_a_full_file_system`.

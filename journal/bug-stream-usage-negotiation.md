@@ -21,3 +21,16 @@ refusal, a refusal of the parameter and an invalid request look alike. Trusting 
 for an upstream that fills it wrongly.
 An independent tester (a model) showed that those final errors had lost the provider's retry headers
 (`test_error_of_a_first_stream_keeps_its_retry_headers`).
+
+**Why an unexplained refusal is still repeated.** Three upstreams give a worker's first stream the same 400: one that refuses the parameter,
+one with a transient fault, and one that finds the request invalid. The first answers only without the parameter. The second reports
+usage only with it. Only the replies to those two repeats tell them from the third. Both shorter rules were built:
+
+| Rule | Result |
+|---|---|
+| Repeat only if the error names the parameter | An invalid request is sent once. An upstream that does not name it never answers a stream, although the caller's request is valid (`test_usage_of_a_stream_is_requested_unless_the_upstream_refuses_that` fails) |
+| Repeat once, without the parameter | A transient refusal turns a reported cost into an estimate (`test_transient_refusal_keeps_the_usage_of_streams` fails) |
+
+Each is worse than two more refused requests to a provider that already has the text, so neither was kept. The repeats end once the
+model has answered one of the worker's streams with the parameter, and `unsupported = ["stream_options"]` avoids them.
+`test_first_stream_that_is_refused_without_a_stated_cause_is_sent_once` is expected to fail.

@@ -15,3 +15,7 @@ telling its conversations apart needs the prompt's hash.
 that memory lacks.
 
 **Test.** `test_tool_exchange_keeps_its_model_after_a_reboot`.
+
+**After a full disk.** A key that the disk had refused was never written, so a much later reboot still lost it. Each process now keeps
+those entries and retries once a second (`test_durable_entries_that_a_full_disk_has_refused_are_written_later`). A power loss while the disk is
+still full takes them, because no durable storage has accepted them.

@@ -21,7 +21,7 @@ No hosted provider was called, so a phrase is only as current as its source.
 
 | Assumption | Fact | Change |
 |---|---|---|
-| Four phrases cover a context error | The gateway recognized 6 of the 24 length errors in `test_provider_errors.py`, and the embedder 7. Those of Gemini, xAI and Bedrock and two of vLLM were missed, so the caller got 400 although a larger model was allowed | One list for both |
+| Four phrases cover a context error | The gateway recognized 6 of the 24 length errors that were collected (now in `tests/unit/embedders/test_length_errors.py`), and the embedder 7. Those of Gemini, xAI and Bedrock and two of vLLM were missed, so the caller got 400 although a larger model was allowed | One list for both |
 | Any other 400 concerns the request | The specification says that some models refuse `max_tokens`. Anthropic reports an empty account with 400, and Gemini an invalid key. With `model="auto"` the caller cannot avoid these | They fall back |
 | A phrase means the same under every status | Bedrock's rate limit says "Too many tokens", and an error can quote the text. A 429 could halve a text and cache that vector | Only 400, 413, 422 and 500 count |
 | Every server takes 32 inputs | Text Embeddings Inference can be set lower, and answers 413 or 422 | The batch is split |

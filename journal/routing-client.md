@@ -178,7 +178,7 @@ Retries add to an overload. But this one lasts about a second, and each client h
 512 active calls. Under a lasting overload of 300,000/s, one run each, 31,914 decisions failed with the old rule and none with the new
 one. The error of each failed call was not recorded in the first three runs; the nodes' counters showed almost only shed requests.
 
-Batches of 16 texts at 300,000/s, with the old rule, did worse than single texts: over 60% of the calls failed. That is not explained.
+Batches of 16 texts at 300,000/s, with the old rule, did worse than single texts: over 60% of the calls failed. A rerun on one machine found [a cause](bug-overload-starves-queued-calls.md).
 
 For comparison, release 0.2.1 answered 300,000 ready vectors/s without feedback on 16 such nodes with 2 workers each. None of 37.8
 million requests failed. p99 was 9 to 11 ms, and p99.9 during a pause, a partition or a power loss 16 to 53 ms.

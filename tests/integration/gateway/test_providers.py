@@ -188,6 +188,15 @@ def test_stream_that_is_refused_for_another_stated_cause_is_sent_once(start_gate
             assert len(upstream.requests) == request_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unexplained refusal may concern stream_options")
+def test_first_stream_that_is_refused_without_a_stated_cause_is_sent_once(start_gateway, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_error(400)
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:
+        with pytest.raises(openai.BadRequestError):
+            create_completion(gateway, stream=True)
+        assert len(upstream.requests) == 1
+
+
 def test_error_of_a_first_stream_keeps_its_retry_headers(start_gateway, upstream, services):
     headers = {"retry-after": "30", "x-should-retry": "false", "x-request-id": "request-1"}
     with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:

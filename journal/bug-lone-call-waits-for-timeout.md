@@ -1,0 +1,15 @@
+# A lone request to a hanging provider waited 600 s
+
+**Found by** a review of the code (by a model).
+
+**How it showed.** With release 0.3.1 and no other traffic, a stream and a whole reply both ran into the client's timeout of 600 s, although
+another model was healthy.
+
+**Cause.** A stalled call was hedged only once its model's circuit was open, which takes three calls.
+
+**Fix.** A stalled call is hedged at the latest after 300 s, or 120 s for a stream. Hedging at the stall itself, which can be after 2 s, was
+rejected: with little traffic, every unusually long answer would be billed twice, and might come from the second-best model.
+
+**Cost.** An answer that takes longer than that to begin, while its model answers nobody else, may be billed twice.
+
+**Test.** `test_lone_stalled_call_is_hedged_without_an_open_circuit`.

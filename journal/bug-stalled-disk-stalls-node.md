@@ -1,0 +1,27 @@
+# A stalled disk stalled the whole node
+
+**Found by** an independent tester (a model), as a regression of the [flush before each reply](bug-power-loss-takes-audit-records.md).
+
+**How it showed.** While `fsync` blocked for 25 s, a server answered neither queries nor `/healthz`, and its worker was replaced, also
+with `--on-audit-failure drop`.
+
+**Cause.** The event loop wrote and flushed the audit log, without a timeout. A gateway's answer also waited for the flush of its usage
+record without one.
+
+**Fix.** One thread per process makes every system call of the audit log, since `open` and `write` can block as well as `fsync`. A
+request waits 2 s for it. After that timeout the disk counts as failed, so `--on-audit-failure` applies, and no request waits until a
+flush is prompt again. An earlier entry had rejected a timeout because it answers without a durable record. But that is what `drop`
+asks for, the decision is counted, and `block` still never does it. The flush of usage records has the same timeout.
+
+- With `drop`, up to 32 MiB of records wait in memory, so a disk that is merely slow leaves no gap. They are discarded if an erasure
+  has run meanwhile, because it could not see them.
+- The wait counts 20 ticks and reads no clock, so a paused process does not take its pause for a stall.
+
+The tester's script now gets 187 of 187 replies on each of the two paths during the stall.
+
+**Cost.** Two thread switches per flush. A server's worker still stops for 2 s at the start of a stall. With `drop`, a kill or a power
+loss during a stall takes the records since its start. With `block`, a flush of over 2 s refuses requests that used to wait.
+
+**Test.** `test_stalled_disk_with_drop_serves_counts_and_records_later`, `test_stalled_disk_with_block_refuses_until_it_recovers`,
+`test_backlog_of_a_stalled_disk_is_bounded`, `test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure` and
+`test_stalled_flush_blocks_no_answer_and_loses_no_usage`.
