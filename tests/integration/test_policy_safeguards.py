@@ -77,6 +77,24 @@ def test_node_trusts_neither_lucky_samples_nor_an_estimate_without_samples(feder
     assert federation.node.route(CENTERS[2], min_quality=QUALITY[2, 2] - 0.1).model == "large"
 
 
+def test_node_refuses_a_min_quality_that_only_the_easier_subject_of_a_region_reaches(federation):
+    """A firm has 16 rows each of topics 0 and 1, too few for a centroid of either."""
+    logs = []
+    for firm in range(FIRM_COUNT):
+        rows = create_log(firm, range(6))
+        subjects = [rows[(rows.client == f"client-{topic}") & (rows.model == "large")][:16] for topic in (0, 1)]
+        rows = rows[~np.isin(rows.client, ["client-0", "client-1"])]
+        for subject, quality in zip(subjects, (0.55, 0.9), strict=True):
+            rows += subject.replace_columns(quality=quality, embedding=subject.embedding + CENTERS[6] / 2)
+        logs.append(rows)
+    federation.run_round(logs)
+
+    assert federation.node.route(CENTERS[0] + CENTERS[6] / 2, allowed_models=["large"]).expected_quality > 0.68
+    with pytest.raises(NoEligibleModelError):
+        federation.node.route(CENTERS[0] + CENTERS[6] / 2, min_quality=0.56)
+    assert federation.node.route(CENTERS[2], min_quality=QUALITY[2, 2] - 0.1).model == "large"
+
+
 @pytest.mark.parametrize("absent_count", [0, 1])
 def test_erased_topic_leaves_the_next_table(federation, absent_count):
     logs = [create_log(firm, range(firm >= 3, TOPIC_COUNT)) for firm in range(FIRM_COUNT)]

@@ -3,6 +3,7 @@
 Format version 3 adds to the JSON header of a version 1 or 2 container, and earlier releases ignore unknown header
 fields. Nodes of every release therefore verify and route from the same bytes. See journal/table-format.md.
 Version 4 has the layout of version 3, and applies `min_quality` to each estimate less its error.
+Version 5 also has that layout. Its error includes the differences among a region's subjects and among firms.
 """
 
 from collections.abc import Mapping
@@ -20,9 +21,11 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, N
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 # The first version with the optional arrays, and with exploration bonuses in logits.
 EXTENDED_FORMAT_VERSION = 3
+# The last version whose `min_quality` allows only for the error of a region's mean.
+MEAN_ERROR_FORMAT_VERSION = 4
 MAX_TABLE_SIZE = 256 << 20
 MAX_REGION_COUNT = 16384
 MAX_CURVATURE_COUNT = 4
@@ -221,9 +224,9 @@ def convert_to_version_2(table: TableData) -> TableData:
     return TableData(TableHeader(**_get_fields(table.header, _BaseHeader), format_version=2), TableArrays(**arrays))
 
 
-def convert_to_version_3(table: TableData) -> TableData:
-    """Return the table as release 0.3.0 reads it, which applies `min_quality` to the estimate itself."""
-    format_version = min(table.header.format_version, EXTENDED_FORMAT_VERSION)
+def limit_format_version(table: TableData, max_format_version: int) -> TableData:
+    """Return the table as a release reads it that has the `min_quality` rule of `max_format_version`, 3 or later."""
+    format_version = min(table.header.format_version, max_format_version)
     return TableData(msgspec.structs.replace(table.header, format_version=format_version), table.arrays)
 
 

@@ -19,3 +19,9 @@ def invert_matrix(matrix: Floats) -> Floats:
         rows -= rows[:, index, None] * pivot_row
         rows[index] = pivot_row
     return rows[:, size:]
+
+
+def center_covariance(covariance: Floats, shares: Floats) -> Floats:
+    """Return the covariance of the variables less their mean with the weights `shares`."""
+    with_mean = sum_in_order(covariance * shares)
+    return covariance - with_mean - with_mean[:, None] + sum_in_order(with_mean * shares)

@@ -235,6 +235,13 @@ def test_constant_scores_keep_the_choices_of_a_table_of_format_version_2(blend_t
     assert blended == shared
 
 
+def test_min_quality_allows_for_a_preference_until_the_firm_has_graded_the_model(blend_table):
+    data = change_table(TABLE, firm_covariance=0.25 * np.eye(4), quality_margins=0, quality_scores=[1, 1, 1, 0])
+    estimates = blend_table(create_rows([0.7] * 3), data).estimate_models(data.arrays.region_centers[0])
+    errors = [entry.quality - entry.cautious_quality for entry in estimates.values()]
+    assert max(errors[:3]) < 0.08 and errors[3] > 0.18
+
+
 @pytest.mark.xfail(strict=True, reason="no row shows that an untried model is far worse for this firm than for others")
 def test_firm_is_not_behind_its_best_tried_models_if_an_untried_one_fails_only_for_this_firm(blend_table):
     scores, rows = TABLE.arrays.quality_scores + np.float32([0, 0, 0, 1.5]), create_rows()

@@ -105,3 +105,15 @@ def test_only_version_4_applies_min_quality_to_the_estimate_less_its_error(name,
     assert table.data.to_bytes() == FIXTURE_PATH.with_name(name).read_bytes()
     decision = table.route([1, -2, 3, 4, 0, 1, -1, 2], min_quality=0.5)
     assert [decision.model, *decision.fallback_models] == expected_models
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("table-v4.table", [0.39705654978752136, 0.8296878337860107, 0.38806214928627014]),
+        ("table-v5.table", [0.3655282258987427, 0.767413854598999, 0.3611094653606415]),
+    ],
+)
+def test_fixture_gives_the_recorded_cautious_qualities_bit_for_bit(name, expected):
+    estimates = load_table(FIXTURE_PATH.with_name(name)).estimate_models([1, -2, 3, 4, 0, 1, -1, 2])
+    assert [estimate.cautious_quality for estimate in estimates.values()] == expected

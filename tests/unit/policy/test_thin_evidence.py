@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 from scipy.special import expit, logit
 
-from fedrouter import build_table
+from fedrouter import RoutingTable, build_table
 from fedrouter.errors import NoEligibleModelError
 from tests.support.cooperative import MODELS, create_cooperative
+from tests.support.samples import change_table, create_table_data
 
 
 def create_varied_cooperative(topic_count=60, seed=0):
@@ -26,11 +27,14 @@ def untried_topics():
     return cooperative, build_table(cooperative.create_summaries(8, counts=counts), MODELS)
 
 
-def test_margin_without_samples_is_about_one_standard_deviation(untried_topics):
+def test_missing_samples_widen_the_margins_of_the_choice_and_of_min_quality(untried_topics):
     cooperative, table = untried_topics
-    arrays, regions = table.data.arrays, [table.route(center).region for center in cooperative.centers]
-    assert (arrays.quality_margins[regions[:20], 2] > 0.9 * arrays.quality_deviations[regions[:20], 2]).all()
-    assert (arrays.quality_margins[regions[20:], 2] < 0.005).all()
+    estimates = [table.estimate_models(center)["dear"] for center in cooperative.centers]
+    margins, errors = np.transpose([(entry.margin, entry.quality - entry.cautious_quality) for entry in estimates])
+    regions = [table.route(center).region for center in cooperative.centers]
+    assert (errors[:20] > 1.99 * table.data.arrays.quality_deviations[regions[:20], 2]).all()
+    assert errors[:20].min() > 3 * errors[20:].max()
+    assert margins[:20].min() > 0.02 and margins[20:].max() < 0.005
 
 
 def test_min_quality_holds_in_topics_without_samples(untried_topics):
@@ -59,13 +63,36 @@ def test_few_samples_of_a_third_firm_do_not_confirm_a_lucky_model(seed):
     assert build_table(summaries, MODELS).route(cooperative.centers[0]).model == "dear"
 
 
-@pytest.mark.xfail(strict=True, reason="no upload shows that the queries of one centroid differ in difficulty")
 def test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_easy_one():
     cooperative = create_varied_cooperative()
     hard_subject, subject_qualities = cooperative.centers[0].copy(), [0.55, 0.95]
     cooperative.centers[0], cooperative.quality[0, 2] = cooperative.centers[:2].mean(axis=0), np.mean(subject_qualities)
     table = build_table(cooperative.create_summaries(8, topics=[0, *range(2, 60)]), MODELS)
     assert table.estimate_models(hard_subject)["dear"].cautious_quality <= subject_qualities[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of one subject of mean quality")
+def test_min_quality_holds_for_a_hard_subject_within_one_narrow_topic():
+    cooperative, subject_qualities = create_varied_cooperative(), [0.55, 0.95]
+    cooperative.quality[0, 2] = np.mean(subject_qualities)
+    table = build_table(cooperative.create_summaries(8), MODELS)
+    assert table.estimate_models(cooperative.centers[0])["dear"].cautious_quality <= subject_qualities[0]
+
+
+def test_min_quality_holds_for_firms_that_a_model_serves_worse_than_the_typical_firm():
+    cooperative, summaries = create_varied_cooperative(topic_count=12), []
+    firm_qualities = expit(logit(cooperative.quality) + cooperative.rng.normal(0, 0.5, (40, 1, 3)))
+    for index, quality in enumerate(firm_qualities):
+        summaries.append(replace(cooperative, quality=quality).create_summary(index))
+    table = build_table(summaries, MODELS)
+    bounds = [table.estimate_models(center)["dear"].cautious_quality for center in cooperative.centers]
+    assert (firm_qualities[:, :, 2] >= bounds).mean() > 0.9
+
+
+def test_min_quality_accepts_an_almost_perfect_estimate_only_with_samples():
+    data = change_table(create_table_data(), quality_scores=5, quality_deviations=0.004, sample_counts=[0, 10, 500])
+    estimates = RoutingTable(data).estimate_models(data.arrays.region_centers[0])
+    assert [entry.cautious_quality > 0.9 for entry in estimates.values()] == [False, False, True]
 
 
 def test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model():

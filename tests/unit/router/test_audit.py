@@ -318,12 +318,12 @@ def test_log_is_bounded_and_keeps_the_tables_that_it_needs(publisher, open_route
     assert get_gaps(report) == [(0, 10000 - report.replayed_count, "rotated")]
 
 
-@pytest.mark.parametrize(("audit_format_version", "expected_count"), [(2, 3), (3, 1)])
+@pytest.mark.parametrize(("audit_format_version", "expected_count"), [(2, 3), (3, 2), (4, 1)])
 def test_replay_applies_min_quality_as_the_release_that_wrote_the_record(
     publisher, open_router, directory, audit_format_version, expected_count
 ):
-    """A node of release 0.3.0 writes audit format 2, and serves a table of format 4 by the rules of format 3."""
-    data = change_table(create_table_data(6), quality_scores=1, quality_deviations=[0.2, 0.01, 0.2])
+    """Nodes that write audit formats 2 and 3 serve a table of format 5 by the rules of formats 3 and 4."""
+    data = change_table(create_table_data(6), quality_scores=[1, 1, 4], quality_deviations=[0.2, 0.01, 0.01])
     publisher.publish_bytes(6, data.to_bytes(publisher.private_key))
     open_router()
     table = load_served_table(directory, publisher.credentials, 6, "", audit_format_version)

@@ -1,4 +1,4 @@
-"""Stored data directories: `data` from the first release, and `data-v2` and `data-v3` with later audit formats."""
+"""Stored data directories: `data` from the first release, and `data-v2` to `data-v4` with later audit formats."""
 
 import functools
 import json
@@ -77,7 +77,7 @@ def test_block_list_stays_readable_for_processes_of_release_0_2(tmp_path):
     assert (block_list.get_models(), [file["format_version"] for file in read_files()]) == ({"c"}, [2, 2])
 
 
-@pytest.mark.parametrize("name", ["data", "data-v2", "data-v3"])
+@pytest.mark.parametrize("name", ["data", "data-v2", "data-v3", "data-v4"])
 def test_recorded_decisions_replay_bit_for_bit_and_are_explained(name):
     directory = FIXTURE_DIRECTORY / name
     load_table = functools.partial(load_served_table, DATA_DIRECTORY, CREDENTIALS)

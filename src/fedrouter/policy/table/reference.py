@@ -10,13 +10,21 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.arrays import get_exact_product_dtype
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.arrays import Floats, get_exact_product_dtype
+from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
 
 # Larger scores are clipped, which keeps both link functions finite.
 MAX_LINK_SCORE = 32.0
 # In standard deviations. A quadratic term is constant beyond it, which bounds its effect on an unusual query.
 MAX_CURVATURE_POSITION = 2.5
+# The standard deviation of the scores of a region's subjects, if the region spans all queries. It falls to 0 where
+# the region has this share of the variance of all embeddings, or the median region's share if that is less.
+# See journal/bug-min-quality.md.
+_MAX_SUBJECT_DEVIATION, _SINGLE_SUBJECT_VARIANCE_SHARE = 1.0, 1 / 3
+# Near a quality of 1, an error in the score removes little. `min_quality` accepts these odds plus 1 per sample.
+_MAX_UNSAMPLED_ODDS = 10.0
+_MIN_VARIANCE = 1e-6
 
 
 class Estimates(NamedTuple):
@@ -124,9 +132,34 @@ def get_context_sizes(table: TableData) -> NDArray[np.float32]:
 
 def compute_min_quality_margins(table: TableData) -> NDArray[np.float32]:
     """Return [K + 1, M]: by how much an expected quality must exceed a positive `min_quality`."""
+    arrays, model_count = table.arrays, len(table.header.models)
     if table.header.format_version <= EXTENDED_FORMAT_VERSION:
-        return np.zeros_like(table.arrays.quality_margins)
-    return np.maximum(table.arrays.quality_margins, 2 * table.arrays.quality_deviations)
+        return np.zeros_like(arrays.quality_margins)
+    margins = np.maximum(arrays.quality_margins, 2 * arrays.quality_deviations)
+    if table.header.format_version <= MEAN_ERROR_FORMAT_VERSION:
+        return margins
+    quality = apply_quality_link(arrays.quality_scores)
+    variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), _MIN_VARIANCE), dtype=float)
+    variances += np.square(_compute_subject_deviations(table))[:, None]
+    # Centering removes the graders' leniency, which is no difference in quality.
+    firm_covariance = center_covariance(arrays.firm_covariance.astype(float), np.full(model_count, 1 / model_count))
+    variances += np.maximum(firm_covariance.diagonal(), 0)
+    odds = np.minimum(apply_cost_link(arrays.quality_scores), arrays.sample_counts + _MAX_UNSAMPLED_ODDS)
+    bounds = odds / (odds + apply_cost_link(2 * np.sqrt(variances).astype(np.float32)))
+    return np.asarray(np.maximum(margins, quality - bounds), np.float32)
+
+
+def _compute_subject_deviations(table: TableData) -> Floats:
+    """Return the standard deviation [K + 1] of the scores of each region's subjects.
+
+    Sums do not show it, so it is assumed to grow with the region's share of the variance of all unit embeddings.
+    """
+    centers, weights = table.arrays.region_centers.astype(float), table.arrays.region_weights.astype(float)
+    mean_center = sum_in_order(centers.T * weights) / np.maximum(sum_in_order(weights), _MIN_VARIANCE)
+    variances = np.maximum(1 - sum_in_order(np.square(np.vstack([centers, mean_center]))), _MIN_VARIANCE)
+    shares = variances / variances[-1]
+    subject_share = min(np.median(shares), _SINGLE_SUBJECT_VARIANCE_SHARE)
+    return np.asarray(_MAX_SUBJECT_DEVIATION * np.clip((shares - subject_share) / (1 - subject_share), 0, 1))
 
 
 def find_candidates(

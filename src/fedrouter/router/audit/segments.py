@@ -21,8 +21,8 @@ from fedrouter.formats.files import sync_directory
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 
 # Version 2 adds each request's context to its record.
-# Version 3 has the layout of version 2. Its decisions follow the rules of table format version 4.
-AUDIT_FORMAT_VERSION = 3
+# Versions 3 and 4 have the layout of version 2. Their decisions follow the rules of table format versions 4 and 5.
+AUDIT_FORMAT_VERSION = 4
 _MAGIC = b"FRAUDIT\0"
 _HEADER = struct.Struct("<8sHHIQQQ64s24x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")

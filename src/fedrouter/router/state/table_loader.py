@@ -14,7 +14,7 @@ import numpy as np
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
-from fedrouter.formats.table import TableData, convert_to_version_2, convert_to_version_3, decode_table
+from fedrouter.formats.table import TableData, convert_to_version_2, decode_table, limit_format_version
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
 from fedrouter.policy.table.blend import Blend, load_blend
@@ -218,8 +218,8 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
     # The releases that wrote these formats ignore the later parts of a table.
     if audit_format_version == 1:
         data = convert_to_version_2(data)
-    elif audit_format_version == 2:
-        data = convert_to_version_3(data)
+    elif audit_format_version in (2, 3):
+        data = limit_format_version(data, audit_format_version + 1)
     if not blend_digest:
         return RoutingTable(data)
     if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:

@@ -7,9 +7,9 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Floats
-from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
 from fedrouter.policy.table.blend.predictions import Predictions, estimate_topic_effects, find_current_rows
-from fedrouter.policy.table.blend.regression import Posterior, center_covariance, fit_effects
+from fedrouter.policy.table.blend.regression import Posterior, fit_effects
 from fedrouter.policy.table.blend.risk import PreferenceErrors, RiskSettings
 from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.reference import apply_cost_link, apply_quality_link

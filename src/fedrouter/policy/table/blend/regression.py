@@ -53,9 +53,3 @@ def fit_effects(
             break
         scale = next_scale
     return Posterior(means[effects], means[model_count:], covariance[effects, effects])
-
-
-def center_covariance(covariance: Floats, shares: Floats) -> Floats:
-    """Return the covariance of the variables less their mean with the weights `shares`."""
-    with_mean = sum_in_order(covariance * shares)
-    return covariance - with_mean - with_mean[:, None] + sum_in_order(with_mean * shares)

@@ -11,10 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Floats
-from fedrouter.numerics.linear_systems import sum_in_order
-from fedrouter.policy.table.blend.regression import center_covariance
+from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
 from fedrouter.policy.table.blend.rows import Blend
 from fedrouter.policy.table.reference import apply_quality_link, compute_estimates
 
@@ -64,12 +63,16 @@ def add_preference_errors(table: TableData, blend: Blend, errors: PreferenceErro
     margins, deviations = arrays.quality_margins, (quality * (1 - quality) * errors.compute_deviations()).astype("f4")
     # The table's errors are independent of the preferences', so they add little where those are larger.
     remainders = np.maximum(np.sqrt(np.square(margins) + np.square(deviations)) - deviations, 0)
-    explored_deviations = deviations * (period_row_count / (period_row_count + _EXPLORATION_ROW_COUNT))
+    explored_share = period_row_count / (period_row_count + _EXPLORATION_ROW_COUNT)
     arrays = replace(
         arrays,
         quality_margins=np.where(margins < NO_EVIDENCE_MARGIN, remainders, margins),
-        quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(explored_deviations)),
+        quality_deviations=np.sqrt(np.square(arrays.quality_deviations) + np.square(deviations * explored_share)),
     )
+    if table.header.format_version > MEAN_ERROR_FORMAT_VERSION:
+        # `min_quality` allows for this covariance, so it becomes the part of `errors` that the deviations lack.
+        covariance = errors.covariance * (1 - explored_share * explored_share)
+        arrays = replace(arrays, firm_covariance=covariance.astype(np.float32))
     feedback = period_row_count / _FEEDBACK_ROW_COUNT
     maximum, minimum, _ = RISK_SETTINGS[blend.format_version]
     risk_aversion = minimum + (maximum - minimum) / (1 + feedback * feedback)
