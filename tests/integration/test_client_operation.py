@@ -10,6 +10,7 @@ import httpx
 import pytest
 import trustme
 
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
@@ -145,3 +146,14 @@ def test_blend_is_refreshed_after_a_model_with_an_own_price_is_retired(federatio
     assert refresh_blend("small=1/2,large=1/2") == ["small"]
     with pytest.raises(FedRouterError, match="model='lrage'"):
         refresh_blend("small=1/2,lrage=1/2")
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_running_client_makes_no_blend_with_a_ledger_from_before_an_erasure(federation, tmp_path, has_backup):
+    if has_backup:
+        shutil.copytree(tmp_path / "state", tmp_path / "restored")
+    erase_rows(tmp_path / "state", {"client": ["client-0"]}, federation.firms[0])
+    options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "restored"
+    with start_command("client", "run", tmp_path / "log.parquet", *options) as client:
+        assert client.wait(60) == 1
+    assert not (tmp_path / "restored/firm.blend").exists()

@@ -10,7 +10,7 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import set_default_embedder
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.summarize.summarizer import open_source
-from fedrouter.client.upload.session import fetch_status, fetch_table
+from fedrouter.client.upload.session import fetch_status, fetch_table, open_session
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
@@ -35,13 +35,13 @@ class BlendRefresher:
         if (table := fetch_table(connection, status, self.state_directory)) is None:
             return None
         # Otherwise, rows that were read before an erasure could be written after it.
-        with store.hold_lock():
+        with open_session(connection, self.state_directory) as session:
+            # A missing or old ledger lacks the erasures since.
+            session.check_ledger(header := store.load_header())
             source = open_source(self.log, self.log_config, store)
             set_default_embedder(source, status.embedder, connection.fetch_file)
             # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
-            retired_names = set(store.load_header().models if self.prices else ()) - {
-                model.name for model in table.header.models
-            }
+            retired_names = set(header.models) - {model.name for model in table.header.models}
             prices = [model for model in self.prices if model.name not in retired_names]
             blend = create_blend(source, RoutingTable(table), prices=prices)
             self._distribute_blend(blend.to_bytes())

@@ -95,6 +95,8 @@ def _try_refresh(
     """Return the time at which to try again. A failure must not delay an upload, and nodes keep their last blend."""
     try:
         logger.info("blend_refreshed", extra={"blend_digest": refresh_blend(connection)})
+    except LedgerError:
+        raise
     except (FedRouterError, OSError) as error:
         logger.error("blend_failed", extra={"reason": str(error)})
         return time.monotonic() + _BLEND_RETRY_SECONDS
