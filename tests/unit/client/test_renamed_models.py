@@ -128,3 +128,13 @@ def test_renamed_and_regraded_log_that_is_sorted_by_cost_is_not_cut_again():
     rows = rows.replace_columns(model="large", quality=rows.quality ^ (np.arange(1000) % 10 == 0))
     # Only the cells without a regraded member move, which are about 0.9**5 of all.
     assert summarize_rows(rows, ledger, POOL).counts.sum() <= 650
+
+
+def test_renamed_cells_do_not_stay_as_expired_sums_of_a_log_with_routed_rows():
+    routed_rows = create_rows(20, seed=1, topics=[0], models=["huge"]).replace_columns(table_version=7)
+    summarize_rows(ROWS, ledger := Ledger(), POOL)
+    # In the last pass, a rotation drops the renamed rows.
+    for model, row_count in (("small", 21), ("large", 21), ("small", 21), ("large", 21), ("large", 0)):
+        entries = summarize_rows(rename_models(ROWS, model)[:row_count] + routed_rows, ledger, POOL).list_entries()
+        expected_counts = [21 * (model == "small"), 21 * (model == "large"), 20]
+        assert np.bincount(entries["model"], entries["count"]).tolist() == expected_counts

@@ -45,6 +45,22 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     ledger.cells.extend(len(cells))[:] = cells
 
 
+def find_moved_evaluations(ledger: Ledger) -> NDArray[np.bool_]:
+    """Return the absent evaluations whose rows stayed in the log under another model. No rotation dropped those."""
+    evaluations = ledger.evaluations.values
+    # The spare last entry is for NO_INDEX.
+    is_in_moved_cell = np.append(ledger.cells.values["corrected_fields"] == ALL_FIELDS, False)[evaluations["cell"]]
+    is_moved = np.isin(evaluations["query"], evaluations["query"][is_in_moved_cell]) & (evaluations["cell"] != NO_INDEX)
+    siblings = evaluations[is_moved]
+    # A move copies the frozen score.
+    keys = siblings["query"].astype(np.int64) << 32 | siblings["quality"].view(np.uint32)
+    indices, counts = np.unique(keys, return_inverse=True)[1], siblings["absent_pass_count"]
+    min_counts = np.full_like(counts, np.iinfo(counts.dtype).max)
+    np.minimum.at(min_counts, indices, counts)
+    is_moved[is_moved.copy()] = counts > min_counts[indices]
+    return np.asarray(is_moved)
+
+
 def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int) -> tuple[Array, Array]:
     """Return evaluations that this pass added or found again, and for each the frozen one that had its row."""
     evaluations = ledger.evaluations.values

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.ledger.renamed_models import find_moved_evaluations
 from fedrouter.client.ledger.state import LABEL_BITS, UNKNOWN_LABEL_BIT, BarCause, Ledger, is_in_last_release
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import Array
@@ -111,6 +112,7 @@ class LogCoverage:
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
         self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
+        self._is_evaluation_rotated &= ~find_moved_evaluations(ledger)
         if expired_round_count is not None:
             self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
