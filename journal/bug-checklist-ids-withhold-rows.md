@@ -21,10 +21,31 @@ continuous or binary scores. Of the growing checklists' 19,200 rows, the last up
 **Cost.** Rows that are redacted, regraded and repriced by under 5% at once were caught by the bins. They now need their timestamps,
 as they always did after a larger change.
 
-**Still open.** If each question has exactly the same cost, or nearly always the same score, in every matter, the second matter is
-byte for byte a redacted and edited copy of the first. One must be released and the other withheld. Later timestamps do not decide it,
-because an export can date a row by its last change, and waiting adds no evidence, because a third matter equals a second redaction.
-The rows are withheld and counted as `relocated`. A first upload with two matters avoids it.
+## Fixed costs or scores
 
-**Test.** The tests of checklists and rounded costs in `tests/unit/client/test_relocated_rows.py`, of which
-`test_second_matter_of_a_checklist_with_fixed_costs_is_released` is expected to fail, and `test_withheld_counts.py`.
+**Symptom.** If each question had exactly the same cost, or nearly always the same score, 0.3.1 still withheld every later matter.
+
+**Cause.** One equal column, with the ID or the order, counted as proof of a copy. Nothing counted against it, because each other difference
+alone has an innocent cause: an export can date a row by its last change, and a redaction can replace the labels.
+
+**Fix.** The differences now add up. A matched row is new if it shows [three of six](../docs/client.md#checklists). One must be an unrelated
+value in the other column, or a second such matter beside the original. A row with an earlier row's own timestamp stays withheld.
+
+**Comparison.** We ran 2,000 seeded histories of four rounds. Each draws its values, IDs, timestamps, labels, order, rotation and edits.
+
+| Rows wrongly withheld in checklists that nobody edited | 0.3.1 | Now |
+|---|---|---|
+| The log grows | 74,112 | 12,868 |
+| It slides | 25,991 | 8,840 |
+| It holds one matter at a time | 28,020 | 22,687 |
+
+**Cost.** A copy with three differences is released twice, for example one that is redacted, regraded and given new IDs beside its original.
+Matters that were lost before can now be released twice if they are later redacted and also regraded or shuffled. In the histories that
+regrade or reprice a redacted log, rows released twice rose from 27,050 to 36,708. Over all histories, with the
+[histogram rule](bug-reordered-rows-released-twice.md), they fell from 101,091 to 83,516.
+
+**What remains.** With fewer differences, a matter is byte for byte a copy that was redacted and edited in one step, so it is withheld and counted as
+`relocated`. That affects the second matter of a log without timestamps, labels or own IDs, and logs that drop their earlier matters. Rows that
+0.3.1 withheld stay so: the ledger keeps only the first cause of a bar, so lifting it could undo a later erasure.
+
+**Test.** The tests of checklists, rounded costs and redacted copies in `tests/unit/client/test_relocated_rows.py`, and `test_withheld_counts.py`.

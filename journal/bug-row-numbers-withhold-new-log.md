@@ -10,9 +10,7 @@
 **Fix.** The share must also be at least halfway from chance to 100%. If all rows have one score and one cost, they are
 still withheld, because the values then cannot show that the rows are new.
 
-**Still open.** The same holds for a date as the timestamp. If a log with binary scores and one cost is rotated during a day, that day's
-later rows equal its earlier ones, redacted and shuffled. They are withheld and counted as `relocated`, and no fix was built.
-`test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_flat_cost` is expected to fail.
+A date as the timestamp had [the same effect](bug-rotation-during-a-date.md).
 
 **Test.** `test_new_export_with_row_numbers_a_flat_cost_and_few_failures_is_released` in
 `tests/unit/client/test_relocated_rows.py`.

@@ -26,8 +26,8 @@ scores' sequence is unchanged, IDs now come first there.
 
 The first attempt missed 1,315 and 4,973 rounded rows in the two middle cases. So the unsorted column is now also searched alone.
 
-**Cost.** A log that is sorted by both values has no order of its own. Like a [shuffled one](bug-relocated-rows.md), it needs IDs or
-timestamps if it is redacted and rounded at once. So does a log that is sorted by a score with few levels, if it is redacted and gets new
+**Cost.** A log that is sorted by both values has no order of its own. A [histogram](bug-reordered-rows-released-twice.md) has since
+found those 3,643 rows. A log that is sorted by a score with few levels needs IDs or timestamps if it is redacted and gets new
 costs: 12,600 such rows were missed, as before. No row was missed that was only redacted, or also regraded.
 
 **Test.** `test_new_exports_that_are_sorted_by_a_rounded_value_are_released` and `test_sorted_export_*` in

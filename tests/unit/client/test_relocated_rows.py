@@ -147,7 +147,7 @@ def test_new_queries_whose_id_is_a_question_number_with_a_typical_cost_are_relea
     assert count_released_queries(ledger, 600) == 300
 
 
-@pytest.mark.xfail(strict=True, reason="such a log is indistinguishable from one that was rotated")
+@pytest.mark.xfail(strict=True, reason="1 in 31 rotations of this size gives the same histogram")
 def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_withheld():
     rows = round_values(ROWS).replace_columns(query_id="")
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
@@ -203,7 +203,6 @@ def test_checklist_is_released_after_a_reset():
     assert count_released_queries(ledger, 0) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with redacted and regraded copies")
 def test_second_matter_of_a_checklist_with_fixed_costs_is_released():
     summarize_rows(rows := create_matter(0, cost_deviation=0), ledger := Ledger())
     summarize_rows(rows + create_matter(1, cost_deviation=0), ledger)
@@ -234,7 +233,6 @@ def test_rotation_during_one_table_version_withholds_no_undated_routed_row():
     assert count_released_queries(ledger, 150) == 450
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one whose rows of that day were redacted")
 def test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_flat_cost():
     rows = round_values(ROWS).replace_columns(timestamp=86_400_000)
     summarize_rows(rows[:150], ledger := Ledger())
@@ -293,3 +291,115 @@ def test_sorted_export_that_is_redacted_and_rounded_is_withheld(sorted_column):
     rows = redact_rows(rows).replace_columns(quality=rows.quality.round(2), cost=rows.cost.round(4))
     summarize_rows(OTHER_ROWS + rows, ledger)
     assert (ledger.queries.count, count_released_queries(ledger, 600)) == (900, 0)
+
+
+def create_fixed_matter(index, **columns):
+    return create_matter(index, cost_deviation=0).replace_columns(**{"client": ""} | columns)
+
+
+@pytest.mark.parametrize("difference", ["timestamp", "client", "query_id"])
+def test_checklist_with_fixed_costs_and_no_question_numbers_is_released(difference):
+    ledger, rows = Ledger(), create_matter(0)[:0]
+    for index in range(2):
+        numbers = 200 * index + np.arange(1, 201)
+        values = {"timestamp": numbers, "client": str(index), "query_id": numbers.astype(str)}[difference]
+        summarize_rows(rows := rows + create_fixed_matter(index, **{"query_id": "", difference: values}), ledger)
+    assert count_released_queries(ledger, 0) == 400
+
+
+def test_checklist_without_labels_or_timestamps_is_released_from_its_third_matter():
+    ledger, rows = Ledger(), create_matter(0)[:0]
+    for index in range(4):
+        summarize_rows(rows := rows + create_fixed_matter(index), ledger)
+    assert count_released_queries(ledger, 400) == 400
+
+
+def test_rotated_checklist_with_labels_and_timestamps_is_released():
+    ledger = Ledger()
+    for index in range(2):
+        summarize_rows(create_fixed_matter(index, client=str(index), timestamp=200 * index + np.arange(1, 201)), ledger)
+    assert count_released_queries(ledger, 0) == 400
+
+
+@pytest.mark.parametrize(
+    ("keeps_original", "columns"),
+    [
+        (True, {"client": "pseudonym", "timestamp": 1000}),
+        (True, {"client": "pseudonym", "timestamp": 1000, **EDITS["rounded"]}),
+        (True, {"client": "pseudonym", **EDITS["regraded"]}),
+        (False, {"timestamp": 1000, "query_id": OTHER_VALUES.query_id, **EDITS["regraded"]}),
+    ],
+)
+def test_redacted_copy_with_other_labels_or_timestamps_is_withheld(keeps_original, columns):
+    rows = ROWS.replace_columns(timestamp=np.arange(1, 301))
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    summarize_rows(OTHER_ROWS + rows[: 300 * keeps_original] + redact_rows(rows).replace_columns(**columns), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (900, 0)
+
+
+@pytest.mark.parametrize(
+    ("date_count", "redacted_indices", "added_count"),
+    [(1, np.arange(149), 0), (3, np.arange(150), 150), (1, np.arange(5, 150, 10), 150)],
+    ids=["all_but_one_row", "several_dates", "scattered_rows"],
+)
+def test_shuffled_and_redacted_rows_with_dates_are_withheld(date_count, redacted_indices, added_count):
+    dates = 1 + np.minimum(np.arange(300), 149) * date_count // 150
+    rows = round_values(ROWS).replace_columns(query_id="", timestamp=86_400_000 * dates)
+    summarize_rows(OTHER_ROWS + rows[:150], ledger := Ledger())
+    redacted_rows = redact_rows(rows[np.random.default_rng(0).permutation(redacted_indices)])
+    summarize_rows(OTHER_ROWS + redacted_rows + rows[np.delete(np.arange(150 + added_count), redacted_indices)], ledger)
+    assert ledger.queries.values["is_barred"][450:][: len(redacted_rows)].sum() == len(redacted_rows)
+
+
+def test_fully_sorted_log_that_is_redacted_and_rounded_is_withheld():
+    rows, cost = create_rows(3000, dimension=64), np.random.default_rng(50).lognormal(-5, 1, 3000).round(5)
+    rows = rows.replace_columns(query_id="", quality=rows.quality.round(1), cost=cost)
+    rows = rows[np.lexsort([rows.cost, rows.quality])[::-1]]
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    summarize_rows(OTHER_ROWS + redact_rows(rows).replace_columns(cost=rows.cost.round(4)), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 3300)) == (6300, 0)
+
+
+@pytest.mark.parametrize("added_count", [0, 100])
+@pytest.mark.parametrize(
+    "round_cost",
+    [lambda cost: cost.round(4), lambda cost: [float(f"{value:.4f}") for value in cost]],
+    ids=["numpy", "printf"],
+)
+def test_shuffled_log_that_is_redacted_and_rounded_is_withheld(added_count, round_cost):
+    rows = ROWS.replace_columns(query_id="", quality=ROWS.quality.round(1), cost=ROWS.cost.round(5))
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    order = np.random.default_rng(0).permutation(300)
+    rows = redact_rows(rows).replace_columns(cost=round_cost(rows.cost))[order[1:]]
+    summarize_rows(OTHER_ROWS + rows + create_rows(100, seed=9, models=["medium"], dimension=64)[:added_count], ledger)
+    assert ledger.queries.values["is_barred"][600:].tolist() == [1] * 299 + [0] * added_count
+
+
+def test_shuffled_and_redacted_rows_with_few_grades_and_one_cost_are_withheld():
+    rows = ROWS.replace_columns(query_id="", quality=ROWS.quality.round(1), cost=0.01)
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    summarize_rows(OTHER_ROWS + redact_rows(rows)[np.random.default_rng(0).permutation(300)], ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (900, 0)
+
+
+def test_rows_that_only_their_order_identifies_are_withheld_at_a_second_redaction():
+    rows, ledger = round_values(ROWS).replace_columns(query_id=""), Ledger()
+    for seed in (10, 11, 12):
+        embedding = create_rows(300, seed, topics=[seed], dimension=64).embedding
+        summarize_rows(OTHER_ROWS + rows.replace_columns(embedding=embedding), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (1200, 0)
+
+
+def test_new_exports_that_are_sorted_by_a_binary_score_are_released():
+    ledger, rows = Ledger(), ROWS[:0]
+    for seed in range(6):
+        export = round_values(create_rows(200, seed, models=["small"], dimension=64))
+        summarize_rows(rows := rows + export[np.argsort(export.quality, kind="stable")], ledger)
+    assert count_released_queries(ledger, 0) == 1200
+
+
+def test_rotation_to_a_larger_log_with_more_distinct_values_withholds_no_row():
+    rows = round_values(ROWS).replace_columns(query_id="")
+    summarize_rows(rows[:120], ledger := Ledger())
+    summarize_rows(rows[120:] + OTHER_ROWS.replace_columns(model="small"), ledger)
+    assert count_released_queries(ledger, 0) == 600

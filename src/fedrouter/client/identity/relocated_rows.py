@@ -11,7 +11,9 @@ import itertools
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.rounded_values import LabeledValues
+from fedrouter.client.identity.repeated_questions import RepeatedQuestions
+from fedrouter.client.identity.rounded_values import LabeledValues, measure_agreement, select_chance_rows
+from fedrouter.client.identity.value_histograms import match_histograms
 from fedrouter.client.identity.value_runs import (
     extend_keys,
     find_predictable_values,
@@ -32,6 +34,9 @@ _MAX_EDITED_MATCH_RATE, _MIN_EDITED_RUN_LENGTH, _MAX_GAP_RATIO = 1e-7, 4, 4
 _MIN_AGREEMENT_SHARE = 0.9
 _MAX_CHANCE_PROBABILITY = 0.01
 _MIN_SORTED_SHARE = 0.01
+# Two matters of a checklist seldom agree in this many consecutive scores.
+_MIN_COPY_RUN_LENGTH = 32
+_MIN_COMMON_VALUE_COUNT, _MIN_ROTATED_SHARE = 5, 2 / 3
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
@@ -43,8 +48,11 @@ def hash_values(quality: Array, cost: Array) -> NDArray[np.uint64]:
     return extend_keys(quality.view(np.uint32).astype(np.uint64), cost.view(np.uint32))
 
 
-def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
-    """Return those of the queries from `old_query_count` on that repeat an evaluation of an earlier query."""
+def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) -> Array:
+    """Return those of the queries from `old_query_count` on that repeat an evaluation of an earlier query.
+
+    `now_ms` is the time that this pass gave to rows without a timestamp.
+    """
     if old_query_count in (0, ledger.queries.count):
         return np.empty(0, np.intp)
     evaluations = ledger.evaluations.values
@@ -60,12 +68,23 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
     is_relocated = np.zeros(np.count_nonzero(is_new), np.bool_)
     predictable_columns = [find_predictable_values(values[is_new]) for values in (quality, cost)]
     has_predictable_value = np.logical_or(*predictable_columns)
+    own_times_ms = np.where(is_new & (times_ms == now_ms), 0, times_ms)
+    is_original = ~is_new & ~_find_possible_returns(ledger.queries.values)[queries]
     if is_absent.any():
+        is_continued = _find_rest_of_rotated_date(evaluations, times_ms, is_new, is_absent)
+        unedited_labels = np.where(is_continued, 0, label_columns[0]), label_columns[1]
         # A ledger before version 3 kept only the cost after its division by the price factor.
         divided_cost = np.where(is_new, compute_current_values(ledger).cost, cost)
         for values in (cost,) if np.array_equal(cost, divided_cost) else (cost, divided_cost):
             keys = extend_keys(hash_values(quality, values), models)
-            is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent, has_predictable_value)
+            is_relocated |= _match_unedited_rows(
+                keys, unedited_labels, models, is_new, is_absent, has_predictable_value
+            )
+            if (is_replaced_copy := is_absent & ~is_original).any():
+                # A copy repeats the runs of its original, so the two together make every run seem common.
+                length = select_run_length(keys[is_original], _MAX_EDITED_MATCH_RATE / len(keys), _MIN_COPY_RUN_LENGTH)
+                starts = find_run_starts(keys[is_new], keys[is_replaced_copy], length, has_predictable_value)
+                is_relocated |= mark_runs(starts, length, len(is_relocated))
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
         # An ID that several queries have still identifies a row together with a score that only one query has.
         scores, row_ids = quality.view(np.uint32), id_hashes[queries]
@@ -78,8 +97,12 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
         np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
         for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
     )
+    # Each is a column that links a row to the one it may copy, and the new rows for which it does.
+    links = [(id_hashes[queries], np.ones_like(is_relocated))]
     for values, is_predictable in zip((quality, cost), predictable_columns, strict=True):
-        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable)
+        is_in_run = _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable)
+        links.append((values.view(np.uint32) + np.uint64(1), is_in_run))
+        is_relocated |= is_in_run
     is_relocated |= _match_edited_runs(
         extend_keys(coarse_quality, coarse_cost), value_columns, is_new, has_predictable_value
     )
@@ -89,14 +112,66 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int) -> Array:
         # In a log that is sorted by one column, the order of the other still identifies rows.
         if is_other_predictable.mean() >= _MIN_SORTED_SHARE:
             is_relocated |= _match_edited_runs(keys, value_columns, is_new, is_predictable)
-    is_original = ~is_new & ~_find_possible_returns(ledger.queries.values)[queries]
     for labels in label_columns:
         # A label of several queries, such as a date or a question's number, identifies none.
         own_labels = np.where(
             np.isin(labels, _list_shared_labels(labels[is_original], queries[is_original])), 0, labels
         )
         is_relocated |= _match_edited_labels(own_labels, value_columns, models, is_new)
+    for is_replaced in _list_replaced_sets(evaluations, is_absent):
+        is_candidate = own_times_ms[is_new] <= times_ms[is_replaced].max()
+        is_relocated[is_candidate] |= match_histograms(
+            evaluations[is_new][is_candidate], evaluations[is_replaced], is_relocated[is_candidate]
+        )
+    if is_relocated.any():
+        questions = RepeatedQuestions(ledger, own_times_ms, id_hashes[queries], is_new, is_absent)
+        is_possible_copy = ~is_original
+        is_possible_copy[is_new] = is_relocated
+        old = evaluations[is_original]
+        is_candidate = is_relocated & ~np.isin(times_ms[is_new], _list_own_timestamps(old, old))
+        for keys, is_linked in links:
+            is_relocated &= ~questions.find_new_rows(keys, is_candidate & is_linked, is_possible_copy)
     return np.unique(queries[is_new][is_relocated])
+
+
+def _list_replaced_sets(evaluations: Array, is_absent: Array) -> list[Array]:
+    """Return masks of the absent evaluations that left the log last, and of all of them if those are more."""
+    if not is_absent.any():
+        return []
+    counts = evaluations["absent_pass_count"]
+    is_latest = is_absent & (counts == counts[is_absent].min())
+    return [is_absent] if np.array_equal(is_latest, is_absent) else [is_latest, is_absent]
+
+
+def _find_rest_of_rotated_date(evaluations: Array, times_ms: Array, is_new: Array, is_absent: Array) -> Array:
+    """Return the new evaluations of a date during which the log was rotated, if nearly all have common values.
+
+    A redaction would also return the rows of earlier dates, or repeat that date's values in their order or number.
+    """
+    no_rows = np.zeros_like(is_new)
+    reused_times_ms = np.intersect1d(times_ms[is_new], times_ms[is_absent])
+    if not (time_ms := reused_times_ms.max(initial=0)):
+        return no_rows
+    is_earlier, is_on_date = (times_ms > 0) & (times_ms < time_ms), times_ms == time_ms
+    rows = np.flatnonzero(is_on_date & is_new)
+    old_rows = np.flatnonzero(_list_replaced_sets(evaluations, is_on_date & is_absent)[0])
+    keys = extend_keys(hash_values(evaluations["logged_quality"], evaluations["logged_cost"]), evaluations["model"])
+    bins = np.unique(keys[np.append(rows, old_rows)], return_inverse=True)[1]
+    differences = np.bincount(bins, np.repeat([1, -1], [len(rows), len(old_rows)]))
+    is_reused = is_earlier & np.isin(times_ms, reused_times_ms)
+    if (
+        (np.bincount(bins)[bins] >= _MIN_COMMON_VALUE_COUNT).mean() < _MIN_AGREEMENT_SHARE
+        # A rotation drops the first rows, except for queries that were asked again.
+        or is_absent[np.flatnonzero(is_on_date[: old_rows[-1] + 1])].mean() < _MIN_ROTATED_SHARE
+        or 2 * np.count_nonzero(is_reused & is_new) > np.count_nonzero(is_reused & is_absent)
+        or np.abs(differences).sum() <= 1
+    ):
+        return no_rows
+    count, is_continued = min(len(rows), len(old_rows)), is_on_date & is_new
+    # The log can have its newest row first or last.
+    for part in (slice(count), slice(-count, None)):
+        is_continued[rows[part]] &= not np.array_equal(keys[rows[part]], keys[old_rows[part]])
+    return np.asarray(is_continued)
 
 
 def _find_possible_returns(queries: Array) -> Array:
@@ -170,12 +245,8 @@ def _match_edited_labels(labels: Array, value_columns: _ValueColumns, models: Ar
     if not is_reused.any():
         return is_reused
     rows = np.flatnonzero(is_new)[is_reused]
-    for values, max_errors in value_columns:
-        old_values = LabeledValues(labels[is_old], values[is_old], max_errors[is_old])
-        share, chance_share = (
-            old_values.match_values(labels[rows], values[value_rows]).mean()
-            for value_rows in (rows, _select_chance_rows(rows, models))
-        )
+    for column in value_columns:
+        share, chance_share = measure_agreement(labels, column, models, rows, is_old)
         # Hoeffding's bound on the probability of such a share.
         probability = np.exp(-2 * len(rows) * (share - chance_share) ** 2)
         if 2 * share > 1 + chance_share and probability <= _MAX_CHANCE_PROBABILITY:
@@ -188,12 +259,5 @@ def _compare_labeled_values(
 ) -> tuple[Array, float]:
     """Return which `rows` have the label and value of an old evaluation, and the share that would by chance."""
     old_keys = extend_keys(labels[is_old], values[is_old])
-    chance_share = np.isin(extend_keys(labels[rows], values[_select_chance_rows(rows, models)]), old_keys).mean()
+    chance_share = np.isin(extend_keys(labels[rows], values[select_chance_rows(rows, models)]), old_keys).mean()
     return np.isin(extend_keys(labels[rows], values[rows]), old_keys), float(chance_share)
-
-
-def _select_chance_rows(rows: Array, models: Array) -> Array:
-    """Return, for each of `rows`, the previous one of its model, which has the same default cost."""
-    order, chance_rows = np.argsort(models[rows], kind="stable"), np.empty_like(rows)
-    chance_rows[order] = np.roll(rows[order], 1)
-    return chance_rows

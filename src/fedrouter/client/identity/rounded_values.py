@@ -44,3 +44,26 @@ class LabeledValues:
     def _compute_keys(self, labels: Array, values: Array) -> Array:
         """The bits of floats >= 0 have the order of their values."""
         return np.asarray((np.searchsorted(self._labels, labels) << 32) | np.abs(values).view(np.uint32))
+
+
+def measure_agreement(
+    labels: Array, column: tuple[Array, Array], models: Array, rows: Array, is_old: Array
+) -> tuple[float, float]:
+    """Return the share of `rows` with a value of an old row of their label, and the share that chance explains.
+
+    `column` holds the values and their `max_errors`.
+    """
+    values, max_errors = column
+    old_values = LabeledValues(labels[is_old], values[is_old], max_errors[is_old])
+    share, chance_share = (
+        float(old_values.match_values(labels[rows], values[value_rows]).mean())
+        for value_rows in (rows, select_chance_rows(rows, models))
+    )
+    return share, chance_share
+
+
+def select_chance_rows(rows: Array, models: Array) -> Array:
+    """Return, for each of `rows`, the previous one of its model, which has the same default cost."""
+    order, chance_rows = np.argsort(models[rows], kind="stable"), np.empty_like(rows)
+    chance_rows[order] = np.roll(rows[order], 1)
+    return chance_rows

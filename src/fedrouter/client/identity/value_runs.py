@@ -11,6 +11,7 @@ from fedrouter.numerics.arrays import Array
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _MAX_RUN_LENGTH = 128
+_MAX_MEAN_TIE_COUNT, _MIN_RUN_CHANGE_COUNT = 8, 4
 # Values in a random order seldom rise or fall this many times in a row.
 _MIN_SORTED_CHANGE_COUNT = 8
 # In units of the last decimal digit.
@@ -37,6 +38,11 @@ def find_run_starts(new_keys: Array, old_keys: Array, length: int, is_predictabl
     A run with a key that `is_predictable` from the previous one counts only inside a far longer run.
     """
     starts = _find_shared_runs(new_keys, old_keys, length)
+    # Any two logs that are sorted by a binary score share the long runs around its one change.
+    change_counts = np.cumsum(np.diff(new_keys, prepend=new_keys[:1]) != 0)
+    min_count = min(length // _MAX_MEAN_TIE_COUNT, _MIN_RUN_CHANGE_COUNT)
+    first_rows, last_rows = _join_runs(starts, length)
+    starts = starts[change_counts[last_rows] - change_counts[first_rows] >= min_count]
     if len(starts) and is_predictable.any():
         (new_blocks, sizes), (old_blocks, _) = _merge_ties(new_keys), _merge_ties(old_keys)
         # Two Poisson counts with the mean n are equal with a probability of about 1 / sqrt(4 pi n).
@@ -48,7 +54,7 @@ def find_run_starts(new_keys: Array, old_keys: Array, length: int, is_predictabl
             is_confirmed |= mark_runs(indices[is_rare], block_count, len(sizes)).repeat(sizes)
         unconfirmed_counts = np.cumsum(is_predictable & ~is_confirmed)
         starts = starts[unconfirmed_counts[starts] == unconfirmed_counts[starts + length - 1]]
-    return starts
+    return np.asarray(starts)
 
 
 def select_rare_runs(keys: Array, starts: Array, length: int, max_probability: float) -> Array:
@@ -57,10 +63,14 @@ def select_rare_runs(keys: Array, starts: Array, length: int, max_probability: f
         return starts
     _, indices, counts = np.unique(keys, return_inverse=True, return_counts=True)
     log_sums = np.append(0, np.cumsum(np.log(np.maximum((counts - 1) / len(keys), max_probability))[indices]))
-    # Consecutive starts form one longer run.
+    first_rows, last_rows = _join_runs(starts, length)
+    return np.asarray(starts[log_sums[last_rows + 1] - log_sums[first_rows] <= np.log(max_probability)])
+
+
+def _join_runs(starts: Array, length: int) -> tuple[Array, Array]:
+    """Return, for each of `starts`, the first and last index of the longer run that consecutive starts form."""
     _, first_indices, sizes = np.unique(starts - np.arange(len(starts)), return_index=True, return_counts=True)
-    log_probabilities = log_sums[starts[first_indices] + sizes - 1 + length] - log_sums[starts[first_indices]]
-    return np.asarray(starts[log_probabilities.repeat(sizes) <= np.log(max_probability)])
+    return starts[first_indices].repeat(sizes), (starts[first_indices] + sizes + length - 2).repeat(sizes)
 
 
 def mark_runs(starts: Array, length: int, count: int) -> NDArray[np.bool_]:

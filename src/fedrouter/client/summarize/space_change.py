@@ -55,7 +55,7 @@ def _convert_ledger(
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
     withhold_queries(ledger, np.flatnonzero(~is_found), BarCause.ABSENT_AT_EMBEDDER_CHANGE)
-    ingest_log(ledger, source, pool, settings, get_time_ms())
+    ingest_log(ledger, source, pool, settings, now_ms := get_time_ms())
     # A row that seems new, but has the values of a query that was not found, may be that query.
     keys, queries = _compute_value_keys(ledger)
     is_unlinked = (queries >= old_query_count) & np.isin(keys, old_keys[~is_found[old_queries]]).any(axis=1)
@@ -63,7 +63,7 @@ def _convert_ledger(
     if np.array_equal(_select_log_rows(ledger)[0]["quality"][:count], old_quality[:count]):
         # So may a row at the position of such a query, whatever its cost is now.
         is_unlinked[:count] |= (queries[:count] >= old_query_count) & ~is_found[old_queries[:count]]
-    is_unlinked |= np.isin(queries, find_relocated_queries(ledger, old_query_count))
+    is_unlinked |= np.isin(queries, find_relocated_queries(ledger, old_query_count, now_ms))
     if 2 * np.count_nonzero(is_unlinked) > len(keys):
         raise LedgerError(
             f"the federation now uses embedding_space={space.name!r}, but {np.count_nonzero(is_unlinked)} of "

@@ -225,7 +225,7 @@ def create_summary(
     old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
     withhold_cut_queries(ledger, source)
-    if len(relocated_queries := find_relocated_queries(ledger, old_query_count)):
+    if len(relocated_queries := find_relocated_queries(ledger, old_query_count, now_ms)):
         withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
     move_renamed_cells(ledger, old_evaluation_count)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
