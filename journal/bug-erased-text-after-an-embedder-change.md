@@ -10,10 +10,15 @@
 cache's keys and no text, so it cannot compute one. The list lives outside the ledger, so it also outlasts a reset. If the list is missing or has version 1, the spaces
 are read once from the ledger and the stored uploads, which repairs a state directory that has already changed its space.
 
-**Cost.** The list has format version 2. After an erasure, each text is hashed once per space that the firm has used.
+That covers no static embedder, which has no cache, so an erasure under one stores only signatures of vectors. Another tester (a model) showed that calibration then sent 30 of 30 erased texts after a change.
+The ledger now keeps the embedder of each earlier space. Before a text goes to a hosted embedder or to calibration, each earlier embedder with an erased query embeds it locally, and its signature is compared.
+A text hash for every query in the ledger was rejected, because it helps no row that is already deleted.
 
-**Test.** `test_erased_text_is_not_sent_to_a_later_hosted_embedder` in `tests/integration/test_embedder_change.py`.
+**Cost.** The list has format version 2. After an erasure and a change, each text is hashed once per space, and each new text is embedded once per earlier embedder.
 
-**Open.** A static embedder has no cache, so an erasure under one stores only signatures of vectors. After the row is deleted and the embedder has changed, an unlabeled
-repeat passes for a new text. Two fixes were considered, and neither was built. A text hash for every query in the ledger helps no row that is already deleted. Embedding each new text
-with every earlier embedder needs their files for good. `test_text_erased_under_a_static_embedder_is_not_sent_to_a_later_hosted_one` is a strict `xfail`.
+**Tests.** `test_erased_text_is_not_sent_to_a_later_hosted_embedder` in `tests/integration/test_embedder_change.py`, the two `test_text_erased_under_*` in `tests/unit/logs/test_withheld_text.py`, and
+`test_unlabeled_copy_of_an_erased_query_is_not_sent` in `tests/integration/gateway/test_calibration.py`.
+
+**Open.** A reset that starts a new ledger loses the signatures, and a change under 0.3.1 or earlier did not keep the old embedder. If the erased row is deleted too, an unlabeled repeat passes for a new text.
+With a damaged ledger or an earlier change, nothing identifies the text any more. Copying the signatures of a readable ledger of another space into the new one would be possible, and was not built.
+`test_erased_text_stays_withheld_after_a_reset_in_another_space` is a strict `xfail`.

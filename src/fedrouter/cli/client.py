@@ -303,7 +303,7 @@ def erase_queries(
     blend = list_blend_paths(state_directory, blend or ())
     if data_directory or blend:
         copies, unmatched_count = erase_copies(
-            state_directory, identifiers, data_directory or (), blend, unattributed, dry_run
+            state_directory, identifiers, data_directory or (), blend, unattributed, dry_run, decision_hashes
         )
         report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
     if state_directory and not dry_run:

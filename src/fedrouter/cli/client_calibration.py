@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from fedrouter.cli.client_logs import LogArgument, open_firm_log, split_names
+from fedrouter.cli.client_logs import LogArgument, check_state_directory, open_firm_log, split_names
 from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
 from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
@@ -56,6 +56,7 @@ def calibrate_models(
         if not try_lock_file(lock):
             raise ConflictError(f"another calibration is running on data_directory={str(data_directory)!r}")
         status = fetch_status(connection)
+        check_state_directory(connection, state_directory)
         source.set_default_embedder(status.embedder, connection.fetch_file)
         calibration = Calibration(
             source, settings, node, status, state_directory=state_directory, max_spend=max_spend,

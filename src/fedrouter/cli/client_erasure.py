@@ -1,7 +1,7 @@
 """The part of `fedrouter client erase` that joins the ledger with the files of routing nodes and gateways."""
 
 import sys
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import replace
 from pathlib import Path
 
@@ -69,6 +69,7 @@ def erase_copies(
     blend_paths: Sequence[Path],
     unattributed: str | None,
     dry_run: bool,
+    decision_hashes: Set[int] = frozenset(),
 ) -> tuple[CopyReport, int]:
     """Remove the records of `identifiers`, and of all earlier erasures, from the given nodes and blends.
 
@@ -99,9 +100,13 @@ def erase_copies(
         matched_hashes.update(record_hashes)
         return bool(record_hashes)
 
+    # A blend's row from the firm's own log can have only the ID of a decision whose label a node has.
+    blend_request = replace(request, hashes=hashes.union(decision_hashes - {0}, ledger.header.erased_decision_hashes))
     counts = {
-        "blend_row_count": sum(erasure.erase_blend_rows(path, request, dry_run) for path in blend_paths),
-        "served_blend_count": sum(erasure.erase_served_blends(path, request, dry_run) for path in data_directories),
+        "blend_row_count": sum(erasure.erase_blend_rows(path, blend_request, dry_run) for path in blend_paths),
+        "served_blend_count": sum(
+            erasure.erase_served_blends(path, blend_request, dry_run) for path in data_directories
+        ),
     }
     # After the blends, because only these records link a query that the ledger has not read to its identifiers.
     node_fields = msgspec.structs.asdict(erasure.erase_node_records(data_directories, request, dry_run))

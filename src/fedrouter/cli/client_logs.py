@@ -18,6 +18,7 @@ from fedrouter.client.upload.session import download_table
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import ModelSpec, parse_model_list
+from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
@@ -221,6 +222,15 @@ def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: P
     )
 
 
+def check_state_directory(connection: CoordinatorConnection, state_directory: Path) -> None:
+    """Refuse a missing or old ledger, which lacks the later erasures. This takes no lock, so an upload may run."""
+    from fedrouter.client.ledger.store import LedgerStore
+    from fedrouter.client.upload.session import LedgerSession
+
+    session = LedgerSession(connection, LedgerStore(create_private_directory(state_directory)))
+    session.check_ledger(session.store.load_header())
+
+
 def split_names(names: str | None) -> list[str] | None:
     return None if names is None else [name.strip() for name in names.split(",") if name.strip()]
 
@@ -233,6 +243,8 @@ def _load_table(table_path: Path | None, credentials_path: Path | None, state_di
     if credentials is None:
         raise typer.BadParameter("give --credentials or --table")
     with CoordinatorConnection(credentials, _RETRY_SECONDS) as connection:
+        if state_directory and credentials.role == "firm":
+            check_state_directory(connection, state_directory)
         version = connection.fetch_json("GET", "/v1/federation", FederationStatus).table_version
         if version is None:
             raise RetryLaterError("the federation has not published a table yet", "no_table")

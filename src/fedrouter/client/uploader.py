@@ -262,11 +262,18 @@ def _check_approval(summary: Summary, approved_digest: str | None) -> None:
 def _check_embedder_consent(session: LedgerSession, header: LedgerHeader, settings: ReleaseSettings) -> None:
     """A model with one coordinate per word would make each centroid a list of its queries' words."""
     embedder, space = session.status.embedder, session.status.embedding_space
-    if embedder and header.embedding_space not in (None, space) and settings.accepted_embedding_space != space.name:
+    if not embedder or settings.accepted_embedding_space == space.name:
+        return
+    is_accepted = header.embedding_space in (None, space)
+    # A reset takes the coordinator's space without consent.
+    if [release.kind for release in header.releases if release.kind in ("upload", "reset")][-1:] == ["reset"]:
+        is_accepted &= space in session.store.list_uploaded_spaces()
+    if not is_accepted:
         raise ConflictError(
-            f"the operator changed the embedder to model={embedder.model!r} with dimension={space.dimension}; nothing "
-            "was sent. The embedder decides what a centroid reveals. If the firm agrees, run `fedrouter client upload` "
-            f"once with --accept-embedding-space {shlex.quote(space.name)}",
+            f"the operator has set the embedder to model={embedder.model!r} with dimension={space.dimension}, which "
+            "the state directory does not show as accepted; nothing was sent. The embedder decides what a centroid "
+            "reveals. If the firm agrees, run `fedrouter client upload` once with "
+            f"--accept-embedding-space {shlex.quote(space.name)}",
             "embedder_not_accepted",
         )
 

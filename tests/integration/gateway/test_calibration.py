@@ -33,7 +33,8 @@ def servers(tmp_path_factory):
         run_server_command(directory / "models.log", "gateway", "simulate-models") as models,
         run_federation(directory, MODELS, str(get_test_model_directory()), firm_count=1) as federation,
     ):
-        federation.firms[0].save(directory / "firm.json")
+        # This firm never uploads, so each test's new state directory is current.
+        federation.admin.add_firm("calibrating", 20).save(directory / "firm.json")
         federation.admin.set_firm_weight("firm-000", 100)
         yield SimpleNamespace(base_url=models.base_url, federation=federation, credentials=directory / "firm.json")
 
@@ -116,12 +117,13 @@ def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale
     assert {(row["model"], round(row["quality"], 6)) for row in rows} == {(MODELS[2], 0.5)}
 
 
-def test_unlabeled_copy_of_an_erased_query_is_not_sent(calibrate, tmp_path):
+@pytest.mark.parametrize("embedder_seed", [0, 1])
+def test_unlabeled_copy_of_an_erased_query_is_not_sent(calibrate, tmp_path, embedder_seed):
     texts = [f"What does clause {index} mean for {client}?" for index, client in enumerate(CLIENTS * 50)]
     other_rows = create_text_frame(100).assign(model=MODELS[0]).to_dict("records")
     rows = [*other_rows, *(other_rows[0] | {"query": text, "matter": 7} for text in texts[::3])]
     log = open_log(write_json_lines(tmp_path / "uploaded.jsonl", rows))
-    log.set_default_embedder(get_test_spec())
+    log.set_default_embedder(get_test_spec(seed=embedder_seed))
     fedrouter.summarize_log(log, firm_id="firm-000", models=MODELS, state_directory=tmp_path / "state")
     erase_rows(tmp_path / "state", {"matter": ["7"]})
     with run_mock_upstream() as upstream:
@@ -131,6 +133,15 @@ def test_unlabeled_copy_of_an_erased_query_is_not_sent(calibrate, tmp_path):
         calibrate("--max-spend=50", f"--models={MODELS[0]}", base_url=upstream.url, logged=logged)
     assert set(upstream.requested_models) == {*MODELS[:2], "judge"}
     assert not any(b"for Acme" in body for _, body in upstream.requests)
+
+
+def test_queries_that_were_graded_under_another_embedder_are_replaced(calibrate, tmp_path):
+    options = "--queries=5", "--max-spend=50", f"--models={MODELS[0]}"
+    calibrate(*options)
+    (path,) = tmp_path.glob("data/feedback/*.jsonl")
+    path.write_text(path.read_text().replace(get_test_spec().embedding_space.name, "earlier-space"))
+    assert [calibrate(*options)["graded_count"] for _ in range(2)] == [5, 0]
+    assert len({row["query_id"] for row in read_feedback_rows(tmp_path / "data")}) == 10
 
 
 def test_linked_file_of_calibration_rows_is_read_in_the_standard_units(calibrate, tmp_path):

@@ -203,18 +203,46 @@ def test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row(t
     assert MARKER not in server.inputs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a static embedder caches no text hash")
 def test_text_erased_under_a_static_embedder_is_not_sent_to_a_later_hosted_one(tmp_path, server):
     rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
     log = open_source(path := write_json_lines(tmp_path / "log.jsonl", [*rows, EXCLUDED_ROW]), None, store)
     log.set_default_embedder(get_test_spec())
     fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
-    if erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]}).query_count != 1:
-        pytest.fail("expected the erasure of one query")
+    erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]})
     write_json_lines(path, [*rows, EXCLUDED_ROW | {"client": None}])
     log = open_source(path, write_config(tmp_path, server.config), store)
     list(log.read_batches(MODELS, log.detect_embedding_space()))
-    assert MARKER not in server.inputs
+    assert set(server.inputs) == {row["query"] for row in rows}
+
+
+def test_text_erased_under_a_hosted_embedder_is_no_query_under_a_later_static_one(tmp_path, server):
+    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    path, config = (
+        write_json_lines(tmp_path / "log.jsonl", [*rows, EXCLUDED_ROW]),
+        write_config(tmp_path, server.config),
+    )
+    fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=store.directory, log_config=config)
+    erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]})
+    log = open_source(write_json_lines(path, [ROW, EXCLUDED_ROW | {"client": None}]), None, store)
+    log.set_default_embedder(get_test_spec())
+    assert [query.text for query in log.read_queries(MODELS, log.detect_embedding_space())] == [ROW["query"]]
+
+
+@pytest.mark.parametrize("lacks_decision_hashes", [False, True])
+def test_uploaded_row_of_an_erased_decision_is_read_by_no_later_command(tmp_path, server, lacks_decision_hashes):
+    rows = [ROW | {"query": f"Question {index}", "query_id": f"q{index}", "client": None} for index in range(100)]
+    path, config = write_json_lines(tmp_path / "log.jsonl", rows), write_config(tmp_path, server.config)
+    store, hashes = LedgerStore(tmp_path / "state"), [hash_identifier("query_id", "q0")]
+    fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=store.directory, log_config=config)
+    erase_rows(store.directory, {"client": ["Acme"]}, decision_hashes=hashes)
+    if lacks_decision_hashes:  # As release 0.3.1 left the ledger.
+        (ledger := store.load_ledger()).header.erased_decision_hashes = []
+        store.save_ledger(ledger)
+        erase_rows(store.directory, {"client": ["Acme"]})
+    log = open_source(path, config, store)
+    assert sum(len(batch.quality) for batch in log.read_batches(MODELS, log.detect_embedding_space())) == 99
+    assert len(list(log.read_queries(MODELS, log.detect_embedding_space()))) == 99
+    assert list(read_cached_embeddings(store.directory, hashes, 12)) == []
 
 
 def test_text_of_a_cut_row_is_embedded_once_its_label_is_another(tmp_path, server):

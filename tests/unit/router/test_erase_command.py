@@ -57,6 +57,17 @@ def test_other_matters_with_the_same_query_stay(open_router, publisher, tmp_path
     assert [row["matter"][2] for row in read_feedback_rows(tmp_path / "data")] == list("012456789")
 
 
+def test_blend_loses_the_rows_of_erased_decisions(open_router, publisher, tmp_path):
+    table = publisher.publish_table(5)
+    router, path = open_router(), tmp_path / "firm.blend"
+    decisions = [router.route(EMBEDDING, matter=matter) for matter in ("M-3", "M-4")]
+    hashes = [*(hash_identifier("query_id", decision.decision_id) for decision in decisions), 0]
+    save_labeled_blend(table, path, [EMBEDDING] * 3, "query_id", hashes)
+    for arguments in (["--dry-run"], []):
+        assert erase_matter(tmp_path / "data", "--blend", path, *arguments)["blend_row_count"] == 1
+    assert load_blend(path).details.query_id_hashes.tolist() == hashes[1:]
+
+
 def test_label_from_a_later_grade_reaches_the_uploaded_sums(open_router, publisher, tmp_path):
     publisher.publish_table(5)
     router, state_directory = open_router(), tmp_path / "state"

@@ -9,9 +9,8 @@ import msgspec
 
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.embedders.cache import get_default_cache_directory
-from fedrouter.errors import InvalidSummaryError, LedgerError
+from fedrouter.errors import LedgerError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
-from fedrouter.formats.summary import Summary
 
 _FILE_NAME = "cache-directories.json"
 
@@ -39,10 +38,7 @@ def record_cache_directory(state_directory: Path, cache_directory: Path | None, 
 
 def _list_released_spaces(store: LedgerStore) -> list[str]:
     """Return the spaces of the ledger and of the readable uploads, for a list that is missing or of version 1."""
-    spaces = [store.recover_header().embedding_space]
-    for sequence in range(store.get_last_upload_sequence() + 1):
-        with contextlib.suppress(FileNotFoundError, InvalidSummaryError):
-            spaces.append(Summary.from_bytes(store.get_upload_path(sequence).read_bytes()).embedding_space)
+    spaces = store.recover_header().embedding_space, *store.list_uploaded_spaces()
     return [space.name for space in spaces if space]
 
 

@@ -18,6 +18,7 @@ from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, BarCause, Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource, hash_text
 from fedrouter.client.logs import FileLog
+from fedrouter.client.logs.report import Problem
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, get_excluded_hashes, open_source
@@ -47,7 +48,10 @@ class ReleaseRecord(msgspec.Struct, frozen=True):
 
 
 class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
-    """`uploads` are the releases that held the erased rows. `unmatched` counts identifiers of no known row."""
+    """`uploads` are the releases that held the erased rows, and each reset, before which any upload may have.
+
+    `unmatched` counts identifiers of no known row.
+    """
 
     query_count: int = 0
     unmatched_identifier_count: int = 0
@@ -122,6 +126,9 @@ def erase_rows(
     with store.hold_lock():
         ledger = store.load_ledger()
         cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
+        # A record without a decision ID has the hash 0.
+        decision_hashes = {*decision_hashes, *_recover_decision_hashes(ledger)} - {0, *hashes}
+        hashes |= decision_hashes
         _tag_cached_queries(ledger, cache_directories, hashes)
         report = _erase_identifiers(ledger, store, identifiers, decision_hashes)
         if dry_run:
@@ -141,6 +148,18 @@ def erase_rows(
                 session.check_ledger(ledger.header)
                 session.advance_ledger(ledger.header)
     return report
+
+
+def _recover_decision_hashes(ledger: Ledger) -> list[int]:
+    """Return the query IDs by which release 0.3.1 barred queries, but which it did not store."""
+    queries, query_ids = ledger.queries.values, ledger.query_ids.values
+    is_unexplained = (queries["is_barred"] != 0) & (queries["bar_cause"] == BarCause.ERASED)
+    is_unexplained[find_tagged_queries(ledger, ledger.header.list_erased_hashes())] = False
+    # A query's second ID can be another client's, and an ID of several queries is a reused one.
+    is_unexplained &= np.bincount(query_ids["query"], minlength=len(queries)) == 1
+    is_selected = is_unexplained[query_ids["query"]]
+    hashes = query_ids["hash"][is_selected]
+    return list(map(int, hashes[~np.isin(hashes, query_ids["hash"][~is_selected])]))
 
 
 def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], hashes: set[int]) -> None:
@@ -169,19 +188,20 @@ def _erase_identifiers(
     hashes = sorted(hash_identifiers(identifiers))
     header, query_indices = ledger.header, find_tagged_queries(ledger, [*hashes, *decision_hashes])
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
-    # A record without a decision ID has the hash 0.
-    unread_hashes = find_unknown_hashes(ledger, set(decision_hashes) - {0, *hashes})
-    header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *unread_hashes})
+    header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *decision_hashes})
     header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if any(map(str.strip, identifiers.get(kind, ())))}
     groups, cells = withhold_queries(ledger, query_indices, BarCause.ERASED)
     intervals: set[tuple[int, int]] = set()
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
         intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
+
+    def has_held_rows(sequence: int) -> bool:
+        return any(0 < first <= sequence and (end == 0 or sequence < end) for first, end in intervals)
+
     uploads = [
         describe_release(store, release)
         for release in header.releases
-        if release.upload_digest
-        and any(0 < first <= release.sequence and (end == 0 or release.sequence < end) for first, end in intervals)
+        if release.kind == "reset" or (release.upload_digest and has_held_rows(release.sequence))
     ]
     return ErasureReport(
         query_count=len(query_indices),
@@ -210,11 +230,15 @@ def reset_ledger(
         # The restrictions and the history may be readable although a block is not.
         old_header, is_usable = store.recover_header(), False
         ledger = Ledger(LedgerHeader(**{name: getattr(old_header, name) for name in _FIELDS_KEPT_BY_RESET}))
+        other_space_ids: set[int] = set()
         with suppress(LedgerError):
+            old_ledger = store.load_ledger()
             if old_header.embedding_space in (None, status.embedding_space):
-                ledger = store.load_ledger()
-                session.check_ledger(ledger.header)
-                is_usable = True
+                ledger = old_ledger
+            else:
+                other_space_ids.update(old_ledger.query_ids.values["hash"].tolist())
+            session.check_ledger(old_ledger.header)
+            is_usable = True
         if is_usable and not force:
             raise LedgerError(
                 "the ledger is current, and a reset would withhold every existing row forever; "
@@ -229,6 +253,9 @@ def reset_ledger(
             # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
             source.accept_all_queries([model.name for model in status.models])
         withhold_existing_queries(ledger, source, status.models, settings)
+        if isinstance(source, FileLog) and Problem.OTHER_EMBEDDING_SPACE in source.report.problems:
+            other_space_ids |= source.list_other_space_ids(ledger.header.models, status.embedding_space)
+        _withhold_query_ids(ledger, other_space_ids)
         last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)
         store.save_ledger(ledger, rewrite_blocks=True)
@@ -263,6 +290,26 @@ def _withhold_excluded_rows(ledger: Ledger, source: FileLog) -> None:
         text_hashes.update(map(hash_text, texts))
         if len(embeddings):
             index.identify_rows(compute_signatures(embeddings, ledger.origin.values), None)
+    _append_barred_queries(ledger)
+    header.barred_text_hashes = sorted(text_hashes)
+
+
+def _withhold_query_ids(ledger: Ledger, id_hashes: set[int]) -> None:
+    """Bar the queries that have no vector in the present space. A return to their space links them by these IDs."""
+    if 0 in id_hashes:
+        raise LedgerError(
+            "a reset cannot bar the rows that have another embedding_space and no query_id; "
+            "give them IDs or vectors of the present space, or remove them from the log for good"
+        )
+    hashes, first_query = sorted(find_unknown_hashes(ledger, id_hashes)), ledger.queries.count
+    records, signatures = ledger.query_ids.extend(len(hashes)), ledger.signatures.extend(len(hashes))
+    records["hash"], records["query"] = hashes, first_query + np.arange(len(hashes))
+    # No row matches a random signature.
+    signatures[:] = np.random.default_rng(first_query).integers(0, 2**64, signatures.shape, np.uint64)
+    _append_barred_queries(ledger)
+
+
+def _append_barred_queries(ledger: Ledger) -> None:
+    """Add a query without rows for each new signature."""
     new_queries = ledger.queries.extend(ledger.signatures.count - ledger.queries.count)
     new_queries[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, True, BarCause.LEDGER_RESET)
-    header.barred_text_hashes = sorted(text_hashes)

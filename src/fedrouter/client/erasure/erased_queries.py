@@ -27,6 +27,8 @@ class ErasedQueries:
             self._spaces.append((np.array(space.origin, np.int16), signatures[queries[queries < space.query_count]]))
             signatures = signatures[space.query_count :]
         self._spaces.append((ledger.origin.values, ledger.signatures.values[queries]))
+        pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
+        self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]
 
     def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
         """Add queries that the ledger has not read."""

@@ -116,6 +116,7 @@ class EarlierSpace(msgspec.Struct, frozen=True):
 
     origin: list[int]
     query_count: int
+    embedder: EmbedderSpec | None = None
 
 
 class LedgerHeader(msgspec.Struct, kw_only=True):
@@ -152,6 +153,10 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     def list_erased_hashes(self) -> list[int]:
         """Return the hashes of all identifiers whose rows a reader of the log must treat as erased."""
         return [*self.erased_hashes, *self.erased_decision_hashes]
+
+    def list_embedders(self) -> list[EmbedderSpec | None]:
+        """Return the embedder of each earlier space and of the present one, if the federation named it."""
+        return [*(space.embedder for space in self.earlier_spaces), self.embedder]
 
     def append_release(self, kind: ReleaseKind, **fields: Any) -> Release:
         """Record the next sequence number, or the one given as `sequence`."""

@@ -26,8 +26,9 @@ import xxhash
 
 from fedrouter.client.ledger.migration import LEDGER_FORMAT_VERSION, create_empty_ledger, upgrade_ledger
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
-from fedrouter.errors import LedgerError, RetryLaterError
+from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import (
     PathLike,
     create_private_directory,
@@ -36,6 +37,7 @@ from fedrouter.formats.files import (
     write_file_atomically,
 )
 from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.summary import Summary
 from fedrouter.numerics.arrays import Array
 
 BLOCK_SIZE = 2 << 20
@@ -190,6 +192,14 @@ class LedgerStore:
 
     def get_last_upload_sequence(self) -> int:
         return max((int(path.name[:8]) for path in self._upload_directory.glob("[0-9]" * 8 + ".*")), default=0)
+
+    def list_uploaded_spaces(self) -> list[EmbeddingSpace]:
+        """Return the space of each stored upload that is readable."""
+        spaces = []
+        for path in self._upload_directory.glob("*.summary"):
+            with suppress(InvalidSummaryError):
+                spaces.append(Summary.from_bytes(path.read_bytes()).embedding_space)
+        return spaces
 
     def save_upload(self, sequence: int, content: bytes) -> None:
         create_private_directory(self._upload_directory)

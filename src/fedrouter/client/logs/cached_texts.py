@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.embedders import Embedder
@@ -49,11 +50,14 @@ class CachedTexts:
     def get_erased_texts(self) -> frozenset[str]:
         return frozenset(self._erased_texts)
 
-    def embed_rows(self, batch: ConvertedBatch) -> None:
+    def embed_rows(self, batch: ConvertedBatch, earlier_texts: EarlierErasedTexts | None) -> None:
         """Fill in the embeddings of `batch.texts`. An erased row stays usable only if its vector is cached."""
         self.find_erased_texts([batch])
         texts, identifiers = batch.texts, batch.list_identifiers()
         with EmbeddingCache(self._embedder, self._directory) as cache:
+            if earlier_texts:
+                new_texts = [text for text in set(texts.values()) - self._erased_texts if not cache.has_text(text)]
+                self._erased_texts |= earlier_texts.select_erased_texts(new_texts)
             rows = [row for row, text in texts.items() if text in self._erased_texts and not cache.has_text(text)]
             batch.omit_rows(rows, Problem.ERASED)
             pairs = zip(identifiers.rows.tolist(), identifiers.hashes.tolist(), strict=True)

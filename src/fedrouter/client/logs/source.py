@@ -6,6 +6,7 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import nullcontext, suppress
 from functools import cached_property, partial
 from pathlib import Path
 
@@ -16,6 +17,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedrouter.client.erasure.cache_locations import record_cache_directory
+from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogBatch, hash_text, list_free_periods
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
@@ -33,7 +37,7 @@ from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import read_cached_texts
-from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
+from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
 from fedrouter.formats.files import PathLike
@@ -113,12 +117,28 @@ class FileLog:
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:
-        if not self.embedder or self.embedder.is_inline:
-            return None
-        directory, space_names = self.config.cache_directory, [self.embedder.embedding_space.name]
+        return self._create_cached_texts(self.embedder) if self.embedder and not self.embedder.is_inline else None
+
+    def _create_cached_texts(self, embedder: Embedder) -> CachedTexts:
+        directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
             space_names = record_cache_directory(self._cache_directory, directory, space_names[0])
-        return CachedTexts(self.embedder, directory or self._cache_directory, self.erased_hashes, space_names)
+        return CachedTexts(embedder, directory or self._cache_directory, self.erased_hashes, space_names)
+
+    def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
+        return EarlierErasedTexts(queries, self.detect_embedding_space(), self._fetch_file)
+
+    @cached_property
+    def _earlier_erased_texts(self) -> EarlierErasedTexts | None:
+        """Each caller that fills the cache of a state directory holds its lock."""
+        if not (self.erased_hashes and self._cache_directory):
+            return None
+        store = LedgerStore(self._cache_directory)
+        # A reset continues without a damaged ledger.
+        with suppress(LedgerError) if self._accepts_any_model else nullcontext():
+            if any(spec not in (None, self.embedder_spec) for spec in store.load_header().list_embedders()):
+                return self.load_earlier_embedders(ErasedQueries(store.load_ledger(), self.erased_hashes))
+        return None
 
     def accept_all_queries(self, pool: Sequence[str]) -> None:
         """Stop skipping rows for their model, cost or exclusion, for a caller that releases none of them."""
@@ -241,6 +261,14 @@ class FileLog:
             request = create_field_request(part.config, bool(self.embedder))
             yield from readers.map_batches(part.segments, request, part.config.encoding, convert)
 
+    def list_other_space_ids(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> set[int]:
+        """Return the query ID hashes of the rows that have only a vector of another space. A missing ID is 0."""
+        id_hashes: set[int] = set()
+        for _, batch in self.convert_batches(models, embedding_space, omits_erased_rows=False):
+            is_selected, hashes = batch.problems == Problem.OTHER_EMBEDDING_SPACE, batch.rows.query_id_hashes
+            id_hashes.update([0] * int(is_selected.any()) if hashes is None else hashes[is_selected].tolist())
+        return id_hashes
+
     def read_queries(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LoggedQuery]:
         """Use no query before the pass has ended, nor one whose ID is then in `report.excluded_query_id_hashes`."""
         self._check_embedding_space(embedding_space)
@@ -252,10 +280,12 @@ class FileLog:
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
         # A row without an erased identifier can repeat an erased text.
         erased_texts = {text for *_, texts in (read_batches() if self.erased_hashes else ()) for text in texts}
+        # An earlier embedder may have cached the texts, also if the present one does not.
+        cached_texts = self._create_cached_texts(self.embedder) if self.embedder and self.erased_hashes else None
         for queries, excluded_ids, _ in read_batches():
             self.report.excluded_query_id_hashes += excluded_ids
-            if self.cached_texts:
-                erased_texts.update(filter(self.cached_texts.has_erased_hash, (query.text for query in queries)))
+            if cached_texts:
+                erased_texts.update(filter(cached_texts.has_erased_hash, (query.text for query in queries)))
             yield from (query for query in queries if query.text not in erased_texts)
 
     def read_in_two_spaces(
@@ -307,7 +337,7 @@ class FileLog:
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
             if self.cached_texts and batch.texts:
-                self.cached_texts.embed_rows(batch)
+                self.cached_texts.embed_rows(batch, self._earlier_erased_texts)
             if self.erased_hashes and not self._accepts_any_model:
                 # Such a row is still usable only if its label is an erased one, which may be the start of another.
                 rows = np.flatnonzero((batch.row_numbers == batch.unterminated_row) & (batch.problems == Problem.NONE))

@@ -212,7 +212,9 @@ def _replace_embeddings(
                     min_size = min(settings.min_centroid_size, len(members))
                     means[group] = compute_group_mean(member_rows, signatures[list(members)], origin, min_size)
     groups["is_erased"] = ~means.any(axis=1)
-    ledger.header.earlier_spaces.append(EarlierSpace(ledger.origin.values.tolist(), len(signatures)))
+    ledger.header.earlier_spaces.append(
+        EarlierSpace(ledger.origin.values.tolist(), len(signatures), ledger.header.embedder)
+    )
     ledger.earlier_signatures.extend(len(signatures))[:] = ledger.signatures.values
     ledger.signatures.replace(signatures)
     ledger.origin.replace(np.empty(0) if origin is None else origin)

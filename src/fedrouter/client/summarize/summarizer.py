@@ -141,6 +141,8 @@ def summarize_with_ledger(
     if table_data and table_data.header.embedder and embedding_space in (None, table_data.header.embedding_space):
         set_default_embedder(source, table_data.header.embedder)
         follow_embedding_space(ledger, source, pool, table_data.header.embedding_space, settings)
+    elif isinstance(source, DescribedLogSource) and source.embedder_spec:
+        ledger.header.embedder = source.embedder_spec
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
     summary, statistics = create_summary(ledger, source, firm_id, pool, space, settings, table_data)
     if report_statistics:

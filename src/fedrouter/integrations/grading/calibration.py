@@ -80,6 +80,10 @@ class _CalibrationRow(FeedbackRow):
     possible_labels: str
 
 
+class _FinishedRow(Evaluation):
+    embedding_space: str
+
+
 class _JobError(Exception):
     """This query gets no grade for this model."""
 
@@ -107,16 +111,22 @@ class Calibration:
         self._planned_restrictions = _Restrictions(
             frozenset(source.erased_hashes), erased_hashes, source.config.exclude, blocked_models
         )
-        plan = plan_calibration(source.read_queries(pool, status.embedding_space), query_count, names, erased_hashes)
+        rows, space = list(_read_finished_rows(node.data_directory)), status.embedding_space
+        # An upload cannot use a row of another space, and withholds its query for good if it was released there.
+        used_ids = {row.query_id for row in rows if row.embedding_space != space.name}
+        plan = plan_calibration(source.read_queries(pool, space), query_count, names, erased_hashes, used_ids)
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         # A dry run sends no text to a hosted embedder.
         if source.erased_hashes and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
-            plan = plan.omit_queries(self._find_erased_queries([*plan.queries, *plan.anchors]))
+            plan = plan.omit_queries(self._find_erased_queries(source, [*plan.queries, *plan.anchors]))
         plan = plan.omit_repeated_ids()
         if not plan.queries:
-            raise InvalidLogError("the log has no query text that may be sent; check its exclusions and unlabeled_rows")
+            raise InvalidLogError(
+                "the log has no query text that may be sent; check its exclusions and unlabeled_rows"
+                + f", or add queries besides the {len(used_ids)} graded under another embedder" * bool(used_ids)
+            )
         self._models, self._query_count = list(dict.fromkeys(models or plan.untried_models)), len(plan.queries)
-        finished_jobs = set(_read_finished_jobs(node.data_directory))
+        finished_jobs = {(row.query_id, row.model) for row in rows}
         self._jobs = [
             (query, model)
             for query in plan.queries
@@ -169,11 +179,15 @@ class Calibration:
             self._is_outdated = True
         return not self._is_outdated
 
-    def _find_erased_queries(self, queries: Sequence[LoggedQuery]) -> set[int]:
+    def _find_erased_queries(self, source: FileLog, queries: Sequence[LoggedQuery]) -> set[int]:
         """Return the ID hashes of the `queries` that the ledger knows under an erased identifier, by their vectors."""
         with self._ledger_store.hold_lock():
             ledger = self._ledger_store.load_ledger()
-        erased_queries, id_hashes = ErasedQueries(ledger, ledger.header.list_erased_hashes()), set[int]()
+        erased_queries = ErasedQueries(ledger, ledger.header.list_erased_hashes())
+        earlier_texts = source.load_earlier_embedders(erased_queries)
+        erased_texts = earlier_texts.select_erased_texts([query.text for query in queries])
+        id_hashes = {query.query_id_hash for query in queries if query.text in erased_texts}
+        queries = [query for query in queries if query.text not in erased_texts]
         for start in range(0, len(queries), _EMBEDDED_QUERY_COUNT):
             if self._is_plan_current():
                 part = queries[start : start + _EMBEDDED_QUERY_COUNT]
@@ -281,11 +295,11 @@ def _hash_anchor(query: LoggedQuery) -> int:
     return hash_text(query.text) & 0xFFFF
 
 
-def _read_finished_jobs(data_directory: Path) -> Iterator[tuple[str, str]]:
-    """Yield the query ID and the model of each feedback row that has the ID of a calibration row."""
+def _read_finished_rows(data_directory: Path) -> Iterator[_FinishedRow]:
+    """Yield each feedback row that has the ID of a calibration row."""
     for path in list_feedback_files(data_directory):
         with path.open("rb") as file:
             for line in file:
                 with contextlib.suppress(ValueError):  # An erased or damaged row.
-                    if (row := msgspec.json.decode(line, type=Evaluation)).query_id.startswith(HASH_PREFIX):
-                        yield row.query_id, row.model
+                    if (row := msgspec.json.decode(line, type=_FinishedRow)).query_id.startswith(HASH_PREFIX):
+                        yield row

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
-from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.identifiers import format_hash, hash_identifier
 
 # With fewer graded rows than this, a firm has not tried a model, and the judge's scale is not matched to the firm's.
 MIN_GRADED_COUNT = MIN_CENTROID_SIZE
@@ -53,9 +53,13 @@ class _Sample:
 
 
 def plan_calibration(
-    queries: Iterable[LoggedQuery], query_count: int, models: Collection[str], erased_hashes: frozenset[int]
+    queries: Iterable[LoggedQuery],
+    query_count: int,
+    models: Collection[str],
+    erased_hashes: frozenset[int],
+    used_ids: Collection[str],
 ) -> CalibrationPlan:
-    """`models` are those that the firm can call."""
+    """`models` are those that the firm can call. The sample omits the feedback rows' IDs in `used_ids`."""
     sample, anchors, graded_counts = _Sample(query_count), _Sample(min(query_count, _MAX_ANCHOR_COUNT)), Counter[str]()
     for query in queries:
         is_anchor = query.quality is not None and query.model in models
@@ -63,7 +67,8 @@ def plan_calibration(
             graded_counts[str(query.model)] += 1
         if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
             text_hash = hash_identifier("query_id", query.text)
-            sample.add_query(text_hash, query)
+            if format_hash(query.query_id_hash or text_hash) not in used_ids:
+                sample.add_query(text_hash, query)
             if is_anchor:
                 anchors.add_query(text_hash, query)
     return CalibrationPlan(
