@@ -129,3 +129,27 @@ def test_judge_fetches_the_rubric_with_a_replaced_token(services, upstream, tmp_
         admin.add_node("replaced").save(member.credentials_path)
         create_completion(gateway)
         assert [row["quality"] for row in wait_until(lambda: read_feedback_rows(gateway.data_directory))] == [0.75]
+
+
+@pytest.mark.parametrize(
+    ("budget", "judge_prices", "expected_outcome"),
+    [(0.005, {"input_price": 1, "output_price": 1}, "skipped"), (100, {}, "failed")],
+    ids=["just-spent", "unpriced"],
+)
+def test_judge_makes_no_call_that_the_budget_cannot_cover(
+    services, upstream, tmp_path, budget, judge_prices, expected_outcome
+):
+    upstreams = {name: {"base_url": upstream.url, "input_price": 0, "output_price": 5000} for name in services.models}
+    config = {
+        "monthly_budget": budget,
+        "embedder": services.embedder,
+        "upstreams": upstreams | {"judge": {"base_url": upstream.url, **judge_prices}},
+        "judge": {"model": "judge", "sample_rate": 1, "has_exclusions": False},
+    }
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    with run_gateway(tmp_path, services.federation, format_toml(config)) as gateway:
+        create_completion(gateway)
+        outcomes = wait_until(
+            lambda: [name for name in ("graded", "skipped", "failed") if count_outcomes(gateway, name)]
+        )
+    assert outcomes == [expected_outcome] and "judge" not in upstream.requested_models

@@ -103,7 +103,8 @@ class GatewayServer:
         text_router.usage.start_syncing()
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
         if (settings := self._config.judge) is not None and settings.sample_rate > 0:
-            judge = Judge(settings, self._upstreams[settings.model], text_router, self._settings, self._metrics)
+            upstream, has_budget = self._upstreams[settings.model], self._config.monthly_budget is not None
+            judge = Judge(settings, upstream, text_router, self._settings, self._metrics, has_budget)
             completions.listeners.append(judge.sample_exchange)
         api = GatewayApi(text_router, completions, self._metrics, self._token)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)

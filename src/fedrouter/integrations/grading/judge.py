@@ -58,9 +58,9 @@ def load_exclusions(settings: JudgeSettings) -> Exclusions:
 class Judge:
     def __init__(
         self, settings: JudgeSettings, upstream: Upstream, router: TextRouter, node_settings: NodeSettings,
-        metrics: GatewayMetrics,
+        metrics: GatewayMetrics, has_budget: bool,
     ) -> None:  # fmt: skip
-        self._settings, self._router, self._metrics = settings, router, metrics
+        self._settings, self._router, self._metrics, self._has_budget = settings, router, metrics, has_budget
         self._caller = ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
         self._credentials, self._block_list = node_settings.credentials, BlockList(node_settings)
         self._reload_credentials = node_settings.reload_credentials
@@ -135,12 +135,18 @@ class Judge:
         prices = self._router.usage.prices.get(model) or get_prices(
             self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
         )
+        if prices is None and self._has_budget:
+            raise InvalidInputError(
+                f"monthly_budget needs the judge's prices: set input_price and output_price in [upstreams.{model}]"
+            )
         input_tokens = create_profile(CHAT_API, {"messages": messages}).input_tokens
 
         def create_record(answer: Answer) -> UsageRecord:
             record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
             return replace(record, time=int(time.time()), **compute_usage(answer, prices, input_tokens, 0.0)._asdict())
 
+        if not await self._router.usage.wait_for_budget():
+            raise TextWithheldError
         self._router.usage.start_call(estimate := create_record(Answer(CHAT_API)))
         try:
             reply = await self._caller.fetch_answer(messages, functools.partial(self._may_send_text, exchange))
