@@ -14,8 +14,11 @@ one round. The change is still not reported. The regret before and after is in [
 the full price (`test_lasting_discounts_do_not_lower_the_costs_of_a_sequential_table`). The step is now limited to the one
 that the uploads' earlier periods show.
 
-**Open.** A change within the tolerance, such as 15%, is not followed. A Kalman update of each model's cost level followed it
+**Small changes.** A change within the tolerance, such as 15%, was not followed. A Kalman update of each model's cost level followed it
 in three rounds. But the residuals are not screened, so if 4 of 12 firms paid half, the cost fell to 0.81 in four rounds.
+The table now takes the median firm's step over all topics, if it exceeds 5% and three standard errors against both the table and
+each firm's own earlier periods. A lasting discount has no such step. On real processes, a rise of 15% is followed in one round;
+before, the cost stayed at 0.87 of the truth. The step needs 5 firms that have the model in two periods.
 
 **Tests.** In `tests/unit/policy/test_learning.py`: `test_sequential_table_follows_a_cost_rise_that_is_too_small_for_a_report`,
-and the expected failure `test_sequential_table_follows_a_cost_rise_of_15_percent`.
+`test_sequential_table_follows_a_cost_rise_of_15_percent` and `test_sequential_table_follows_a_small_cost_change_once_beside_lasting_discounts`.

@@ -12,7 +12,8 @@ sequential table reset its scaled cost per token to the list price too.
 per token then falls by the median source's ratio to its list cost. A detected cut also scales the list prices that
 screening compares with. Carried and sequential costs keep their cost per token, and `restate_costs` scales it back.
 The original case now has a regret of 0, and a cost ratio of 1.56 after one round and 1.01 after two. In that first round,
-three firms are still flagged as paying below the list price. The second case has a ratio of 1.00.
+firms that paid only the new price were flagged as paying below the list price (4 of 12). That flag now waits a round for a model
+with a new change (`test_round_that_detects_a_price_cut_flags_no_firm_that_pays_the_new_price`). The second case has a ratio of 1.00.
 
 **Attempts.**
 

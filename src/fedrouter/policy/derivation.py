@@ -129,28 +129,33 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
 
 
 def restate_costs(
-    source: TableData, name: str, factors: Sequence[float], earlier: TableData | None
+    source: TableData, name: str, factors: Sequence[float], earlier: TableData | None, repriced_names: Iterable[str]
 ) -> TableData | None:
     """Return `source` with costs of the model `name` that a price change, entered after the uploads, may be applied to.
 
     Some of the uploaded costs are already at the new price: `factors` times the price that they were taken for. Their
     share is unknown. So the model's level comes from `earlier`, a table from before the change, as far as those factors
-    can explain the difference. Return None if `earlier` has no such level.
+    can explain the difference. Return None if `earlier` has no such level. `repriced_names` are all models with such a
+    change.
     """
     levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
     if name not in levels:
         return source
     if earlier is None or name not in old_levels:
         return None
-    arrays, index = source.arrays, [entry.name for entry in source.header.models].index(name)
-    model, totals = source.header.models[index], arrays.compute_typical_costs().astype(np.float64)
     # The other models show how the requests have changed since, unless only some of them have a detected cost change.
     others, version = levels.keys() & old_levels.keys() - {name}, earlier.header.version
     changes = [entry for entry in source.header.model_changes if not 0 < entry.detected_version <= version]
     unchanged_names = others - {entry.model for entry in changes if entry.metric == "cost"}
-    drifts = [levels[other] / old_levels[other] for other in unchanged_names or others]
+    drifts = [levels[other] / old_levels[other] for other in unchanged_names or others.difference(repriced_names)]
     level = old_levels[name] * (np.median(drifts) if drifts else 1)
-    scale = np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors))
+    return scale_costs(source, name, np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors)))
+
+
+def scale_costs(source: TableData, name: str, scale: float) -> TableData:
+    """Return `source` with the typical costs of the model `name` multiplied by `scale`."""
+    arrays, index = source.arrays, [entry.name for entry in source.header.models].index(name)
+    model, totals = source.header.models[index], arrays.compute_typical_costs().astype(np.float64)
     costs, token_costs = arrays.costs.copy(), arrays.input_token_costs.copy()
     # A cost per token that is the list price does not come from the uploads.
     list_cost = (model.input_price or np.inf) / TOKENS_PER_PRICE_UNIT

@@ -274,15 +274,13 @@ def test_price_that_is_backdated_into_the_open_round_applies_once(driver):
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
 @pytest.mark.parametrize("factor", [3, 1 / 3])
-@pytest.mark.parametrize(
-    "has_version",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="known issue: nothing dates these rows"))],
-)
+@pytest.mark.parametrize("has_version", [True, False])
 def test_routed_rows_without_timestamps_do_not_undo_a_price_change(driver, monkeypatch, factor, has_version):
     def create_routed_rows(seed, prices):
         rows = create_priced_rows(driver, seed, prices, OUTPUT_TOKENS)
         return rows.replace_columns(timestamp=-1, table_version=driver.list_tables()[0].version if has_version else -1)
 
+    monkeypatch.setattr("fedrouter.client.ledger.state.get_time_ms", lambda: driver.now_ms)
     monkeypatch.setattr("fedrouter.client.summarize.summarizer.get_time_ms", lambda: driver.now_ms)
     set_prices(driver, "a", (3, 15))
     ledger, rows = Ledger(), create_priced_rows(driver, 0, (3, 15), OUTPUT_TOKENS)
@@ -309,7 +307,6 @@ def test_backdated_price_applies_once_if_another_model_has_changed_too(driver):
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a change of every model's price looks like longer requests")
 def test_backdated_price_applies_once_if_all_models_have_changed(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms

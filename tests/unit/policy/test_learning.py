@@ -335,9 +335,32 @@ def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
     assert qualities[0] == pytest.approx(qualities[1], abs=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change is within the tolerance for routing effects")
 def test_sequential_table_follows_a_cost_rise_of_15_percent(loop):
     drop_first_logs(loop, has_fresh_ledgers=True)
     loop.cost_factors[0] = 1.15
     loop.run_rounds(2)
     assert loop.table.estimate_models(None)["first"].cost > 0.0021
+
+
+@pytest.mark.parametrize("factor", [0.85, 1.15])
+def test_sequential_table_follows_a_small_cost_change_once_beside_lasting_discounts(factor):
+    loop = ClosedLoop(half_price_firm_count=4)
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.cost_factors[0] = factor
+    loop.run_rounds(3)
+    costs = [estimate.cost for estimate in loop.table.estimate_models(None).values()]
+    assert costs == pytest.approx([0.002 * factor, 0.002, 0.002], rel=0.06)
+
+
+def test_round_that_detects_a_price_cut_flags_no_firm_that_pays_the_new_price(loop):
+    def set_costs(log, factor):
+        is_cut = (log.model == "first") & (log.table_version > 0)
+        return log.replace_columns(input_tokens=6000, cost=0.0066 * np.where(is_cut, factor, 1))
+
+    loop.logs, loop.ledgers = [set_costs(log, 1) for log in loop.logs], [Ledger() for _ in loop.logs]
+    loop.publish_table(has_previous=False)
+    loop.route_period()
+    # The latest sums of most firms also hold rows at the old price.
+    loop.logs = [set_costs(log, 0.2 if firm < 4 else 0.3) for firm, log in enumerate(loop.logs)]
+    assert loop.publish_table() == {}
+    assert loop.list_changes() == [("first", "cost")]

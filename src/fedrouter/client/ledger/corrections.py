@@ -22,6 +22,8 @@ _FLOAT32_TOLERANCE = 5e-7
 _ROUNDING_TOLERANCE = 0.02
 # A cell is left out if its common ratio would misstate a member's cost by more than this factor.
 _MAX_FACTOR_ERROR = 1.5
+# Likewise if it is not scaled, and new price factors change its mean log cost by more than this.
+_MAX_UNSCALED_ERROR = 0.05
 # The median or mean of ratios that differ is rounded, because its further digits would show single rows.
 _RATIO_DIGIT_COUNT = 3
 _QUALITY_FIELD, _COST_FIELD = 1, 2
@@ -160,18 +162,22 @@ def _follow_price_factors(ledger: Ledger, current_costs: Array, is_comparable: A
     ratios = current_costs[members].astype(np.float64) * evaluations["frozen_logged_cost"][members]
     ratios /= evaluations["cost"][members].astype(np.float64) * evaluations["logged_cost"][members]
     member_cells = evaluations["cell"][members]
-    changed_counts = np.bincount(member_cells, np.abs(ratios - 1) > _RELATIVE_COST_TOLERANCE, len(cell_sizes))
+    has_new_factor = np.abs(ratios - 1) > _RELATIVE_COST_TOLERANCE
+    changed_counts = np.bincount(member_cells, has_new_factor, len(cell_sizes))
     # The spare last entries are for NO_INDEX.
     is_changed, cell_ratios = np.append(2 * changed_counts > cell_sizes, False), np.ones(len(cell_sizes) + 1)
+    # The ratio of a cell with few changed members would show those rows, so such a cell is never scaled.
+    member_errors = has_new_factor * np.log(current_costs[members] / evaluations["cost"][members])
+    errors = np.bincount(member_cells, member_errors, len(cell_sizes))
+    is_misfit = np.append(np.abs(errors) > _MAX_UNSCALED_ERROR * cell_sizes, False) & ~is_changed
     if not is_changed.any():
-        return np.zeros(len(evaluations), np.bool_)
+        return np.asarray(is_misfit[evaluations["cell"]])
     ratios, member_cells = ratios[is_changed[member_cells]], member_cells[is_changed[member_cells]]
     # The median would be the ratio of one row, and show that row's share of output tokens.
     indices = np.cumsum(is_changed)[member_cells] - 1
     means = np.exp(np.bincount(indices, np.log(ratios)) / np.bincount(indices))
     is_inexact = np.bincount(indices, np.abs(ratios - means[indices]) > _FLOAT32_TOLERANCE * ratios) > 0
     cell_ratios[is_changed] = np.where(is_inexact, _round_ratios(means), means)
-    is_misfit = np.zeros_like(is_changed)
     is_misfit[member_cells[np.abs(np.log(ratios / cell_ratios[member_cells])) > np.log(_MAX_FACTOR_ERROR)]] = True
     # Scaling again by the remainder of the rounding would show further digits of the mean ratio.
     is_unscaled = is_misfit | (np.abs(cell_ratios - 1) <= _RELATIVE_COST_TOLERANCE)

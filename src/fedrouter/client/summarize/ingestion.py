@@ -25,6 +25,7 @@ from fedrouter.client.ledger.registration import (
 )
 from fedrouter.client.ledger.retirement import erase_frozen_sums
 from fedrouter.client.ledger.state import BarCause, GrowableArray, Ledger
+from fedrouter.client.ledger.undated_rows import date_rows_by_cost
 from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
@@ -157,6 +158,7 @@ class _Ingestion:
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
+        self._undated_rows: dict[ModelSpec, list[tuple[Array, Array]]] = {}
         self._erased_hashes = np.array(ledger.header.list_erased_hashes(), np.uint64)
         self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
         for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
@@ -221,6 +223,8 @@ class _Ingestion:
         ledger = self._ledger
         # Its table is the largest array that the rest of the pass does not need.
         del self._index
+        for model, parts in self._undated_rows.items():
+            date_rows_by_cost(ledger, model, *map(np.concatenate, zip(*parts, strict=True)))
         if self._erased_queries:
             erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
         self._clusters.save_clusters()
@@ -244,8 +248,12 @@ class _Ingestion:
                 first_times_ms = ledger.evaluations.values["time_ms"][records["evaluation"][selected]]
                 row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
                 tokens = np.stack([window.input_tokens[selected], window.output_tokens[selected]], axis=1)
-                factors = compute_row_factors(model, row_times_ms, first_times_ms, np.where(tokens < 0, np.nan, tokens))
+                tokens = np.where(tokens < 0, np.nan, tokens)
+                factors = compute_row_factors(model, row_times_ms, first_times_ms, tokens)
                 records["cost"][selected], records["unclipped_cost"][selected] = window.cost[selected] / factors
+                if (is_undated := timestamps_ms[selected] < 0).any() and ledger.header.releases:
+                    row_indices = ledger.rows.count - len(records) + selected[is_undated]
+                    self._undated_rows.setdefault(model, []).append((row_indices, tokens[is_undated]))
         return is_new
 
     def _append_identifiers(self, window: Window, query_indices: Array, is_new: Array) -> None:

@@ -9,7 +9,7 @@ from sqlalchemy import func, insert, select
 from fedrouter.coordinator.prices import change_price, decode_price_entry, get_initial_prices, list_price_corrections
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.members import list_removed_firms
-from fedrouter.coordinator.store.rounds import find_round, get_model_names, refuse_unfinished_round
+from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
@@ -26,7 +26,7 @@ from fedrouter.formats.admin_messages import (
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs
+from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs, scale_costs
 
 # A change that clients have restated stays in the table, with a size near 0.
 _MIN_FOLLOWED_SIZE = 0.1
@@ -113,27 +113,54 @@ def _restate_backdated_costs(
         source = raise_free_costs(source, [model for model, _ in known_prices])
     else:
         known_prices = [(model, transaction.now_ms) for model in source.header.models]
-    for model in transaction.state.models:
-        corrections = [
-            correction
-            for old_model, replaced_ms in known_prices
-            if old_model.name == model.name
-            for correction in list_price_corrections(old_model, model, min(replaced_ms, row.sealed_ms or row.opened_ms))
-        ]
-        if not corrections:
-            continue
-        times, factors = zip(*corrections, strict=True)
-        restated = restate_costs(source, model.name, factors, _read_table_before(transaction, min(times), cache))
+    corrections = _list_corrections(transaction, known_prices, row)
+    for name, (time_ms, factors) in corrections.items():
+        restated = restate_costs(source, name, factors, _read_table_before(transaction, time_ms, cache), corrections)
         if restated is None and cause.startswith("set-price "):
             raise _create_ambiguity_error(
-                model.name,
+                name,
                 "the table in force",
                 "retire the model, repeat this command and add the model again; the next round then learns its cost",
             )
         if restated is None and cause.startswith("republish "):
-            raise _create_ambiguity_error(model.name, "this table", "republish a later table, or run another round")
-        source = restated or _drop_evidence(source, model.name)
+            raise _create_ambiguity_error(name, "this table", "republish a later table, or run another round")
+        source = restated or _drop_evidence(source, name)
+    if corrections and cause.startswith("set-price ") and row.table_version not in (None, source.header.version):
+        return _restate_common_change(transaction, source, row, cache)
     return source
+
+
+def _restate_common_change(
+    transaction: Transaction, source: TableData, row: RoundRow, cache: dict[int, TableData]
+) -> TableData:
+    """Once every model has a backdated price, restate all anew: the first entries took it for longer requests."""
+    built, levels = read_table_data(transaction, row.table_version), get_cost_levels(source)
+    corrections = _list_corrections(transaction, [(model, transaction.now_ms) for model in built.header.models], row)
+    if not levels.keys() <= corrections.keys() & get_cost_levels(built).keys():
+        return source
+    for name, level in levels.items():
+        time_ms, factors = corrections[name]
+        earlier = _read_table_before(transaction, time_ms, cache)
+        if restated := restate_costs(built, name, factors, earlier, get_cost_levels(built)):
+            source = scale_costs(source, name, get_cost_levels(restated)[name] / level)
+    return source
+
+
+def _list_corrections(
+    transaction: Transaction, known_prices: list[tuple[ModelSpec, int]], row: RoundRow
+) -> dict[str, tuple[int, list[float]]]:
+    """Return, by model, the first time and the ratios at which its price differs from those that the round knew."""
+    corrections = {}
+    for model in transaction.state.models:
+        entries = [
+            entry
+            for old_model, replaced_ms in known_prices
+            if old_model.name == model.name
+            for entry in list_price_corrections(old_model, model, min(replaced_ms, row.sealed_ms or row.opened_ms))
+        ]
+        if entries:
+            corrections[model.name] = min(entries)[0], [ratio for _, ratio in entries]
+    return corrections
 
 
 def _create_ambiguity_error(name: str, subject: str, advice: str) -> ConflictError:

@@ -139,6 +139,15 @@ def _fit_table(
         is_provisional |= find_carried_provisional_models(arrays, previous, pool)
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
-    flags = describe_flags(evidence.firm_ids, pool, is_inverted, screening, quality, cost, input_costs.token_costs)
+    flags = describe_flags(
+        evidence.firm_ids,
+        pool,
+        is_inverted,
+        screening,
+        quality,
+        cost,
+        input_costs.token_costs,
+        succession.has_new_change,
+    )
     fitted = TableData(header, complete_input_costs(arrays, pool))
     return BuildResult(succession.complete_table(fitted, regions.metric, summary_pairs, settings), flags)

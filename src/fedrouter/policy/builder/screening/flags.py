@@ -24,6 +24,7 @@ def describe_flags(
     quality: QualityRegression,
     cost: CostRegression,
     token_costs: Floats,
+    has_new_change: NDArray[np.bool_],
 ) -> dict[str, str]:
     """Return the reason for each flagged firm, by firm ID."""
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
@@ -42,8 +43,9 @@ def describe_flags(
         "costs of {models} are about {ratio:.3g} times the other firms' (discount or wrong unit?); not used": (
             np.abs(cost_errors) > np.log(_MIN_COST_RATIO)
         ),
+        # The round that detects a price cut applies only a part of it to the prompts.
         "costs of {models} are 0, or below the list price of the prompts; not used": (
-            (cost.design.source_counts > 0) & ~is_paid & is_paid.any(axis=0)
+            (cost.design.source_counts > 0) & ~is_paid & is_paid.any(axis=0) & ~has_new_change
         ),
     }
     reasons: dict[str, list[str]] = {

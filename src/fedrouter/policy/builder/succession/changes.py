@@ -32,6 +32,11 @@ _UNRECORDED_STEP_LIMITS = (0.0, 4.0, 7.0), (0.2, 0.45, 1.1)
 _OPTIMISM, _MAX_RELATIVE_ERROR = 2.0, 1 / 3
 # The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.
 _MAX_TRIMMED_LOG_BAYES_FACTOR, _MAX_TRIMMED_STEP_SHARE = 3.0, 0.3
+# In log cost. A smaller step can be an effect of routing, and a firm that is further from the table has its own price.
+_MIN_COMMON_STEP, _MAX_COMMON_STEP = 0.05, 0.4
+_MIN_COMMON_STEP_FIRM_COUNT = 5
+# The standard error of a median of n normal values is this times their median absolute deviation over the root of n.
+_MEDIAN_ERROR_FACTOR = 1.86
 _MAX_CHANGES_PER_MODEL = 8
 # Uploads keep a model's latest periods apart, and the spans between its changes.
 _MAX_CANDIDATE_COUNT = RECENT_PERIOD_COUNT + _MAX_CHANGES_PER_MODEL + 1
@@ -171,9 +176,27 @@ class _ModelHistory:
             # Lasting discounts differ from the table too, but not from the same firms' earlier periods.
             test = self._comparison.compare_periods(self._model, 0, period, self.shifts, is_in_table=True)
             limits = self._select_change([period], [test])[1]
-            return np.asarray(np.clip(steps, np.minimum(limits, 0), np.maximum(limits, 0)))
+            steps = np.clip(steps, np.minimum(limits, 0), np.maximum(limits, 0))
+            common_step = self._estimate_common_step(period)
+            return np.where(np.abs(steps) > abs(common_step), steps, common_step)
         # The table would keep a doubtful step, which a new fit estimates again in each round.
         return steps * is_significant
+
+    def _estimate_common_step(self, period: int) -> float:
+        """Return the median firm's step in cost from `period` on, against both the table and its own earlier costs.
+
+        This finds a change of all topics that is within the tolerance of each.
+        """
+        spans = range(period), range(period, len(self._periods))
+        earlier, latest = (self._comparison.measure_firm_levels(self._model, span) for span in spans)
+        is_used = (np.abs(latest) < _MAX_COMMON_STEP) & ~np.isnan(earlier)
+        if is_used.sum() < _MIN_COMMON_STEP_FIRM_COUNT:
+            return 0.0
+        firm_steps = np.array([latest, latest - earlier])[:, is_used]
+        steps = np.median(firm_steps, axis=1)
+        errors = _MEDIAN_ERROR_FACTOR * np.median(np.abs(firm_steps - steps[:, None]), axis=1) / np.sqrt(is_used.sum())
+        is_clear = (np.abs(steps) > np.maximum(3 * errors, _MIN_COMMON_STEP)).all() and steps.prod() > 0
+        return float(min(steps, key=abs)) if is_clear else 0.0
 
     def _shows_steps(self, periods: range, steps: Array | float) -> bool:
         """Return whether the results of `periods` are clearly more likely with `steps` added to the table."""

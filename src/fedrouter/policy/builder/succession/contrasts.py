@@ -89,7 +89,7 @@ class PeriodComparison:
 
     def __init__(self, observations: Observations, metric: Metric, firm_count: int, topic_count: int) -> None:
         self.metric, self._firm_count, self._topic_count = metric, firm_count, topic_count
-        rows = self._rows = observations.merge_rows(*observations[:4])
+        rows = self._rows = self._unadjusted_rows = observations.merge_rows(*observations[:4])
         totals, initial_totals = (
             np.bincount(rows.topics, rows.counts * mask, topic_count) for mask in (1, rows.periods == 0)
         )
@@ -116,6 +116,14 @@ class PeriodComparison:
         """Compare `periods` with their predictions, which count as exact without `variances`."""
         sides = self._merge_sides(self._select_rows(model, periods), periods.start)
         return partial(self._contrast_with_table, sides, 0 if variances is None else _TABLE_ERROR_VARIANCE + variances)
+
+    def measure_firm_levels(self, model: int, periods: range) -> Array:
+        """Return each firm's observed score in `periods` minus the table's, without firm effects, or NaN."""
+        rows, levels = self._unadjusted_rows, np.full(self._firm_count, np.nan)
+        rows = rows.select_rows((rows.models == model) & np.isin(rows.periods, periods))
+        rows = rows.merge_rows(rows.firms)
+        levels[rows.firms] = self.metric.link(rows.observed) - self.metric.link(rows.predicted)
+        return levels
 
     def _contrast_sides(self, sides: Observations, is_in_table: bool, trimmed_topics: Array | bool) -> Contrast:
         levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
