@@ -10,6 +10,7 @@ from typing import Any
 import httpx
 import litellm
 from litellm.litellm_core_utils.core_helpers import UPSTREAM_USAGE_COST
+from litellm.router_api import mark_advisor_orchestration_failure
 
 from fedrouter.embedders.service import parse_retry_after
 from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS
@@ -31,6 +32,10 @@ class PendingAttempt:
     retried_refusal: tuple[Any, int] | None = None
     is_sent = has_content = has_ended = has_failed = is_cached = hides_usage = False
     may_refuse_stream_options = omits_stream_options = False
+    # `is_retried` means that `model_group` was asked again after this attempt.
+    model_group, is_retried = "", False
+    # A cooldown of a model's only deployment would override the circuits, and move its tool exchanges.
+    prevents_cooldown = False
     # That of the innermost call, if LiteLLM translates the request.
     call_type: object = None
     # What the success hook got for a stream whose reader has not seen the end.
@@ -92,6 +97,8 @@ class PendingAttempt:
             self.record_cancellation()
             return
         self.has_failed, status = True, getattr(error, "status_code", None)
+        if self.prevents_cooldown and error is not None:
+            mark_advisor_orchestration_failure(error)  # LiteLLM's only public way to skip a cooldown.
         status = status if isinstance(status, int) else 502
         body = " ".join(f"{cause} {getattr(cause, 'body', '')}" for cause in _iterate_causes(error)).encode(
             errors="replace"

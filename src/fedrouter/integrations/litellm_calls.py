@@ -16,10 +16,12 @@ from typing import Any
 import litellm
 import msgspec
 
+from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
 from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
+from fedrouter.integrations.rules.restrictions import FIELD_NAME, has_options, read_options
 
 _APIS_BY_METHOD = {
     "acompletion": CHAT_API,
@@ -31,14 +33,22 @@ _APIS_BY_METHOD = {
 
 
 class RouterCall(msgspec.Struct):
-    """The plug-in's hooks append to `attempts`."""
+    """The plug-in's hooks append to `attempts`. `has_cooldown_policy` means that the firm has configured one."""
 
     api: Api
+    has_cooldown_policy: bool
     attempts: list[PendingAttempt] = []
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
         return self.attempts[-1] if self.attempts and not self.attempts[-1].has_failed else None
+
+    def take_unretried_refusal(self) -> bool:
+        """Return True once if the last attempt has a refusal of a type that LiteLLM never retries, such as a 404."""
+        if not self.attempts or (attempt := self.attempts[-1]).retried_refusal is None or attempt.is_retried:
+            return False
+        attempt.is_retried = True
+        return True
 
     @contextlib.contextmanager
     def enter_context(self) -> Iterator[None]:
@@ -56,6 +66,8 @@ class RouterCall(msgspec.Struct):
 
 
 current_call: ContextVar[RouterCall | None] = ContextVar("fedrouter_call", default=None)
+# True inside `Router.select`, whose caller contacts the deployment without any hook, as the proxy's token counts do.
+is_selecting: ContextVar[bool] = ContextVar("fedrouter_is_selecting", default=False)
 
 
 @functools.cache
@@ -66,6 +78,8 @@ def wrap_routers(plugin_type: type) -> None:
 
     def wrap_methods(router: Any) -> Any:
         if any(isinstance(plugin, plugin_type) for plugin in router.registry().plugins("routing")):
+            _refuse_default_options(router.settings())
+            router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():
                 setattr(router, name, _wrap_method(router, getattr(router, name), api))
         return router
@@ -83,18 +97,47 @@ def wrap_routers(plugin_type: type) -> None:
     router_type.__init__, router_type.from_config = initialize_wrapped_router, staticmethod(create_wrapped_router)
 
 
+def _refuse_default_options(settings: Any) -> None:
+    """LiteLLM adds its defaults only after the decision, and only to a request without an object of its own."""
+    read_options(settings.default_litellm_params or {})  # It refuses a restriction outside the object.
+    if has_options(settings.default_litellm_params):
+        raise InvalidInputError(
+            f'default_litellm_params has an object "{FIELD_NAME}", expected it in each request; '
+            "to restrict all requests, pass allowed_models to fedrouter's Router"
+        )
+
+
+def _wrap_select(select: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
+    @functools.wraps(select)
+    async def select_deployment(*arguments: Any, **keywords: Any) -> Any:
+        token = is_selecting.set(True)
+        try:
+            return await select(*arguments, **keywords)
+        finally:
+            is_selecting.reset(token)
+
+    return select_deployment
+
+
 def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -> Callable[..., Awaitable[Any]]:
     @functools.wraps(method)
     async def call_method(*arguments: Any, **keywords: Any) -> Any:
         # LiteLLM's plug-in pipeline refuses the objects of its own replies, which a tool loop appends.
         arguments = tuple(map(_convert_messages, arguments))
         keywords |= {name: _convert_messages(keywords[name]) for name in keywords.keys() & {api.messages_field}}
-        call, retry_count = RouterCall(api), keywords.get("num_retries")
+        _refuse_default_options(settings := router.settings())
+        has_cooldown_policy = settings.allowed_fails != litellm.allowed_fails or bool(settings.allowed_fails_policy)
+        call, retry_count = RouterCall(api, has_cooldown_policy), keywords.get("num_retries")
         retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:
             while True:
-                with call.enter_context():
-                    reply = await method(*arguments, **keywords)
+                try:
+                    with call.enter_context():
+                        reply = await method(*arguments, **keywords)
+                except Exception:
+                    if call.take_unretried_refusal():
+                        continue
+                    raise
                 if (attempt := call.get_attempt()) is None:
                     return reply
                 if not hasattr(reply, "__aiter__"):

@@ -22,9 +22,9 @@ from litellm.integrations.custom_logger import CustomLogger
 from litellm.types.router import RoutingContext
 
 from fedrouter.embedders import Embedder
-from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError
+from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.integrations.litellm_attempt import PendingAttempt, read_response
-from fedrouter.integrations.litellm_calls import current_call, schedule_call, wrap_routers
+from fedrouter.integrations.litellm_calls import current_call, is_selecting, schedule_call, wrap_routers
 from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
@@ -48,6 +48,8 @@ from fedrouter.router.messages import FeedbackReceipt
 _METADATA_FIELDS = ("litellm_metadata", "metadata")
 _SIGNALS_KEY = "routing_plugin_signals"
 _CALL_KEY = "fedrouter_call"
+# With this, the proxy has LiteLLM drop the usage of a text completion stream before the plug-in can read it.
+_STRIP_USAGE_FIELD = "_litellm_strip_stream_usage"
 # The log import reads labels from these headers. They restrict nothing.
 _LABEL_HEADERS = ("x-fedrouter-client", "x-fedrouter-matter")
 # The oldest attempts are dropped above this count, because nothing reports one that LiteLLM never sends.
@@ -140,6 +142,7 @@ class RoutingPlugin(CustomLogger):
         if has_all_models or metadata.get("model_group") in self._model_groups:
             call.update(plugin_id=self.plugin_id, is_routed=True)
         call.setdefault("plugin_id", self.plugin_id)
+        call["candidate_models"] = list(context.candidate_models)
         return context
 
     async def async_filter_deployments(
@@ -149,6 +152,9 @@ class RoutingPlugin(CustomLogger):
         fields = request_kwargs or {}
         signals = _get_signals(fields)
         call = signals.get(_CALL_KEY, {})
+        groups = {model, *(deployment.get("model_name") for deployment in healthy_deployments)}
+        if call.get("plugin_id") == self.plugin_id and not groups.isdisjoint(self._model_groups):
+            call["is_routed"] = True  # Behind an alias or in a fallback.
         if call.get("plugin_id") != self.plugin_id or not (call.get("is_routed") or has_options(fields)):
             return healthy_deployments
         litellm_models = {deployment["litellm_params"]["model"] for deployment in healthy_deployments}
@@ -156,11 +162,20 @@ class RoutingPlugin(CustomLogger):
         if not models and model not in self._model_groups:
             return healthy_deployments  # The next hook refuses the call if it has a restriction.
         with _convert_errors(model):
-            decision = await self._start_attempt(fields, models, call.get("previous_id"))
-        signals[FIELD_NAME] = msgspec.to_builtins(decision)
-        return [
-            entry for entry in healthy_deployments if entry["litellm_params"]["model"] == self._models[decision.model]
-        ]
+            if is_selecting.get() and current_call.get() is None:
+                raise InvalidInputError("Router.select lacks the request, so its restrictions could not be applied")
+            if any(has_options(deployment["litellm_params"]) for deployment in healthy_deployments):
+                raise InvalidInputError(f'litellm_params has an object "{FIELD_NAME}", expected it in each request')
+            try:
+                pending = await self._start_attempt(fields, model, models, call.get("previous_id"))
+            except NoEligibleModelError:
+                self._check_removed_models(fields, set(call["candidate_models"]) - litellm_models)
+                raise
+        signals[FIELD_NAME] = msgspec.to_builtins(pending.attempt.decision)
+        chosen = [entry for entry in healthy_deployments if entry["litellm_params"]["model"] == pending.litellm_model]
+        if (router_call := current_call.get()) is not None:
+            pending.prevents_cooldown = len(chosen) == 1 and not router_call.has_cooldown_policy
+        return chosen
 
     async def async_pre_call_deployment_hook(self, kwargs: dict[str, Any], call_type: object) -> dict[str, Any] | None:
         """LiteLLM calls this for every asynchronous call of the process, right before it contacts the provider."""
@@ -186,6 +201,9 @@ class RoutingPlugin(CustomLogger):
         else:
             pending.call_type = call_type
             changes = self._prepare_call(pending, kwargs)
+            if pending.answer.api is COMPLETIONS_API and _STRIP_USAGE_FIELD in kwargs:
+                pending.hides_usage = True
+                kwargs = {name: value for name, value in kwargs.items() if name != _STRIP_USAGE_FIELD}
         metadata_field = _get_metadata_field(kwargs)
         return remove_options(kwargs) | changes | ({metadata_field: kwargs[metadata_field]} if call else {})
 
@@ -234,9 +252,15 @@ class RoutingPlugin(CustomLogger):
         decision = get_decision(data.get(_get_metadata_field(data)) or {})
         return None if decision is None else decision.create_headers()
 
+    def _check_removed_models(self, fields: Mapping[str, Any], litellm_models: Collection[str]) -> None:
+        """Raise RetryLaterError if the request allows one of `litellm_models`, whose deployments LiteLLM withholds."""
+        models = [name for name, litellm_model in self._models.items() if litellm_model in litellm_models]
+        if names := narrow_models(read_options(fields), models).allowed_models:
+            raise RetryLaterError(f"LiteLLM offers no deployment of models={list(names)}, as during a cooldown")
+
     async def _start_attempt(
-        self, fields: Mapping[str, Any], models: list[str], previous_id: str | None
-    ) -> DecisionReport:
+        self, fields: Mapping[str, Any], model_group: str, models: list[str], previous_id: str | None
+    ) -> PendingAttempt:
         """The restrictions are read again for each attempt, because a fallback can have other models and fields."""
         self._text_router.record_stalls()
         router_call, previous = current_call.get(), self._pending_attempts.get(previous_id or "")
@@ -249,6 +273,7 @@ class RoutingPlugin(CustomLogger):
         routing = RoutedRequest(self._text_router, api, remove_options(fields), narrow_models(options, models))
         if previous is not None:
             previous.record_failure(None)
+            previous.is_retried |= previous.model_group == model_group
             routing.continue_request(previous.routing)
         try:
             attempt = await routing.start_attempt(fields.get(api.messages_field))
@@ -263,13 +288,14 @@ class RoutingPlugin(CustomLogger):
             self._text_router, api, routing, attempt, self._models[attempt.decision.model],
             self._stream_options_times,
         )  # fmt: skip
+        pending.model_group = model_group
         if router_call is not None:
             router_call.attempts.append(pending)
         if previous is not None:
             self._release_attempt(previous.attempt.decision.decision_id)
         if len(self._pending_attempts) > _MAX_PENDING_COUNT:
             self._release_attempt(next(iter(self._pending_attempts)))
-        return attempt.decision
+        return pending
 
     def _prepare_call(self, pending: PendingAttempt, fields: Mapping[str, Any]) -> dict[str, object]:
         """Return the fields to replace."""

@@ -1,5 +1,6 @@
 """The plug-in in LiteLLM's real proxy. docs/litellm.md shows how to install it and set LITELLM_PROGRAM."""
 
+import json
 import os
 import threading
 
@@ -19,7 +20,7 @@ from tests.support.gateway import (
     write_litellm_config,
 )
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import encode_chunk, reply_with_error, reply_with_events
+from tests.support.mock_upstream import DONE_EVENT, encode_chunk, reply_with_error, reply_with_events
 
 pytestmark = pytest.mark.skipif("LITELLM_PROGRAM" not in os.environ, reason="LITELLM_PROGRAM is not set")
 MESSAGES = [{"role": "user", "content": MARKER}]
@@ -168,3 +169,22 @@ def test_stream_that_its_caller_leaves_is_an_estimate(proxy, upstream, services)
         decision_id = get_short_decision_id(stream.response.headers["x-fedrouter-decision-id"])
     end_event.set()
     assert wait_until(lambda: find_usage_record(proxy.log_path.parent / "data", decision_id)).is_estimate
+
+
+def test_token_count_of_the_routed_group_is_estimated_locally(proxy, upstream, services):
+    routing = {"fedrouter": {"allowed_models": services.models[2:]}}
+    assert proxy.client.responses.input_tokens.count(model="auto", input=MARKER, extra_body=routing).input_tokens > 0
+    assert upstream.requests == [] and "lacks the request" in proxy.log_path.read_text()
+
+
+def test_text_completion_stream_has_the_providers_usage(proxy, upstream, services):
+    head = {"id": "c", "object": "text_completion", "created": 1, "model": "mock", "choices": []}
+    usage = {"prompt_tokens": 300, "completion_tokens": 200, "total_tokens": 500}
+    chunks = head | {"choices": [{"index": 0, "text": "one", "finish_reason": "stop"}]}, head | {"usage": usage}
+    events = [f"data: {json.dumps(chunk)}\n\n".encode() for chunk in chunks]
+    upstream.handlers[services.models[0]] = reply_with_events(*events, DONE_EVENT)
+    response = proxy.client.completions.with_raw_response.create(model="auto", prompt=MARKER, stream=True)
+    assert not any(chunk.usage for chunk in response.parse())
+    decision_id = get_short_decision_id(response.headers["x-fedrouter-decision-id"])
+    record = find_usage_record(proxy.log_path.parent / "data", decision_id)
+    assert (record.input_tokens, record.output_tokens) == (300, 200)

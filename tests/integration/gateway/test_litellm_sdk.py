@@ -19,10 +19,11 @@ import litellm
 
 from fedrouter import Router
 from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.litellm_plugin import RoutingPlugin, get_decision
 from fedrouter.integrations.rules.stalls import INITIAL_STALL_SECONDS
-from fedrouter.integrations.usage.store import find_usage_record
+from fedrouter.integrations.usage.store import find_usage_record, read_spend
 from tests.support.gateway import clear_shared_memory, create_model_list, read_feedback_rows
 from tests.support.logs import MARKER
 from tests.support.mock_upstream import (
@@ -601,3 +602,76 @@ def test_translated_stream_that_breaks_off_counts_its_prompt(create_router, send
     upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start("aresponses"), 1.0, "abort")
     chunks, _, record = send_call(create_router()[0], "aanthropic_messages", stream=True)
     assert (record.input_tokens, record.is_estimate) == (3, True) and "error" in str(chunks[-1])
+
+
+def test_selection_without_a_request_is_refused_and_starts_no_attempt(create_router, runner, node):
+    router, _ = create_router()
+    open_cost = read_spend(node.data_directory, time.time()).open_cost
+    with pytest.raises(litellm.BadRequestError, match="lacks the request"):
+        runner.run(router.select("auto", {}))
+    assert read_spend(node.data_directory, time.time()).open_cost <= open_cost
+    assert runner.run(router.select("backup", {}))["model_name"] == "backup"
+
+
+@pytest.mark.parametrize("form", OPTION_FORMS)
+def test_restriction_in_litellms_defaults_is_refused(create_router, services, form):
+    with pytest.raises(InvalidInputError, match="default_litellm_params"):
+        create_router(default_litellm_params=OPTION_FORMS[form]({"fedrouter": {"allowed_models": services.models[2:]}}))
+
+
+def test_restriction_in_a_deployment_is_refused(create_router, runner, upstream, services):
+    model_list = create_model_list(services.models, upstream.url)
+    model_list[0]["litellm_params"]["extra_body"] = {"fedrouter": {"allowed_models": services.models[2:]}}
+    router = litellm.Router(model_list=model_list, plugins=[create_router()[1]])
+    with pytest.raises(litellm.BadRequestError, match="litellm_params"):
+        runner.run(router.acompletion(model="auto", messages=MESSAGES))
+    assert upstream.requests == []
+
+
+UNRETRIED_REFUSALS = [(404, "No such model"), (400, "This model's maximum context length is 8192 tokens.")]
+
+
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+@pytest.mark.parametrize(("status", "message"), UNRETRIED_REFUSALS)
+def test_refusal_that_litellm_never_retries_leads_to_another_model(
+    create_router, send_call, upstream, services, method, status, message
+):
+    upstream.handlers = dict.fromkeys(services.models[:2], reply_with_json({"error": {"message": message}}, status))
+    assert send_call(create_router(num_retries=0)[0], method)[1].model == services.models[2]
+    assert upstream.requested_models == list(services.models[:3])
+
+
+@pytest.mark.parametrize(("status", "message"), UNRETRIED_REFUSALS)
+def test_unretried_refusal_of_every_model_keeps_its_status(create_caller, upstream, services, status, message):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_json({"error": {"message": message}}, status))
+    with pytest.raises((litellm.NotFoundError, litellm.ContextWindowExceededError)) as caught:
+        create_caller()(allowed_models=services.models[1:])
+    assert (caught.value.status_code, upstream.requested_models) == (status, list(services.models[1:]))
+
+
+@pytest.mark.parametrize("group", ["alias", "backup"])
+def test_group_without_all_mapped_models_is_routed_under_any_name(create_caller, upstream, services, group):
+    upstream.handlers["backup"] = reply_with_error(503)
+    call_router = create_caller(
+        models={model: f"openai/{model}" for model in (*services.models, "absent")},
+        model_group_alias={"alias": "auto"}, fallbacks=[{"backup": ["auto"]}], num_retries=0,
+    )  # fmt: skip
+    assert call_router(model=group, metadata={})[1].model == upstream.requested_models[-1] == services.models[0]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_one_rate_limit_starts_no_cooldown_of_a_models_only_deployment(create_caller, upstream, services, is_stream):
+    call_router = create_caller(num_retries=0)
+    upstream.handlers[services.models[0]] = reply_with_error(429)
+    with pytest.raises(litellm.RateLimitError):
+        call_router(stream=is_stream, allowed_models=services.models[:1])
+    upstream.reset()
+    assert call_router(allowed_models=services.models[:1])[1].model == services.models[0]
+
+
+def test_configured_cooldown_gives_a_restricted_request_a_retryable_error(create_caller, upstream, services):
+    call_router = create_caller(allowed_fails=0, cooldown_time=600, num_retries=0)
+    upstream.handlers[services.models[0]] = reply_with_error(429)
+    for error_type in (litellm.RateLimitError, litellm.ServiceUnavailableError):
+        with pytest.raises(error_type):
+            call_router(allowed_models=services.models[:1])

@@ -133,6 +133,17 @@ def test_lone_stalled_call_is_hedged_without_an_open_circuit(is_stream, expected
     assert [call.needs_hedge((), now) for now in (expected_seconds - 1, expected_seconds)] == [False, True]
 
 
+def test_arguments_of_a_tool_call_are_no_attachment():
+    call = {"type": "tool_use", "input": {"filter": {"type": "document", "text": "x" * 400}, "role": "system"}}
+    profile = create_profile(MESSAGES_API, {"messages": [{"role": "assistant", "content": [call]}]})
+    assert (profile.features, profile.input_tokens) == ({"messages_api", "messages", "assistant", "tool_use"}, 100)
+
+
+def test_generated_image_counts_as_an_attachment():
+    profile = create_profile(RESPONSES_API, {"input": [{"type": "image_generation_call", "result": "A" * 100_000}]})
+    assert profile.input_tokens == 1000
+
+
 def test_profile_counts_every_part_of_the_prompt():
     text, source = "x" * 400, {"type": "base64", "data": "A" * 100_000}
     messages = [{"role": "user", "content": [{"type": "text", "text": text}, {"type": "image", "source": source}]}]

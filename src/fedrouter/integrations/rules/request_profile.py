@@ -14,7 +14,7 @@ from fedrouter.integrations.rules.shared_map import compute_key
 TOKENS_PER_ATTACHMENT = 1000
 
 _FEATURES_BY_ATTACHMENT_TYPE = {
-    **dict.fromkeys(("image_url", "input_image", "image", "computer_screenshot"), "image"),
+    **dict.fromkeys(("image_url", "input_image", "image", "computer_screenshot", "image_generation_call"), "image"),
     **dict.fromkeys(("input_audio", "audio_url"), "audio"),
     **dict.fromkeys(("file", "input_file", "document"), "file"),
     "video_url": "video",
@@ -66,7 +66,8 @@ class _ContentReader:
         self.features = {api.name}
         self.extra_size = 0  # In bytes, of what is part of the prompt but not of `texts`.
 
-    def read_value(self, value: object) -> None:
+    def read_value(self, value: object, is_tool_input: bool = False) -> None:
+        """In the arguments of a tool call, the keys `role` and `type` are the tool's own."""
         pending_values = [value]
         while pending_values:
             value = pending_values.pop()
@@ -75,13 +76,16 @@ class _ContentReader:
             elif isinstance(value, list):
                 pending_values += value
             elif isinstance(value, dict):
-                if isinstance(kind := value.get("role") or value.get("type"), str):
+                kind = None if is_tool_input else value.get("role") or value.get("type")
+                if isinstance(kind, str):
                     self.features.add(_FEATURES_BY_ATTACHMENT_TYPE.get(kind, kind))
                     if kind in _FEATURES_BY_ATTACHMENT_TYPE and not _is_text_document(value):
                         self.extra_size += TOKENS_PER_ATTACHMENT * BYTES_PER_TOKEN
                         continue
                 for key in value:
-                    if key not in _STRUCTURE_KEYS:
+                    if key == "input" and isinstance(kind, str) and kind.endswith("tool_use"):
+                        self.read_value(value[key], is_tool_input=True)
+                    elif key not in _STRUCTURE_KEYS:
                         pending_values.append(value[key])
 
     def take_content(self) -> bytes:
