@@ -95,9 +95,10 @@ class EndpointEmbedder(ConfiguredEmbedder):
         for delay_seconds in (0, *RETRY_DELAYS_SECONDS):
             time.sleep(max(delay_seconds, min(retry_after_seconds, MAX_RETRY_AFTER_SECONDS)))
             try:
-                response = self._client.post(self._url, content=self._encode_request(texts))
-                retry_after_seconds = parse_retry_after(response.headers.get("retry-after", ""))
-                return self._decode_reply(response.status_code, response.content, texts)
+                deadline = time.monotonic() + self._timeout_seconds
+                with self._client.stream("POST", self._url, content=self._encode_request(texts)) as response:
+                    retry_after_seconds = parse_retry_after(response.headers.get("retry-after", ""))
+                    return self._decode_reply(response.status_code, b"".join(_read_chunks(response, deadline)), texts)
             except _InputTooLongError:
                 return [vector for inputs in _shorten_request(texts) for vector in self._send_request(inputs)]
             except (httpx.RequestError, RetryLaterError) as error:
@@ -110,11 +111,12 @@ class EndpointEmbedder(ConfiguredEmbedder):
                 await asyncio.sleep(delay_seconds)
             reply = self._async_client.post(self._header_lines, self._encode_request(texts), self._timeout_seconds)
             try:
-                body = await reply.read_body()
+                async with asyncio.timeout(self._timeout_seconds):
+                    body = await reply.read_body()
                 return self._decode_reply(reply.status, body, texts)
             except _InputTooLongError:
                 return await self._send_requests_async(_shorten_request(texts))
-            except (TransferError, RetryLaterError) as error:
+            except (TransferError, RetryLaterError, TimeoutError) as error:
                 failure = self._describe_failure(error)
             finally:
                 reply.close()
@@ -156,6 +158,14 @@ def _get_environment_proxy(url: URL) -> URL | None:
     if not proxy or url.scheme == "http" or is_loopback_host(host) or urllib.request.proxy_bypass(host):
         return None
     return parse_http_url(proxy if "://" in proxy else f"http://{proxy}", "HTTPS_PROXY")
+
+
+def _read_chunks(response: httpx.Response, deadline: float) -> Iterator[bytes]:
+    """HTTPX's own timeout starts again at each byte, such as a keep-alive."""
+    for chunk in response.iter_bytes():
+        if time.monotonic() > deadline:
+            raise RetryLaterError("the reply did not end within timeout_seconds")
+        yield chunk
 
 
 def _decode_vector(embedding: bytes | list[float]) -> NDArray[np.float32]:

@@ -16,7 +16,7 @@ from fedrouter.embedders.base import EmbedderError
 from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache, erase_cached_embeddings
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from tests.support.logs import MARKER, assert_no_marker, compute_mock_vector, serve_embeddings
-from tests.support.mock_upstream import run_mock_upstream
+from tests.support.mock_upstream import reply_with_events, run_mock_upstream
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -219,3 +219,14 @@ def test_local_model_embeds_by_meaning_without_a_provider():
 def test_missing_local_model_names_the_cause(tmp_path):
     with pytest.raises(EmbedderError, match="cannot load the embedder model='mine'"):
         create_embedder(EmbedderSettings(model="mine", directory=tmp_path))
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_keep_alive_bytes_do_not_extend_the_timeout(monkeypatch, is_async):
+    monkeypatch.setattr(endpoint, "RETRY_DELAYS_SECONDS", ())
+    with run_mock_upstream() as server:
+        body = json.dumps({"data": [{"embedding": [1.0] * 8}]}).encode()
+        server.handlers["mock"] = reply_with_events(*[b"\n", 0.02] * 200, body)
+        embedder = create_endpoint_embedder(server, timeout_seconds=0.5)
+        with pytest.raises(RetryLaterError, match="unavailable"):
+            embed_texts_async(embedder, ["one"]) if is_async else embedder.embed_texts(["one"])
