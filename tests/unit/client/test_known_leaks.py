@@ -65,9 +65,17 @@ def test_rows_that_change_their_model_score_and_cost_at_once_are_withheld():
     assert not summarize_rows(other_rows + rows, ledger).counts[:, 2].any()
 
 
-@mark_known_leak("no pass has read the new label, so the log equals one that lost a row of the first client")
 def test_erasure_finds_a_row_that_was_relabeled_and_then_deleted(tmp_path):
     rows, options = create_rows(400), {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
     summarize_log(rows, **options)
+    erase_rows(tmp_path, {"client": ["new owner of the first row"]})
+    assert summarize_log(rows[1:], **options).sizes.sum() < 400
+
+
+@mark_known_leak("no pass has read the new label, so the log equals one that lost a row of the first client")
+def test_erasure_finds_a_relabeled_row_that_was_deleted_before_an_earlier_upload(tmp_path):
+    rows, options = create_rows(400), {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
+    for start in (0, 1):
+        summarize_log(rows[start:], **options)
     erase_rows(tmp_path, {"client": ["new owner of the first row"]})
     assert summarize_log(rows[1:], **options).sizes.sum() < 400

@@ -57,10 +57,26 @@ def test_erasure_withholds_an_unlabeled_row_that_has_left_the_log(summarize, tmp
     assert count_evidence(summarize(rows[1:])) == expected_counts
 
 
-def test_erasure_keeps_a_deleted_row_of_another_client(summarize, tmp_path):
+def test_erasure_keeps_a_row_of_another_client_that_was_deleted_in_another_round(summarize, tmp_path):
     expected_counts = count_evidence(summarize(ROWS))
+    summarize(ROWS[1:])
     erase_rows(tmp_path, {"client": ["withdrawn"]})
-    assert count_evidence(summarize(ROWS[1:])) == expected_counts
+    assert count_evidence(summarize(ROWS[1:])) == count_evidence(summarize(ROWS[2:])) == expected_counts
+
+
+def test_sums_of_a_row_that_is_absent_after_an_erasure_return_with_it(summarize, tmp_path):
+    expected_counts = count_evidence(summarize(ROWS))
+    for client in ("withdrawn", "also withdrawn"):
+        erase_rows(tmp_path, {"client": [client]})
+        for _ in range(2):
+            assert (np.subtract(expected_counts, count_evidence(summarize(ROWS[:-1]))) >= (20, 5)).all()
+    assert count_evidence(summarize(ROWS)) == count_evidence(summarize(ROWS[:-1])) == expected_counts
+
+
+def test_erasure_in_the_round_of_a_rotation_keeps_the_expired_sums_of_other_clients(summarize, tmp_path):
+    summarize(ROWS)
+    erase_rows(tmp_path, {"client": ["withdrawn"]})
+    assert count_evidence(summarize(ROUTED_ROWS)) == (800, 800)
 
 
 @pytest.mark.parametrize(

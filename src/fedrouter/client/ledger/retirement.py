@@ -70,6 +70,11 @@ def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
     counts = ledger.evaluations.values["absent_pass_count"]
     max_count, header = np.iinfo(counts.dtype).max, ledger.header
     counts[:] = np.where(row_counts > 0, 0, np.minimum(counts, max_count - 1) + 1)
+    if kinds := [kind for kind, count in header.passes_since_erasure.items() if count == 0]:
+        # A row that was deleted around an erasure may have got the erased label first. Its return restores the bit.
+        evaluations = ledger.evaluations.values
+        is_deleted = (counts == 1) & ~_find_rotated_evaluations(evaluations, counts == 0)
+        evaluations["label_kinds"][is_deleted] &= ~(sum(LABEL_BITS[kind] for kind in kinds) | UNKNOWN_LABEL_BIT)
     header.passes_since_erasure = {
         kind: min(count + 1, max_count) for kind, count in header.passes_since_erasure.items()
     }
