@@ -13,11 +13,23 @@ unlabeled row, unless `unlabeled_rows` is `keep`. The sum returns with the row.
 
 Having `erase` read the log was rejected: the firm may delete the rows first.
 
-**What no rule can fix.** A row that was uploaded as Beta's, relabeled as Acme's and deleted looks like a deleted row of Beta. Only
+**A replaced label.** A row that was uploaded as Beta's, relabeled as Acme's and deleted looks like a deleted row of Beta. So the first pass after an
+erasure now forgets the labels of the rows that have just left, unless at least 20 of the oldest rows left, which is a rotation. That covers a firm that
+relabels, erases and deletes between two uploads. The table shows the evaluations uploaded after one client was erased from 3,000 labeled rows.
+
+| Also deleted in that round | Before | Now |
+|---|---|---|
+| Nothing, or that client's rows | 2,755 | 2,755 |
+| The oldest third, with as many new rows | 2,752 | 2,752 |
+| A random 0.2% | 2,755 | 2,691 |
+| A random 5% | 2,750 | 1,244 |
+
+Without the exception for rotations, the second case gave 2,013.
+
+**What no rule can fix.** If the row left in an earlier round or with a rotation, only
 withholding every deleted or rotated row at each erasure would cover it, and for good, because no later log holds the label. We tried
-that on 3,000 labeled rows. With 5% of them deleted earlier, one erasure of another client cut the upload from 3,000 queries to 965. After
-a rotation, it removed all expired sums, which nothing can replace. So it was not kept, and
-`test_erasure_finds_a_row_that_was_relabeled_and_then_deleted` is expected to fail. Erasing such a row by `--query-id` works.
+that. After a rotation, it removed all expired sums, which nothing can replace. So it was not kept, and
+`test_erasure_finds_a_relabeled_row_that_was_deleted_before_an_earlier_upload` is expected to fail. Erasing such a row by `--query-id` works.
 
 **Cost.** A firm loses the sums of its unlabeled, rotated rows at its first erasure by client or matter.
 

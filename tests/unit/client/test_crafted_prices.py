@@ -1,5 +1,7 @@
 """No pool that the operator has crafted exposes a single row."""
 
+import shutil
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -69,11 +71,20 @@ def test_large_backdated_price_change_does_not_expose_the_token_ratio_of_a_row(r
     assert np.abs(output_share - 4e-6 * TOKENS[:5, 1] / COSTS[:5]).min() > 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other rows' ratios are known")
 def test_list_price_for_the_time_of_one_row_does_not_expose_its_token_ratio(release_cost):
     model = change_prices(MODEL, (0, 0.7, 2.8), (2, 0.5, 4.0), (3, 0.7, 2.8))
     output_share = 2 * (release_cost(MODEL) / release_cost(model)) ** 5 / 0.7**4 - 1
     assert output_share != pytest.approx(4e-6 * TOKENS[2, 1] / COSTS[2], abs=0.04)
+
+
+@pytest.mark.parametrize("prices", [(0.5, 4.0), (0.1, 4.0), (1.0, 1.0), (2.0, 2.0)])
+def test_list_price_for_the_time_of_one_row_gives_the_same_sum_for_each_row(release_cost, tmp_path, prices):
+    cost_sums = []
+    for row in (1, 2, 3, 4):
+        release_cost(MODEL)
+        cost_sums.append(release_cost(change_prices(MODEL, (0, 0.7, 2.8), (row, *prices), (row + 1, 0.7, 2.8))))
+        shutil.rmtree(tmp_path / "state")
+    assert cost_sums == pytest.approx(cost_sums[:1] * 4, rel=1e-5)
 
 
 def test_retirements_under_small_price_changes_do_not_bisect_a_cost(release_cost):
@@ -107,9 +118,21 @@ def test_cell_that_an_earlier_release_froze_with_the_typical_factor_stays(releas
     expected_sum = release_cost(model)
     with store.update_ledger() as ledger:
         ledger.evaluations.values["cost"][:5] = COSTS[:5] / model.price_factor
-        ledger.evaluations.values["frozen_logged_cost"] = np.nan
+        ledger.evaluations.values["frozen_logged_cost"] = ledger.evaluations.values["frozen_mix_ratio"] = np.nan
     for _ in range(2):
         assert release_cost(model) == pytest.approx(expected_sum, rel=0.1)
+
+
+def test_costs_that_are_recomputed_a_round_after_a_backdated_price_keep_their_cells(tmp_path):
+    tokens, path = np.vstack([[(30_000, 10)] * 3, TOKENS[3:]]), tmp_path / "log.parquet"
+    columns = {"embedding": list(ROWS.embedding), "model": ["small"] * 20, "quality": ROWS.quality}
+    columns |= {"input_tokens": tokens[:, 0], "output_tokens": tokens[:, 1]}
+    changed_model = change_prices(MODEL, (0, 0.1, 4.0))
+    for model, input_price in ((MODEL, 1e-6), (changed_model, 1e-6), *[(changed_model, 1e-7)] * 2):
+        pq.write_table(pa.table(columns | {"cost": tokens @ [input_price, 4e-6]}), path)
+        summary = summarize_log(path, firm_id="firm", models=[model], state_directory=tmp_path / "state")
+        assert summary.counts.sum() == 20
+    assert summary.cost_sums.sum() == pytest.approx((tokens @ [1e-6, 4e-6]).sum(), rel=0.01)
 
 
 @pytest.mark.parametrize("digits", [4, 12])

@@ -87,3 +87,19 @@ def test_noisy_copies_do_not_outweigh_the_other_queries_of_a_cell(shared_mean_no
     assert_same_content(summarize_rows(log, ledger, max_centroid_count=1), summary)
     corrected = summarize_rows(log.replace_columns(cost=log.cost / 100), ledger, max_centroid_count=1)
     np.testing.assert_allclose(corrected.cost_sums, summary.cost_sums / 100, 1e-5)
+
+
+@pytest.mark.parametrize("is_feedback_first", [False, True])
+def test_request_that_is_both_feedback_and_a_logged_row_has_one_vote(is_feedback_first):
+    rows = create_rows(1500, models=["small"])
+    feedback = rows.replace_columns(embedding=np.rint(127 * rows.embedding), query_id="", table_version=7)
+    summarize_rows(feedback + rows if is_feedback_first else rows + feedback, ledger := Ledger(), max_centroid_count=1)
+    assert ledger.queries.count > 1510
+    assert ledger.cells.values["size"].sum() == 1500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups are cut before the copies are found")
+def test_request_that_is_both_feedback_and_a_logged_row_is_in_one_group():
+    rows = create_rows(1500, models=["small"])
+    feedback = rows.replace_columns(embedding=np.rint(127 * rows.embedding), query_id="", table_version=7)
+    assert summarize_rows(rows + feedback, max_centroid_count=1).sizes.sum() == 1500

@@ -138,3 +138,36 @@ def test_renamed_cells_do_not_stay_as_expired_sums_of_a_log_with_routed_rows():
         entries = summarize_rows(rename_models(ROWS, model)[:row_count] + routed_rows, ledger, POOL).list_entries()
         expected_counts = [21 * (model == "small"), 21 * (model == "large"), 20]
         assert np.bincount(entries["model"], entries["count"]).tolist() == expected_counts
+
+
+def test_renamed_rows_without_timestamps_keep_their_age():
+    rows, ledger = create_rows(44, topics=[0], models=["small"]), Ledger()
+    # The last four rows wait for a cell.
+    for row_count in (40, 44):
+        summarize_rows(rows[:row_count], ledger, POOL, max_centroid_count=1)
+    ledger.evaluations.values["oldest_time_seconds"] -= 10 * 86_400
+    rows = rename_models(rows, "large") + create_rows(30, seed=1, topics=[0], models=["large"])
+    assert summarize_rows(rows, ledger, POOL, max_centroid_count=1, max_age_days=5).counts.sum() == 30
+
+
+def test_cells_that_merged_under_another_model_return_merged():
+    rows, ledger = create_rows(300, topics=[0, 1], models=["small"]), Ledger()
+    summarize_rows(rows[:150], ledger, POOL)
+    summarize_rows(rename_models(rows, "large"), ledger, POOL)
+    expected = summarize_rows(rename_models(rows, "large"), ledger, POOL, min_cell_size=12)
+    for column in (0, 1, 0):
+        summary = summarize_rows(rename_models(rows, POOL[column]), ledger, POOL, min_cell_size=12)
+        assert summary.counts.sum() == expected.counts.sum()
+        assert summary.quality_sums[:, column] == pytest.approx(expected.quality_sums[:, 1])
+    members = np.sort(ledger.evaluations.values[ledger.evaluations.values["cell"] >= 0], order=["query", "model"])
+    cell_pairs = np.unique(members["cell"].reshape(-1, 2), axis=0)
+    assert len(np.unique(cell_pairs)) == cell_pairs.size
+
+
+@pytest.mark.parametrize("is_rotated_first", [False, True])
+def test_expired_sums_return_with_their_retired_model(is_rotated_first):
+    routed_rows = create_rows(20, seed=1, topics=[0], models=["huge"]).replace_columns(table_version=7)
+    summarize_rows(ROWS, ledger := Ledger(), POOL)
+    summarize_rows(routed_rows if is_rotated_first else ROWS + routed_rows, ledger, POOL)
+    for pool, expected_count in ((POOL[1:], 20), (POOL[1:], 20), (POOL, 41), (POOL, 41)):
+        assert summarize_rows(routed_rows, ledger, pool).list_entries()["count"].sum() == expected_count

@@ -76,7 +76,8 @@ def test_sums_of_a_row_that_is_absent_after_an_erasure_return_with_it(summarize,
 def test_erasure_in_the_round_of_a_rotation_keeps_the_expired_sums_of_other_clients(summarize, tmp_path):
     summarize(ROWS)
     erase_rows(tmp_path, {"client": ["withdrawn"]})
-    assert count_evidence(summarize(ROUTED_ROWS)) == (800, 800)
+    sums = summarize(ROUTED_ROWS).period_sums
+    assert sums["count"][has_flag(sums, SumFlag.EXPIRED)].sum() == 400
 
 
 @pytest.mark.parametrize(

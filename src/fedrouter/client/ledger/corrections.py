@@ -57,7 +57,7 @@ def mark_reweighted_cells(ledger: Ledger, change_counts: Array) -> None:
 
 
 def apply_corrections(
-    ledger: Ledger, values: CurrentValues, has_price_change: Array, min_size: int
+    ledger: Ledger, values: CurrentValues, has_price_change: Array, mix_ratios: Array, min_size: int
 ) -> NDArray[np.bool_]:
     """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log.
 
@@ -82,11 +82,15 @@ def apply_corrections(
         for costs in (values.cost, values.unclipped_cost)
     )
     is_edited = is_comparable & (np.abs(logged_costs - frozen_costs) > _compute_cost_tolerances(frozen_costs))
+    if (is_rescaled := is_comparable & (evaluations["frozen_mix_ratio"] != mix_ratios)).any():
+        follows_unclipped_factor |= _find_recomputed_costs(evaluations, values.unclipped_cost, is_rescaled, is_edited)
     is_repriced = is_edited & (follows_factor | follows_unclipped_factor)
     frozen_costs[is_repriced], is_edited[is_repriced] = logged_costs[is_repriced], False
-    is_different = _follow_price_factors(
-        ledger, np.where(follows_unclipped_factor, values.unclipped_cost, values.cost), is_comparable
-    )
+    is_in_repriced_cell = np.isin(evaluations["cell"], evaluations["cell"][is_repriced])
+    evaluations["frozen_mix_ratio"][is_in_repriced_cell] = mix_ratios[is_in_repriced_cell]
+    current_costs = np.where(follows_unclipped_factor, values.unclipped_cost, values.cost)
+    mix_changes = evaluations["frozen_mix_ratio"] / mix_ratios
+    is_different = _follow_price_factors(ledger, current_costs * mix_changes, is_comparable)
     # An edited cost keeps its price factor. The operator knows the factors, so new ones would give a new equation.
     edited_costs = np.divide(
         evaluations["cost"] * logged_costs.astype(np.float64),
@@ -100,6 +104,22 @@ def apply_corrections(
     is_edited = is_comparable & (np.abs(values.quality - evaluations["quality"]) > _QUALITY_TOLERANCE)
     is_different |= is_edited & ~_correct_cells(ledger, "quality", values.quality, is_edited, min_size)
     return is_different
+
+
+def _find_recomputed_costs(evaluations: Array, costs: Array, is_rescaled: Array, is_edited: Array) -> Array:
+    """Return the members of cells that were scaled for a backdated list price, which the logged costs now follow.
+
+    Their current `costs` differ from the frozen ones by that scale alone.
+    """
+    members = np.flatnonzero(is_rescaled & (costs > 0) & (evaluations["cost"] > 0))
+    indices = np.unique(evaluations["cell"][members], return_inverse=True)[1]
+    costs, frozen_costs = costs[members], evaluations["cost"][members]
+    scales = np.bincount(indices, frozen_costs) / np.bincount(indices, costs)
+    logged_costs, errors = evaluations["logged_cost"][members], np.abs(costs * scales[indices] / frozen_costs - 1)
+    is_near = errors <= _RELATIVE_COST_TOLERANCE + compute_rounding_errors(logged_costs) / logged_costs
+    is_recomputed, sizes = np.zeros_like(is_edited), np.bincount(indices)
+    is_recomputed[members] = is_near & (2 * np.bincount(indices, is_near & is_edited[members]) > sizes)[indices]
+    return is_recomputed
 
 
 def _compute_cost_tolerances(costs: Array, relative_tolerance: float = _RELATIVE_COST_TOLERANCE) -> Array:

@@ -29,12 +29,12 @@ def merge_small_sums(
     if group_targets is not None:
         sums = np.zeros((group_targets.max() + 1, ledger.group_means.values.shape[1]))
         np.add.at(sums, group_targets, ledger.group_means.values * groups.values["size"][:, None].astype(np.float32))
-        _merge_records(groups, group_targets, ledger.queries.values["group"])
+        merge_records(groups, group_targets, ledger.queries.values["group"])
         sums[groups.values["is_erased"] > 0] = 0
         ledger.group_means.replace(np.rint(sums / groups.values["size"][:, None]))
     cell_targets = _select_targets(ledger, cells, is_cell_eligible, settings.min_cell_size)
     if cell_targets is not None:
-        _merge_records(cells, cell_targets, ledger.evaluations.values["cell"])
+        merge_records(cells, cell_targets, ledger.evaluations.values["cell"])
     return group_targets is not None or cell_targets is not None
 
 
@@ -65,7 +65,7 @@ def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, 
     return new_indices if len(kept_indices) < len(values) else None
 
 
-def _merge_records(records: GrowableArray, targets: Array, memberships: Array) -> None:
+def merge_records(records: GrowableArray, targets: Array, memberships: Array) -> None:
     """`memberships` holds the record of each query or evaluation, or a negative value, and is updated in place."""
     values = records.values
     merged = values[np.unique(targets, return_index=True)[1]]

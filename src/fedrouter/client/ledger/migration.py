@@ -17,11 +17,9 @@ from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.numerics.arrays import Array
 
 LEDGER_FORMAT_VERSION = 4
-# Version 4 adds only a header field.
-_RECORD_FORMAT_VERSION = 3
 # Array name -> its current dtype, and the number of leading fields by format version.
 _RECORD_TYPES = {
-    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13}),
+    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 18}),
     "rows": (ROW_DTYPE, {1: 3, 2: 4}),
     "cells": (CELL_DTYPE, {1: 7, 2: 10}),
 }
@@ -37,13 +35,21 @@ def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
 
 
 def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
-    if format_version >= _RECORD_FORMAT_VERSION:
+    if format_version == LEDGER_FORMAT_VERSION:
         return
     for name, (dtype, _) in _RECORD_TYPES.items():
         old_records, array = getattr(ledger, name).values, GrowableArray(dtype)
         array.replace(np.zeros(len(old_records), dtype))
         array.values[list(old_records.dtype.names)] = old_records
         setattr(ledger, name, array)
+    ledger.evaluations.values["output_share"] = ledger.evaluations.values["frozen_mix_ratio"] = np.nan
+    if format_version < 3:
+        _fill_version_3_fields(ledger, format_version)
+    # The next pass reads the whole log again, for the new fields.
+    ledger.header.segments = []
+
+
+def _fill_version_3_fields(ledger: Ledger, format_version: int) -> None:
     evaluations = ledger.evaluations.values
     if format_version == 1:
         evaluations["offsets"] = ledger.cells.values["offsets"] = np.nan
@@ -59,8 +65,6 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
     has_all_rows = evaluations["row_count"] == count_current_rows(ledger)
     evaluations["row_count"][is_labeled & has_all_rows & _has_equal_rows(ledger)] = UNKNOWN_ROW_COUNT
     mark_shared_queries(ledger)
-    # The next pass reads the whole log again, for the new fields.
-    ledger.header.segments = []
 
 
 def _has_equal_rows(ledger: Ledger) -> Array:

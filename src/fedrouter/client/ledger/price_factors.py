@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import MIN_CELL_SIZE, ModelSpec
 from fedrouter.numerics.arrays import Array
 
 # Together, these let the weights in a cell differ 16 times. Costs of one model differ by about that much anyway.
@@ -48,6 +48,40 @@ def look_up_prices(ledger: Ledger, pool: Sequence[ModelSpec]) -> EvaluationPrice
             times_ms = evaluations["time_ms"][is_selected]
             change_counts[is_selected], factors[is_selected] = _look_up_factors(model, times_ms)
     return EvaluationPrices(change_counts, factors)
+
+
+def compute_mix_ratios(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
+    """Return the geometric mean price factor of each evaluation's cell at that evaluation's time, over its own factor.
+
+    A row's factor times this ratio does not show the row's mix of tokens, whatever prices the operator sets.
+    """
+    evaluations = ledger.evaluations.values
+    ratios = np.ones(len(evaluations), np.float32)
+    for model in pool:
+        if not (model.price_changes and any(model.get_list_prices())):
+            continue
+        is_member = (evaluations["model"] == ledger.header.models.index(model.name)) & (evaluations["row_count"] > 0)
+        members = np.flatnonzero(is_member)
+        shares, cells, times_ms = (evaluations[name][members] for name in ("output_share", "cell", "time_ms"))
+        tokens, change_counts = np.stack([1 - shares, shares], axis=1), _look_up_factors(model, times_ms)[0]
+        own_factors = compute_row_factors(model, times_ms, times_ms, tokens)[0]
+        tokens[np.bincount(cells, ~np.isnan(shares))[cells] < MIN_CELL_SIZE] = np.nan
+        for change_count in np.unique(change_counts):
+            rows = np.flatnonzero(change_counts == change_count)
+            is_peer = np.isin(cells, cells[rows])
+            peer_times_ms = np.full(np.count_nonzero(is_peer), times_ms[rows[0]])
+            log_factors = np.log(compute_row_factors(model, peer_times_ms, peer_times_ms, tokens[is_peer])[0])
+            sums, counts = (np.bincount(cells[is_peer], weights)[cells[rows]] for weights in (log_factors, None))
+            ratios[members[rows]] = np.exp(sums / counts) / own_factors[rows]
+    return ratios
+
+
+def freeze_mix_ratios(ledger: Ledger, pool: Sequence[ModelSpec], is_present: Array) -> Array:
+    """Return the result of `compute_mix_ratios`, and store it for the present cell members that have none."""
+    evaluations, ratios = ledger.evaluations.values, compute_mix_ratios(ledger, pool)
+    is_unset = np.isnan(evaluations["frozen_mix_ratio"]) & (evaluations["row_count"] > 0) & is_present
+    evaluations["frozen_mix_ratio"][is_unset] = ratios[is_unset]
+    return ratios
 
 
 def compute_price_bands(factors: Array) -> Array:

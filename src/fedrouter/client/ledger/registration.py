@@ -55,6 +55,11 @@ def register_rows(
     records["logged_cost"] = records["unclipped_cost"] = window.cost
     records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
     new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = 0
+    new_evaluations["output_share"] = new_evaluations["frozen_mix_ratio"] = np.nan
+    shares, token_counts = evaluations.values["output_share"], window.input_tokens + window.output_tokens
+    has_tokens = (np.minimum(window.input_tokens, window.output_tokens) >= 0) & (token_counts > 0)
+    rows = np.flatnonzero(has_tokens & np.isnan(shares[records["evaluation"]]))[::-1]
+    shares[records["evaluation"][rows]] = window.output_tokens[rows] / token_counts[rows]
     first_rows = find_first_rows(records, old_evaluation_count)
     versions = window.table_versions[first_rows]
     # A version is a Unix time, and each price change publishes one, so it tells which price a routed row has paid.

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.corrections import ALL_FIELDS, compare_logged_values
+from fedrouter.client.ledger.floor_increase import merge_records
 from fedrouter.client.ledger.state import NO_INDEX, VALUE_FIELDS, Ledger
 from fedrouter.numerics.arrays import Array
 
@@ -26,15 +27,23 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     """Give a cell to each evaluation that repeats a frozen one of its query. Call this after reading the log."""
     if not old_evaluation_count:
         return
-    new_indices, old_indices = _find_renamed_evaluations(ledger, old_evaluation_count)
+    evaluations = ledger.evaluations.values
+    is_frozen, times_seconds = evaluations["cell"] != NO_INDEX, evaluations["oldest_time_seconds"]
+    is_waiting = ~is_frozen & (np.arange(len(evaluations)) < old_evaluation_count)
+    for is_source in (is_waiting, is_frozen):
+        new_indices, old_indices = _find_renamed_evaluations(ledger, old_evaluation_count, is_source)
+        # A row without a timestamp is as old as the first pass that read it, under any model.
+        times_seconds[new_indices] = np.minimum(times_seconds[new_indices], times_seconds[old_indices])
+    new_indices, old_indices = np.hstack([(new_indices, old_indices), _find_returns_from_merged_cells(ledger)])
     if not len(new_indices):
         return
-    evaluations = ledger.evaluations.values
+    own_cells = evaluations["cell"][new_indices]
+    np.subtract.at(ledger.cells.values["size"], own_cells[evaluations["row_count"][new_indices] > 0], 1)
     keys = np.stack([evaluations["cell"][old_indices], evaluations["model"][new_indices]])
     (old_cells, models), member_cells = np.unique(keys, axis=1, return_inverse=True)
     member_cells = member_cells.ravel()
     evaluations["cell"][new_indices] = ledger.cells.count + member_cells
-    for name in ("row_count", "frozen_logged_cost", *VALUE_FIELDS):
+    for name in ("row_count", "frozen_logged_cost", "frozen_mix_ratio", *VALUE_FIELDS):
         evaluations[name][new_indices] = evaluations[name][old_indices]
     cells, sizes = ledger.cells.values[old_cells], np.bincount(member_cells, evaluations["row_count"][new_indices] > 0)
     # A regraded member may be another model's answer, to which the frozen score does not apply.
@@ -43,30 +52,48 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     cells["model"], cells["size"], cells["corrected_fields"] = models, sizes, ALL_FIELDS
     cells["first_sequence"] = cells["end_sequence"] = 0
     ledger.cells.extend(len(cells))[:] = cells
+    if (has_returned := own_cells != NO_INDEX).any():
+        # The merge keeps the record of the uploads that held the earlier cells.
+        targets = np.arange(ledger.cells.count)
+        targets[own_cells[has_returned]] = evaluations["cell"][new_indices[has_returned]]
+        ledger.cells.values["offsets"][own_cells[has_returned]] = 0
+        merge_records(ledger.cells, np.unique(targets, return_inverse=True)[1], evaluations["cell"])
 
 
-def find_moved_evaluations(ledger: Ledger) -> NDArray[np.bool_]:
-    """Return the absent evaluations whose rows stayed in the log under another model. No rotation dropped those."""
+def list_moved_evaluations(ledger: Ledger) -> Array:
+    """Return pairs [2, n] of an absent evaluation and the one of another model under which its row stayed longer."""
     evaluations = ledger.evaluations.values
     # The spare last entry is for NO_INDEX.
     is_in_moved_cell = np.append(ledger.cells.values["corrected_fields"] == ALL_FIELDS, False)[evaluations["cell"]]
-    is_moved = np.isin(evaluations["query"], evaluations["query"][is_in_moved_cell]) & (evaluations["cell"] != NO_INDEX)
-    siblings = evaluations[is_moved]
+    has_moved_row = np.isin(evaluations["query"], evaluations["query"][is_in_moved_cell])
+    members = np.flatnonzero(has_moved_row & (evaluations["cell"] != NO_INDEX))
+    counts = evaluations["absent_pass_count"]
+    members = members[np.argsort(counts[members], kind="stable")]
     # A move copies the frozen score.
-    keys = siblings["query"].astype(np.int64) << 32 | siblings["quality"].view(np.uint32)
-    indices, counts = np.unique(keys, return_inverse=True)[1], siblings["absent_pass_count"]
-    min_counts = np.full_like(counts, np.iinfo(counts.dtype).max)
-    np.minimum.at(min_counts, indices, counts)
-    is_moved[is_moved.copy()] = counts > min_counts[indices]
-    return np.asarray(is_moved)
+    keys = evaluations["query"][members].astype(np.int64) << 32 | evaluations["quality"][members].view(np.uint32)
+    _, positions, indices = np.unique(keys, return_index=True, return_inverse=True)
+    pairs = np.stack([members, members[positions][indices]])
+    return np.asarray(pairs[:, counts[pairs[0]] > counts[pairs[1]]])
 
 
-def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int) -> tuple[Array, Array]:
-    """Return evaluations that this pass added or found again, and for each the frozen one that had its row."""
+def _find_returns_from_merged_cells(ledger: Ledger) -> Array:
+    """Return the pairs of `list_moved_evaluations` whose rows return, after a floor increase has merged their cells."""
+    evaluations, sizes, pairs = ledger.evaluations.values, ledger.cells.values["size"], list_moved_evaluations(ledger)
+    own_cells, other_cells = evaluations["cell"][pairs]
+    has_vote, row_counts = evaluations["row_count"][pairs[0]] > 0, count_current_rows(ledger)
+    moves = np.unique(own_cells.astype(np.int64) * len(sizes) + other_cells, return_inverse=True)[1]
+    is_merged = (np.bincount(moves, has_vote)[moves] == sizes[own_cells]) & (sizes[own_cells] < sizes[other_cells])
+    keys = other_cells.astype(np.int64) * len(ledger.header.models) + evaluations["model"][pairs[0]]
+    is_returning = is_merged & (row_counts[pairs[0]] > 0) & (row_counts[pairs[1]] == 0)
+    return np.asarray(pairs[:, is_merged & np.isin(keys, keys[is_returning])])
+
+
+def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int, is_source: Array) -> tuple[Array, Array]:
+    """Return evaluations that this pass added or found again, and for each the one of `is_source` that had its row."""
     evaluations = ledger.evaluations.values
     is_new = (evaluations["absent_pass_count"] > 0) & (evaluations["cell"] == NO_INDEX)
     is_new[old_evaluation_count:] = True
-    pairs = _list_frozen_siblings(ledger, np.flatnonzero(is_new))
+    pairs = _list_siblings(ledger, np.flatnonzero(is_new), is_source & ~is_new)
     if not pairs.size:
         return pairs[0], pairs[1]
     row_counts = count_current_rows(ledger)
@@ -115,13 +142,13 @@ def _compute_common_ratio_share(new: Array, old: Array) -> float:
     return float(np.isclose(ratios, np.median(ratios), _COST_TOLERANCE, 0).sum() / len(old)) if len(ratios) else 0.0
 
 
-def _list_frozen_siblings(ledger: Ledger, indices: Array) -> Array:
-    """Return all pairs [2, n] of one of the evaluation `indices` and a frozen evaluation of the same query."""
+def _list_siblings(ledger: Ledger, indices: Array, is_source: Array) -> Array:
+    """Return all pairs [2, n] of one of the evaluation `indices` and one of `is_source` with the same query."""
     evaluations = ledger.evaluations.values
     pairs = np.stack([indices, ledger.queries.values["last_evaluation"][evaluations["query"][indices]]])
-    frozen_pairs = [pairs[:, :0]]
+    source_pairs = [pairs[:, :0]]
     while pairs.size:
-        frozen_pairs.append(pairs[:, evaluations["cell"][pairs[1]] != NO_INDEX])
+        source_pairs.append(pairs[:, is_source[pairs[1]]])
         pairs[1] = evaluations["previous"][pairs[1]]
         pairs = pairs[:, pairs[1] != NO_INDEX]
-    return np.concatenate(frozen_pairs, axis=1)
+    return np.concatenate(source_pairs, axis=1)

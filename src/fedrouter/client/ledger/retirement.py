@@ -14,12 +14,20 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.renamed_models import find_moved_evaluations
-from fedrouter.client.ledger.state import LABEL_BITS, UNKNOWN_LABEL_BIT, BarCause, Ledger, is_in_last_release
+from fedrouter.client.ledger.renamed_models import list_moved_evaluations
+from fedrouter.client.ledger.state import (
+    CELL_DTYPE,
+    LABEL_BITS,
+    UNKNOWN_LABEL_BIT,
+    BarCause,
+    Ledger,
+    is_in_last_release,
+)
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import Array
 
 _ABSENT_ROWS_PER_REMAINING_ROW = 2
+_MIN_ROTATED_ROW_COUNT = 20
 
 
 class Liveness(NamedTuple):
@@ -73,7 +81,8 @@ def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
     if kinds := [kind for kind, count in header.passes_since_erasure.items() if count == 0]:
         # A row that was deleted around an erasure may have got the erased label first. Its return restores the bit.
         evaluations = ledger.evaluations.values
-        is_deleted = (counts == 1) & ~_find_rotated_evaluations(evaluations, counts == 0)
+        is_rotated = _find_rotated_evaluations(evaluations, counts == 0)
+        is_deleted = (counts == 1) & ~(is_rotated & (np.count_nonzero(is_rotated) >= _MIN_ROTATED_ROW_COUNT))
         evaluations["label_kinds"][is_deleted] &= ~(sum(LABEL_BITS[kind] for kind in kinds) | UNKNOWN_LABEL_BIT)
     header.passes_since_erasure = {
         kind: min(count + 1, max_count) for kind, count in header.passes_since_erasure.items()
@@ -117,7 +126,8 @@ class LogCoverage:
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
         self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
-        self._is_evaluation_rotated &= ~find_moved_evaluations(ledger)
+        self._is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
+        self._is_evaluation_rotated[list_moved_evaluations(ledger)[0]] = False
         if expired_round_count is not None:
             self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
@@ -147,7 +157,7 @@ class LogCoverage:
 def _find_rotated_evaluations(evaluations: Array, is_present: Array) -> NDArray[np.bool_]:
     """Return the absent evaluations before the point in time that best separates the absent from the present ones."""
     is_rotated = np.zeros(len(evaluations), np.bool_)
-    if evaluations["is_routed"].any() and not is_present.all():
+    if not is_present.all():
         order = np.lexsort((evaluations["time_ms"], evaluations["period"]))
         # Few rows of a rotated span remain, such as those of a query that was asked again.
         balances = np.cumsum(np.where(is_present[order], -_ABSENT_ROWS_PER_REMAINING_ROW, 1))
@@ -166,5 +176,6 @@ def _classify_sums(
     )
     is_allowed = (records["is_erased"] == 0) & (withheld_counts == 0)
     is_in_log = 2 * present_counts >= member_counts
-    is_expired = ~is_in_log & (2 * retained_counts >= member_counts) & is_in_last_release(records)
+    was_live = is_in_last_release(records) | (records.dtype == CELL_DTYPE and records["is_suspended"] > 0)
+    is_expired = ~is_in_log & (2 * retained_counts >= member_counts) & was_live
     return Liveness(is_allowed & (is_in_log | is_expired), is_allowed & is_expired)

@@ -45,6 +45,8 @@ VALUE_FIELDS = ("quality", "cost", "input_tokens")
 # the means in the last pass that had a row, with no price factor. They identify rows and are never transmitted.
 # `frozen_logged_cost` is the logged cost from which `cost` was computed, or NaN if an earlier format lacked it.
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
+# `output_share` is the output's share of the tokens of the first row that had both counts, or NaN.
+# `frozen_mix_ratio` is the entry of `price_factors.compute_mix_ratios` at the prices of `cost`, or NaN if not yet set.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
@@ -52,6 +54,7 @@ EVALUATION_DTYPE = np.dtype(
         *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
         *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<i8")],
+        *[("output_share", "<f4"), ("frozen_mix_ratio", "<f4")],
     ]
 )
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
@@ -69,10 +72,13 @@ _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4")
 GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 # `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag. A cell with
 # `has_shared_queries` has no token sum; see `ledger.token_sums`.
+# A cell `is_suspended` if it was once released and is live, but the last release could not hold it, as while its
+# model is retired. In version 3, that field was the upper half of `has_shared_queries`, which is 0.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
-        *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u8")],
+        *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u4")],
+        ("is_suspended", "<u4"),
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])

@@ -45,7 +45,8 @@ def sum_live_evidence(
     is_sent &= entries["cost"] <= MAX_MEAN_COST * entries["count"]
     is_sent &= is_in_totals(entries) | (format_version > 1)
     _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
-    _mark_released(ledger.cells.values, is_sent, header.sequence + 1)
+    _mark_released(cells := ledger.cells.values, is_sent, header.sequence + 1)
+    cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)
     entries = entries[is_sent]
     _replace_free_costs(entries, _find_free_cells(ledger, pool)[is_sent])
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[is_sent]

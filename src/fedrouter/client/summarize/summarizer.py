@@ -16,12 +16,13 @@ from fedrouter.client.erasure.exclusion import (
     retire_excluded_queries,
     withhold_cut_queries,
 )
+from fedrouter.client.identity.feedback_copies import find_feedback_copies
 from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
-from fedrouter.client.ledger.price_factors import look_up_prices
+from fedrouter.client.ledger.price_factors import freeze_mix_ratios, look_up_prices
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
     Liveness,
@@ -229,6 +230,8 @@ def create_summary(
     withhold_cut_queries(ledger, source)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count, now_ms)):
         withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
+    # A copy keeps its group, which holds enough other queries.
+    ledger.bar_queries(find_feedback_copies(ledger, old_query_count), BarCause.RELOCATED)
     move_renamed_cells(ledger, old_evaluation_count)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
@@ -308,7 +311,8 @@ def _freeze_evidence(
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
     mark_reweighted_cells(ledger, prices.change_counts)
-    is_edited = apply_corrections(ledger, values, prices.change_counts > 0, settings.min_cell_size)
+    mix_ratios = freeze_mix_ratios(ledger, pool, values.row_counts > 0)
+    is_edited = apply_corrections(ledger, values, prices.change_counts > 0, mix_ratios, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
@@ -320,6 +324,7 @@ def _freeze_evidence(
     center_scores = predictor.compute_center_scores() if predictor else None
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores, format_version)
     cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
+    freeze_mix_ratios(ledger, pool, values.row_counts > 0)
     mark_shared_queries(ledger)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
