@@ -143,7 +143,7 @@ def test_retry_waits_as_long_as_the_endpoint_asks(monkeypatch):
         return web.Response(status=429, headers={"retry-after": next(retry_after_values)})
 
     retry_after_values, delays = iter(["7", "3600", "soon", "Thu, 01 Jan 1970 00:00:50 GMT", "0"]), []
-    monkeypatch.setattr(endpoint, "time", SimpleNamespace(sleep=delays.append))
+    monkeypatch.setattr(endpoint, "time", SimpleNamespace(monotonic=endpoint.time.monotonic, sleep=delays.append))
     monkeypatch.setattr(service, "time", SimpleNamespace(time=lambda: 20))
     with run_mock_upstream() as server, pytest.raises(RetryLaterError, match="http_status=429"):
         server.handlers["mock"] = reply_with_rate_limit
