@@ -1,6 +1,7 @@
 """How a new price enters a model's price history, free of I/O."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 
@@ -11,6 +12,12 @@ from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec, PriceChan
 from fedrouter.policy.derivation import has_replaced_free_price
 
 _MIN_FACTOR, _MAX_FACTOR = 1e-6, 1e6
+
+
+class _PriceEntry(msgspec.Struct, frozen=True):
+    """`command` is None in an entry that merges two histories, and unset in one from release 0.3.1 or earlier."""
+
+    command: NewPrice | msgspec.UnsetType | None = msgspec.UNSET
 
 
 def change_price(model: ModelSpec, request: NewPrice, now_ms: int) -> ModelSpec:
@@ -69,6 +76,13 @@ def list_price_corrections(old: ModelSpec, new: ModelSpec, end_time_ms: int) -> 
     return [(time_ms, ratio) for time_ms, ratio in ratios.items() if ratio != 1 and time_ms < end_time_ms]
 
 
+def describe_price_command(name: str, request: NewPrice | None, now_ms: int) -> dict[str, dict[str, Any]]:
+    """Return the change log's key for the prices of model `name`, with the field from which `request` is replayed."""
+    if request is not None and request.effective_time_ms is None:
+        request = msgspec.structs.replace(request, effective_time_ms=now_ms)
+    return {f"model {name} price": msgspec.structs.asdict(_PriceEntry(request))}
+
+
 def decode_price_entry(key: str, value: str) -> ModelSpec:
     """Return the model with the prices of the change log's entry `model NAME price`."""
     return msgspec.convert({"name": key.split()[1]} | msgspec.json.decode(value), ModelSpec)
@@ -80,15 +94,14 @@ def get_initial_prices(model: ModelSpec) -> ModelSpec:
 
 
 def replay_price_entries(lost_entry: Change, entries: Sequence[Change]) -> ModelSpec:
-    """Return the prices of `lost_entry`, followed by the commands that wrote the later of the store's `entries`.
-
-    An entry holds the whole history that its store knew, and its command is the last change of that history.
-    """
+    """Return the prices of `lost_entry`, followed by the commands that wrote the later of the store's `entries`."""
     model = decode_price_entry(lost_entry.key, lost_entry.value)
     previous = ModelSpec(model.name)
     for entry in entries:
         current = decode_price_entry(entry.key, entry.value)
-        if entry.version > lost_entry.version and (request := _infer_request(previous, current, entry.version)):
+        command = msgspec.json.decode(entry.value, type=_PriceEntry).command
+        request = _infer_request(previous, current, entry.version) if command is msgspec.UNSET else command
+        if entry.version > lost_entry.version and request is not None:
             model = change_price(model, request, request.effective_time_ms or 0)
         previous = current
     return model

@@ -8,13 +8,14 @@ import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.settings import rotate_signing_key
-from fedrouter.coordinator.store import builds, federation, members, tables
+from fedrouter.coordinator.store import builds, embedders, federation, members, tables
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log, recover_store
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
+from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.coordinator import get_caller
 
 NEW_DIGEST, THIRD_DIGEST = "1" * 64, "2" * 64
@@ -238,15 +239,7 @@ def test_list_prices_on_the_restored_store_follow_lost_ones_that_return_one_by_o
     assert list_price_history(driver) == list_price_history(restored)
 
 
-@pytest.mark.parametrize(
-    ("input_price", "expected_input_price"),
-    [
-        (1, 1),
-        pytest.param(
-            None, 2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log holds both prices")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("input_price", "expected_input_price"), [(1, 1), (None, 2)])
 def test_output_price_on_the_restored_store_keeps_a_lost_input_price(
     driver, restore_store, input_price, expected_input_price
 ):
@@ -259,6 +252,53 @@ def test_output_price_on_the_restored_store_keeps_a_lost_input_price(
     restored.run(tables.set_price, api.NewPrice("a", None, None, input_price, 8))
     return_copy(driver, restored, "node")
     assert list_price_history(restored)[-2:] == [(2, 4), (expected_input_price, 8)]
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_output_price_on_the_restored_store_keeps_input_prices_that_return_one_by_one(driver, restore_store, order):
+    driver.run(tables.set_price, api.NewPrice("a", None, None, 1, 4))
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    for input_price in (2, 3):
+        driver.now_ms += 2000
+        driver.run(tables.set_price, api.NewPrice("a", input_price=input_price))
+    restored.now_ms = driver.now_ms + 1000
+    restored.run(tables.set_price, api.NewPrice("a", output_price=8))
+    for index in order:
+        restored.run(adopt_changes, [read_snapshot(driver).change_log.changes[-2:][index]])
+    assert list_price_history(restored) == [(1, 4), (2, 4), (3, 4), (3, 8)]
+
+
+def test_price_entry_of_release_0_3_1_is_replayed_on_a_lost_one(driver, restore_store, monkeypatch):
+    driver.run(tables.set_price, api.NewPrice("a", 2))
+    restored = restore_store()
+    monkeypatch.setattr(tables, "describe_price_command", lambda *_: {})
+    restored.run(tables.set_price, api.NewPrice("a", 3))
+    assert "command" not in read_snapshot(restored).change_log.changes[-1].value
+    return_copy(driver, restored, "node")
+    assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("target", "lost_request", "later_request"),
+    [
+        (federation.set_schedule, api.ScheduleChange(api.Schedule(600, 60)), api.ScheduleChange(None)),
+        (federation.change_settings, api.SettingsChange(min_cell_size=6), api.SettingsChange(min_cell_size=9)),
+        (tables.set_context_size, api.NewContextSize("a", 2000), api.NewContextSize("a", 1000)),
+        (embedders.change_embedder, *(api.NewEmbeddingSpace(EmbeddingSpace(name), None) for name in ("lost", "later"))),
+    ],
+)
+def test_command_that_repeats_the_restored_value_outranks_a_lost_change(
+    driver, restore_store, target, lost_request, later_request
+):
+    driver.run(target, later_request)
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    driver.run(target, lost_request)
+    restored.run(target, later_request)
+    expected = read_snapshot(restored).state.get_logged_values()
+    assert return_copy(driver, restored, "node") == 1
+    assert read_snapshot(restored).state.get_logged_values() == expected
 
 
 def test_backdated_price_on_the_restored_store_replaces_later_lost_changes(driver, restore_store):

@@ -45,7 +45,9 @@ def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> Fed
         for file in request.embedder.files:
             if not _has_file(transaction, file.digest):
                 raise NotFoundError(f"the embedder's file={file.name!r} has not been uploaded")
-    transaction.update_state(embedding_space=request.embedding_space, embedder=request.embedder)
+    transaction.update_state(
+        {"setting embedder": {}}, embedding_space=request.embedding_space, embedder=request.embedder
+    )
     return get_status(transaction, Request())
 
 

@@ -181,7 +181,7 @@ def get_status(transaction: Transaction, request: Request) -> FederationReport:
 @procedure("exclusive")
 def set_schedule(transaction: Transaction, request: ScheduleChange) -> FederationReport:
     """Open rounds on a schedule, or stop doing so."""
-    transaction.update_state(schedule=request.schedule)
+    transaction.update_state({"setting schedule": {}}, schedule=request.schedule)
     return get_status(transaction, Request())
 
 
@@ -192,5 +192,5 @@ def change_settings(transaction: Transaction, request: SettingsChange) -> Federa
     if (request.min_centroid_size or request.min_cell_size) and latest is not None and latest.state == "open":
         raise ConflictError(f"floors cannot change while round_id={latest.round_id} is open", "round_unfinished")
     changes = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}
-    transaction.update_state(**changes)
+    transaction.update_state({f"setting {name}": {} for name in changes}, **changes)
     return get_status(transaction, Request())

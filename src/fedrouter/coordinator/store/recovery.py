@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import msgspec
 from sqlalchemy import ColumnElement, func, select, update
 
-from fedrouter.coordinator.prices import replay_price_entries
+from fedrouter.coordinator.prices import describe_price_command, replay_price_entries
 from fedrouter.coordinator.store.members import (
     MEMBER_KEY_PREFIX,
     TOKEN_KEY_PREFIX,
@@ -171,7 +171,8 @@ def _merge_prices(transaction: Transaction, lost_entry: Change, entries: Sequenc
     """Keep both a lost price history and the prices that the operator has set on the restored store since."""
     merged = replay_price_entries(lost_entry, entries)
     models = {model.name: model for model in (*transaction.state.models, *transaction.state.retired_models)}
-    replace_model(transaction, msgspec.structs.replace(merged, context_tokens=models[merged.name].context_tokens))
+    model = msgspec.structs.replace(merged, context_tokens=models[merged.name].context_tokens)
+    replace_model(transaction, model, describe_price_command(model.name, None, transaction.now_ms))
 
 
 @procedure("read")

@@ -6,12 +6,18 @@ from contextlib import suppress
 import msgspec
 from sqlalchemy import func, insert, select
 
-from fedrouter.coordinator.prices import change_price, decode_price_entry, get_initial_prices, list_price_corrections
+from fedrouter.coordinator.prices import (
+    change_price,
+    decode_price_entry,
+    describe_price_command,
+    get_initial_prices,
+    list_price_corrections,
+)
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.members import list_removed_firms
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
-from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, RequestedKeys, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import (
     ModelSelector,
@@ -269,10 +275,14 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     retired = {model.name: model for model in state.retired_models}
     model = retired.pop(request.name, ModelSpec(request.name))
     model = msgspec.structs.replace(model, context_tokens=request.context_tokens or model.context_tokens)
+    requested: RequestedKeys = {f"model {model.name} context": {}} if request.context_tokens else {}
     if (request.input_price, request.output_price) != (None, None):
         price = NewPrice(model.name, input_price=request.input_price, output_price=request.output_price)
         model = _change_price(transaction, model, price)
-    transaction.update_state(models=parse_model_pool((*state.models, model)), retired_models=tuple(retired.values()))
+        requested = {**requested, **describe_price_command(model.name, price, transaction.now_ms)}
+    transaction.update_state(
+        requested, models=parse_model_pool((*state.models, model)), retired_models=tuple(retired.values())
+    )
     return _publish_pool_change(transaction, f"add {request.name}")
 
 
@@ -295,15 +305,15 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     model = _change_price(transaction, old_model, request)
     if request.effective_time_ms is None:
         _check_followed_change(transaction, model.name, model.price_factor / old_model.price_factor)
-    replace_model(transaction, model)
+    replace_model(transaction, model, describe_price_command(model.name, request, transaction.now_ms))
     return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolChange:
     """Set the size of a model's context window and publish."""
-    model = _require_model(transaction, request.name)
-    replace_model(transaction, msgspec.structs.replace(model, context_tokens=request.context_tokens))
+    model = msgspec.structs.replace(_require_model(transaction, request.name), context_tokens=request.context_tokens)
+    replace_model(transaction, model, {f"model {model.name} context": {}})
     return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
 
 
@@ -342,12 +352,12 @@ def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, mode
         )
 
 
-def replace_model(transaction: Transaction, new_model: ModelSpec) -> None:
+def replace_model(transaction: Transaction, new_model: ModelSpec, requested: RequestedKeys) -> None:
     models, retired_models = (
         tuple(new_model if model.name == new_model.name else model for model in pool)
         for pool in (transaction.state.models, transaction.state.retired_models)
     )
-    transaction.update_state(models=models, retired_models=retired_models)
+    transaction.update_state(requested, models=models, retired_models=retired_models)
 
 
 def _require_model(transaction: Transaction, name: str) -> ModelSpec:

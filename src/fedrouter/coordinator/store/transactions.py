@@ -21,6 +21,8 @@ from fedrouter.formats.signatures import derive_public_key, get_key_chain
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
+# The keys of the change log that a command sets, each with additional fields for its entry.
+RequestedKeys = Mapping[str, dict[str, Any]]
 
 SHORT_TIMEOUT_SECONDS = 3.0
 # For transactions that move a table, or a row for every firm.
@@ -55,12 +57,16 @@ class Transaction:
         if not get_key_chain(self.private_key).startswith(self.state.key_chain):
             raise StoreUnavailableError("the signing key was rotated; copy the new signing.key to this coordinator")
 
-    def update_state(self, **fields: Any) -> None:
-        """Set `fields`, and log what a restore must not undo. This and the methods below require the exclusive lock."""
+    def update_state(self, requested: RequestedKeys | None = None, /, **fields: Any) -> None:
+        """Set `fields`, and log what a restore must not undo. This and the methods below require the exclusive lock.
+
+        The keys in `requested` are logged even if unchanged, so that they outrank a lost change that returns later.
+        """
         old_values = self.state.get_logged_values()
         self.write_state(msgspec.structs.replace(self.state, **fields))
         values = self.state.get_logged_values()
-        self.log_changes({key: value for key, value in values.items() if value != old_values.get(key)})
+        changed = {key: value for key, value in values.items() if value != old_values.get(key)}
+        self.log_changes(changed | {key: values[key] | extra for key, extra in (requested or {}).items()})
 
     def write_state(self, state: FederationState) -> None:
         self.state, content = state, encode_json(state)
