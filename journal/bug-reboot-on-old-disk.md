@@ -13,6 +13,8 @@
 
 **Cost.** After a reboot, and at the first start of this release or of a new coordinator, uploads and new tables wait 2.5 to 25 s on that coordinator. Running nodes keep serving.
 
+**The operator's copy** holds every change that was made from that account, but `round open`, `round close` and `table republish` did not present it. An operator who did not know of the old disk thus opened a round to a revoked firm. These commands now return the copy first, at the cost of one request; `test_command_that_publishes_first_returns_a_revocation_that_only_the_operator_holds` covers each. Commands that only read do not, because they must change nothing.
+
 **What no fix can reach.** In one history the machine has rebooted on its current disk, and its nodes are gone for good. In another it has an old disk, and the only holders of a revocation are cut off. The coordinator reads the same disk and gets the same requests in both. The first must resume without an operator, and the second must not, so every finite wait is wrong for one of them. The two histories are `test_rebooted_coordinator_resumes_without_an_operator_although_a_node_is_gone` and the strict `xfail` `test_revocation_holds_while_its_only_holder_stays_unreachable`. An unlimited wait would let any one of 400 firms stop all rounds after each reboot, by switching a node off. Waiting for a majority of the nodes does not help if the only holder is in the minority, and acknowledging a revocation only once a majority holds it would make revocations fail during outages.
 
 The same holds for versions. If every copy of the latest version is lost and the clock is behind it too, the process sees exactly what it would if that version had never been published, and must issue a number.

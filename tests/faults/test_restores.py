@@ -7,14 +7,17 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from sqlalchemy import delete, update
 
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
 from fedrouter.coordinator.rounds.rules import RoundClock
-from fedrouter.coordinator.settings import open_store
-from fedrouter.coordinator.store.rounds import set_round_clock
+from fedrouter.coordinator.settings import initialize_coordinator, open_store
+from fedrouter.coordinator.store.rounds import open_round, set_round_clock
+from fedrouter.coordinator.store.schema import participants, upload_contents
+from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
-from fedrouter.formats.admin_messages import CHANGE_SETTINGS, SettingsChange
+from fedrouter.formats.admin_messages import CHANGE_SETTINGS, NewRound, SettingsChange
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.table import decode_table
@@ -22,6 +25,7 @@ from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.processes import create_trigger_environment, is_ready, step_clocks
 from tests.support.cluster import run_command, wait_until
+from tests.support.coordinator import MODELS, find_free_port, run_coordinator
 
 
 @pytest.fixture
@@ -164,6 +168,24 @@ def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
         download_table(leaked, version, retry_seconds=120)
 
 
+@pytest.mark.parametrize("command", ["round open", "round close", "table republish {version}"])
+def test_command_that_publishes_first_returns_a_revocation_that_only_the_operator_holds(
+    create_cluster, tmp_path, monkeypatch, command
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "operator"))
+    federation = Federation(create_cluster(router_count=0, dimension=DIMENSION))
+    arguments = command.format(version=federation.publish_round()).split()
+    if command == "round close":
+        federation.admin.open_round()
+    federation.control.copy_disk("coordinator-0")
+    federation.admin.revoke_member("firm-0")
+    reboot_coordinator_on_old_disk(federation)
+    download_table(federation.firms[1], federation.admin.list_tables()[0].version, retry_seconds=60)
+    options = "--credentials", federation.cluster.admin_credentials, "--retry-seconds", 0
+    assert "admin recover" in run_command("admin", *options, *arguments, expected_status=75).stderr
+    assert federation.admin.list_firms()[0].state == "revoked"
+
+
 def test_restarted_coordinator_returns_a_revocation_that_no_member_holds(federation):
     control, leaked = federation.control, federation.firms[0]
     version = federation.admin.list_tables()[0].version
@@ -210,3 +232,60 @@ def test_coordinator_that_reboots_with_its_clock_ahead_does_not_seal_the_round(
         control.start("coordinator-0")
         wait_until(lambda: is_ready(federation.cluster.coordinator_urls[0]))
         assert not poll_until(lambda: admin.get_round().state != "open", 3 * CATCH_UP_SECONDS)
+
+
+@pytest.fixture
+def postgres_directory(tmp_path, postgres_database_url):
+    directory, urls = tmp_path / "coordinator", [f"http://127.0.0.1:{find_free_port()}"]
+    initialize_coordinator(directory, MODELS, urls, database_url=postgres_database_url)
+    return directory
+
+
+def open_round_before_a_reboot(directory, deadline_seconds):
+    """Leave a stopped coordinator with an open round whose age no monotonic clock knows."""
+    with run_coordinator(directory) as coordinator:
+        coordinator.admin.add_firm("x", 100)
+    with closing(open_store(directory)) as store:
+        round_id = store.run(open_round, NewRound(deadline_seconds)).round_id
+        store.run(set_round_clock, RoundClock(round_id, 0, "an earlier boot", 0))
+
+
+@pytest.mark.replicated
+def test_sole_coordinator_that_reboots_with_its_clock_ahead_of_postgresql_does_not_seal_the_round(
+    postgres_directory, monkeypatch, tmp_path
+):
+    environment = create_trigger_environment(tmp_path / "triggers") | {"FEDROUTER_TEST_PROCESS_NAME": "coordinator-0"}
+    for name, value in environment.items():
+        monkeypatch.setenv(name, value)
+    open_round_before_a_reboot(postgres_directory, 3600)
+    with step_clocks(["coordinator-0"], 2 * 86400), run_coordinator(postgres_directory) as coordinator:
+        assert not poll_until(lambda: coordinator.admin.get_round().state != "open", 3 * CATCH_UP_SECONDS)
+
+
+@pytest.mark.parametrize("is_postgres", [False, pytest.param(True, marks=pytest.mark.replicated)])
+def test_rebooted_coordinator_seals_an_overdue_round_at_once(request, tmp_path, is_postgres):
+    directory = request.getfixturevalue("postgres_directory") if is_postgres else tmp_path / "coordinator"
+    open_round_before_a_reboot(directory, deadline_seconds := 10)
+    time.sleep(deadline_seconds)
+    with run_coordinator(directory) as coordinator:
+        assert poll_until(lambda: coordinator.admin.get_round().state != "open", deadline_seconds - 1)
+
+
+@pytest.mark.replicated
+def test_coordinator_raises_the_alarm_when_its_running_store_loses_an_acknowledged_upload(postgres_directory):
+    @procedure("exclusive")
+    def roll_back_upload(transaction):
+        transaction.execute(delete(upload_contents).filter_by(firm_id="x"))
+        transaction.execute(update(participants).filter_by(firm_id="x").values(upload_digest=None, credited_weight=0))
+
+    with run_coordinator(postgres_directory) as coordinator:
+        admin = coordinator.admin
+        firms, round_id = admin.add_firms({"x": 100, "y": 700, "z": 100}), admin.open_round().round_id
+        for name in ("x", "y"):
+            coordinator.upload(firms[name], round_id)
+        with closing(open_store(postgres_directory)) as store:
+            store.run(roll_back_upload)
+        assert "a receipt of firm='x'" in wait_until(lambda: admin.get_status().restore_alarm, 20)
+        assert admin.recover().refused_round_id == round_id
+        assert coordinator.run_round(firms.values()).upload_count == 3
+        assert admin.get_status().restore_alarm is None

@@ -13,9 +13,9 @@ import psutil
 import pytest
 
 from fedrouter.cluster.info import ClusterError, load_cluster_info
-from fedrouter.cluster.launcher import start_cluster, stop_cluster
-from fedrouter.cluster.layout import get_coordinator_directory
-from fedrouter.cluster.ports import is_port_free
+from fedrouter.cluster.launcher import start_cluster, start_process, stop_cluster
+from fedrouter.cluster.layout import get_coordinator_directory, get_store_directory
+from fedrouter.cluster.ports import is_port_free, is_port_listening
 from fedrouter.cluster.processes import find_group_members, is_alive, kill_group
 from fedrouter.errors import ConflictError
 from tests.support.cluster import DEFAULT_MODELS, run_cluster, run_command, wait_until
@@ -74,6 +74,24 @@ def test_concurrent_launchers_restart_only_the_dead_process_once(cluster):
     assert first["coordinator-0"] == cluster.get_process("coordinator-0").pid
     assert first["router-0"] != router.pid
     assert not any(map(is_alive, old_members))
+
+
+def test_repeated_start_waits_for_the_processes_of_an_interrupted_one(cluster):
+    for process in cluster.processes:
+        kill_group(process)
+    for process in cluster.processes:
+        start_process(cluster.directory, process.name)
+    assert all(is_port_listening(process.ports[0]) for process in start_cluster(cluster.directory).processes)
+
+
+@pytest.mark.replicated
+def test_repeated_start_waits_for_the_store_of_an_interrupted_one(create_cluster):
+    cluster = create_cluster(replicated=True, coordinator_count=1, router_count=0)
+    stop_cluster(cluster.directory)
+    for process in cluster.get_processes("etcd", "postgres"):
+        start_process(cluster.directory, process.name)
+    start_cluster(cluster.directory)
+    run_command("cluster", "status", "--node-directory", get_store_directory(Path(cluster.directory)) / "store-0")
 
 
 def test_recycled_pid_is_neither_trusted_nor_signalled(cluster):

@@ -5,6 +5,7 @@ import dataclasses
 import json
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -109,6 +110,15 @@ def test_nodes_stay_current_while_their_firms_token_is_replaced(create_cluster, 
         change_price(4, updated)
         wait_until(lambda: list_nodes() == [(old.name, "current", False), (old.name, "refused", False)])
         wait_until(lambda: (updated.get_sync_state(), outdated.get_sync_state()) == ("current", "refused"))
+        refusal_time = time.monotonic()
+
+        def has_polled_since_the_refusal():
+            elapsed_seconds = time.monotonic() - refusal_time
+            return any(
+                node.state == "refused" and node.poll_age_seconds < elapsed_seconds for node in admin.list_nodes()
+            )
+
+        wait_until(has_polled_since_the_refusal)
 
 
 def test_embedder_is_changed_under_text_traffic(create_cluster, tmp_path):

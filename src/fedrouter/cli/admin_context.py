@@ -21,6 +21,13 @@ def create_admin_client(context: typer.Context) -> AdminClient:
     return context.with_resource(client)
 
 
+def create_publishing_client(context: typer.Context) -> AdminClient:
+    """Connect for a command that leads to a table, and first return the changes that the store has lost."""
+    client = create_admin_client(context)
+    client.return_changes()
+    return client
+
+
 def print_reply(reply: object, as_json: bool) -> None:
     """Print like `print_result`, with times as dates and coverages as percentages in the text form."""
     print_result(reply, as_json, None if as_json else format_reply(reply))

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from fedrouter.cli.admin_context import create_admin_client, format_reply, print_reply
+from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, format_reply, print_reply
 from fedrouter.cli.output import JsonOption, print_result
 from fedrouter.formats.admin_messages import DEFAULT_DEADLINE_SECONDS, RoundReport, Schedule
 
@@ -32,7 +32,7 @@ def open_round(
     context: typer.Context, deadline_seconds: DeadlineOption = DEFAULT_DEADLINE_SECONDS, as_json: JsonOption = False
 ) -> None:
     """Open a round, which freezes the firms' weights and the model pool."""
-    report = create_admin_client(context).open_round(deadline_seconds)
+    report = create_publishing_client(context).open_round(deadline_seconds)
     names = ("round_id", "state", "firm_count", "deadline_ms")
     print_result(report, as_json, format_reply({name: getattr(report, name) for name in names}))
 
@@ -40,7 +40,7 @@ def open_round(
 @app.command("close")
 def close_round(context: typer.Context, round_id: RoundArgument = None, as_json: JsonOption = False) -> None:
     """Seal the round and wait for its outcome. Exits with status 1 if it is refused."""
-    report = create_admin_client(context).close_round(round_id)
+    report = create_publishing_client(context).close_round(round_id)
     _print_report(report, as_json)
     if report.state == "refused":
         raise typer.Exit(1)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from fedrouter.cli.admin_context import create_admin_client, print_reply
+from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, print_reply
 from fedrouter.cli.output import JsonOption
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import InvalidTableError, NotFoundError
@@ -99,5 +99,5 @@ def compare_versions(
 @app.command("republish")
 def republish_table(context: typer.Context, version: VersionArgument, as_json: JsonOption = False) -> None:
     """Publish an old table's content under a new version and the current pool, and refuse any unfinished round."""
-    record = create_admin_client(context).republish_table(version)
+    record = create_publishing_client(context).republish_table(version)
     print_reply({"table_version": record.version, "source_version": version, "digest": record.digest}, as_json)

@@ -30,6 +30,7 @@ from fedrouter.cluster.processes import (
     create_start_error,
     find_group_leader,
     is_alive,
+    is_paused,
     poll_until,
     spawn_process,
     stop_groups,
@@ -165,11 +166,14 @@ def _apply_settings(cluster: ClusterInfo, directory: Path, given_settings: dict[
 
 
 def _spawn_missing_processes(cluster: ClusterInfo, infos: Sequence[ProcessInfo]) -> dict[str, psutil.Process]:
-    """Return the leaders of the new process groups by name."""
+    """Return the leaders of the process groups by name, except paused ones, which waiting would not start."""
     leaders = {}
     for info in infos:
         if leader := find_group_leader(info):
             info.pid = leader.pid
+            # An interrupted launcher may have left it starting.
+            if not is_paused(leader):
+                leaders[info.name] = leader
         else:
             for port in info.ports:
                 reserve_port(port, Path(cluster.directory))
@@ -186,16 +190,22 @@ def _wait_for_processes(cluster: ClusterInfo, leaders: dict[str, psutil.Process]
 
 
 def _start_missing_processes(cluster: ClusterInfo) -> None:
-    if cluster.settings.replicated:
-        start_store(cluster)
     # `coordinator init` writes the settings last, and can be repeated after an interruption.
-    for path in (Path(cluster.admin_credentials), Path(cluster.admin_credentials).with_name("settings.json")):
+    paths = Path(cluster.admin_credentials), Path(cluster.admin_credentials).with_name("settings.json")
+    is_store_running = all(map(find_group_leader, cluster.get_processes("etcd", "postgres")))
+    # A running store that is degraded must not keep the other processes from restarting, so it is awaited last.
+    is_store_awaited_last = is_store_running and all(path.exists() for path in paths)
+    if cluster.settings.replicated and not is_store_awaited_last:
+        start_store(cluster)
+    for path in paths:
         if not path.exists():
             _initialize_coordinator(cluster, path)
     leaders = _spawn_missing_processes(cluster, cluster.get_processes("coordinator"))
     _enroll_routers(cluster, leaders)
     leaders |= _spawn_missing_processes(cluster, cluster.get_processes("router"))
     _wait_for_processes(cluster, leaders)
+    if cluster.settings.replicated and is_store_awaited_last:
+        start_store(cluster)
 
 
 def start_store(cluster: ClusterInfo) -> None:
@@ -204,8 +214,6 @@ def start_store(cluster: ClusterInfo) -> None:
     from fedrouter.cluster.store.status import open_status_reader
 
     leaders = _spawn_missing_processes(cluster, cluster.get_processes("etcd", "postgres"))
-    if not leaders:
-        return
     configuration = load_node_configuration(get_store_directory(Path(cluster.directory)) / "store-0")
     with open_status_reader(configuration) as fetch_status:
 

@@ -41,6 +41,13 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
+def is_paused(process: psutil.Process) -> bool:
+    try:
+        return process.status() == psutil.STATUS_STOPPED
+    except psutil.NoSuchProcess:
+        return False
+
+
 def send_signal(processes: Sequence[psutil.Process], signal_number: int) -> None:
     """psutil compares creation times, so a pid that was recycled since the lookup receives nothing."""
     for process in processes:

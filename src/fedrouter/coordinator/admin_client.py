@@ -58,13 +58,13 @@ class AdminClient:
         path = f"{operation.path}?request_id={secrets.token_hex(16)}"
         assert isinstance(request, msgspec.Struct)
         if operation in _LOGGED_OPERATIONS or operation is api.RECOVER:
-            self._return_changes()
+            self.return_changes()
         reply = self._connection.fetch_json("POST", path, operation.reply_type, request)
         if operation in _LOGGED_OPERATIONS:
             self._exchange_changes()
         return reply
 
-    def _return_changes(self) -> None:
+    def return_changes(self) -> None:
         """Let a restored store catch up, because a change of its outdated state would outrank the lost changes."""
         self._exchange_changes(is_required=True)
 
@@ -149,7 +149,7 @@ class AdminClient:
 
     def is_token_valid(self, token: str) -> bool:
         """Return whether the coordinators accept `token`, once they have this account's copy of the change log."""
-        self._return_changes()
+        self.return_changes()
         credentials = msgspec.structs.replace(self.credentials, token=token)
         with CoordinatorConnection(credentials, self._retry_seconds) as connection:
             try:

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from fedrouter.coordinator.admin_client import compute_token_digest
 from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store import recovery
@@ -95,6 +96,7 @@ class TableDistributor:
         self._checked_proofs = _CallCache(follower, CHECKED_PROOF_COUNT)
         self._renewals = _CallCache(follower, capacity=1)
         self._pending_polls: dict[tuple[str, ...], NodePoll] = {}
+        self._refusal_times_ms: dict[str, int] = {}
         self._adoption_lock = asyncio.Lock()
         self._table_request_time = -math.inf
         self._table_suppliers: set[Caller] = set()
@@ -174,8 +176,15 @@ class TableDistributor:
     async def flush_polls(self) -> None:
         """Write the polls since the last flush to the node inventory, in one transaction."""
         polls, self._pending_polls = self._pending_polls, {}
-        if polls:
-            await self._follower.run_procedure(record_polls, polls.values())
+        refusal_times_ms, self._refusal_times_ms = self._refusal_times_ms, {}
+        if polls or refusal_times_ms:
+            await self._follower.run_procedure(record_polls, polls.values(), refusal_times_ms)
+
+    def record_refused_poll(self, token: str) -> None:
+        """A token that was never valid causes no write."""
+        snapshot, digest = self._follower.snapshot, compute_token_digest(token)
+        if snapshot is not None and digest in snapshot.used_digests:
+            self._refusal_times_ms[digest] = get_time_ms()
 
     async def run(self) -> None:
         while True:

@@ -15,17 +15,18 @@ from pathlib import Path
 from typing import ParamSpec, TypeVar
 
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, CatchUp
+from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.settings import Settings, open_store
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
 from fedrouter.coordinator.store.members import Caller
-from fedrouter.coordinator.store.recovery import adopt_changes, check_proof
+from fedrouter.coordinator.store.recovery import adopt_changes, check_proof, find_lost_receipts, raise_alarm
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Procedure
 from fedrouter.errors import AuthenticationError, RetryLaterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory
 from fedrouter.formats.floors import open_second_floor
-from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.proofs import Receipt, TableProof
 from fedrouter.formats.signatures import derive_public_key
 
 Parameters = ParamSpec("Parameters")
@@ -37,6 +38,7 @@ MIN_READ_INTERVAL_SECONDS = 0.01
 MAX_SNAPSHOT_AGE_SECONDS = 1.0
 # In a longer gap, another coordinator may have published a table, and a restore may have undone that.
 MAX_READ_GAP_SECONDS = 2.0
+RECEIPT_CHECK_INTERVAL_SECONDS = 1.0
 STORE_THREAD_COUNT = 8
 WARNING_INTERVAL_SECONDS = 10.0
 
@@ -57,6 +59,8 @@ class StoreFollower:
         self._catch_up_time = math.inf
         self._catch_up = CatchUp(self.store, self._floor, is_local=settings.database_url is None)
         self._is_caught_up = False
+        self._receipts: set[Receipt] = set()
+        self._next_receipt_check_time = 0.0
         self.snapshot: Snapshot | None = None
         self.read_count = self.failed_transaction_count = 0
         self._snapshot_time = 0.0
@@ -118,6 +122,11 @@ class StoreFollower:
             raise RetryLaterError(
                 "the coordinator has just started, and routing nodes have yet to confirm its store", "catching_up"
             )
+
+    def record_receipt(self, receipt: Receipt) -> None:
+        """Check `receipt` repeatedly until its round ends. Only PostgreSQL can be rolled back under this process."""
+        if self._settings.database_url is not None:
+            self._receipts.add(receipt)
 
     def request_read(self) -> None:
         self._is_read_requested.set()
@@ -197,7 +206,7 @@ class StoreFollower:
         if previous is not None and next(reversed(previous.change_counts)) not in snapshot.change_counts:
             store.run(adopt_changes, previous.change_log.changes)
             snapshot = store.run(read_snapshot, snapshot)
-        snapshot = self._catch_up.check_progress(snapshot)
+        snapshot = self._catch_up.check_progress(self._check_receipts(snapshot))
         self._catch_up.save_changes(snapshot.change_log)
         if previous is not None and previous.latest_table == snapshot.latest_table:
             return snapshot
@@ -217,6 +226,24 @@ class StoreFollower:
                 self._floor.path.unlink(missing_ok=True)
             else:
                 self._raise_floor(proof)
+        return snapshot
+
+    def _check_receipts(self, snapshot: Snapshot) -> Snapshot:
+        """Raise the alarm if the store has lost an upload that this process acknowledged."""
+        has_progressed = self.snapshot is not None and self.snapshot.progress != snapshot.progress
+        if not self._receipts or not (has_progressed or time.monotonic() >= self._next_receipt_check_time):
+            return snapshot
+        receipts, self._next_receipt_check_time = (
+            self._receipts.copy(),
+            time.monotonic() + RECEIPT_CHECK_INTERVAL_SECONDS,
+        )
+        if lost_receipts := self.store.run(find_lost_receipts, receipts):
+            raise_alarm(self.store, max(lost_receipts, key=lambda receipt: receipt.round_id))
+            self._receipts.difference_update(lost_receipts)
+            return self.store.run(read_snapshot, snapshot)
+        if (progress := snapshot.progress) is not None:
+            max_finished_id = progress.round_id - is_unfinished(progress.state)
+            self._receipts.difference_update([receipt for receipt in receipts if receipt.round_id <= max_finished_id])
         return snapshot
 
     def _raise_floor(self, proof: TableProof) -> None:

@@ -8,7 +8,7 @@ import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.settings import rotate_signing_key
-from fedrouter.coordinator.store import builds, embedders, federation, members, tables
+from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log, recover_store
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import procedure
@@ -104,6 +104,36 @@ def test_only_the_admin_returns_changes_after_a_rotation_on_the_restored_store(d
     rotate_key(restored)
     assert return_copy(driver, restored, "node") == 0
     return_copy(driver, restored, "admin")
+    assert list_firms(restored)["y"][0] == "revoked"
+
+
+def test_rotation_after_a_recovery_waits_for_the_nodes_that_may_hold_lost_changes(driver, restore_store):
+    def record_poll(name):
+        restored.now_ms += 1000
+        poll = nodes.NodePoll(name, "edge", "id", get_caller(name).token_digest, None, restored.now_ms)
+        restored.run(nodes.record_polls, [poll])
+        restored.now_ms += 1000
+
+    driver.run(members.revoke_member, api.MemberName("firm", "y"))
+    restored = restore_store()
+    for name in ("x", "y"):
+        record_poll(name)
+    restored.run(recover_store, api.Request())
+    with pytest.raises(ConflictError, match="node_count=2 nodes have not reported since the recovery"):
+        rotate_key(restored)
+    return_copy(driver, restored, "node")
+    record_poll("x")
+    rotate_key(restored)
+    assert list_firms(restored)["y"][0] == "revoked"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leaked key could have signed the same change")
+def test_change_that_only_a_client_holds_returns_after_a_rotation_on_the_restored_store(driver, restore_store):
+    driver.run(members.revoke_member, api.MemberName("firm", "y"))
+    restored = restore_store()
+    restored.run(recover_store, api.Request())
+    rotate_key(restored)
+    return_copy(driver, restored, "client")
     assert list_firms(restored)["y"][0] == "revoked"
 
 

@@ -231,3 +231,19 @@ def test_node_inventory_keeps_the_latest_poll(driver):
         )
     driver.run(nodes.delete_expired_nodes)
     assert [node.state for node in driver.run(nodes.list_nodes, api.Request())] == ["current", "lagging", "silent"]
+
+
+def test_node_with_a_revoked_token_is_refused_until_it_stops_polling(driver):
+    def list_states():
+        return [node.state for node in driver.run(nodes.list_nodes, api.Request())]
+
+    driver.add_firms(x=100)
+    digest = get_caller("x").token_digest
+    for name, age_ms in (("running", 0), ("stopped", 2 * nodes.SILENCE_MS)):
+        driver.run(nodes.record_polls, [nodes.NodePoll("x", name, "id", digest, None, driver.now_ms - age_ms)])
+    driver.run(members.revoke_member, api.MemberName("firm", "x"))
+    assert list_states() == ["refused", "silent"]
+    driver.now_ms += 2 * nodes.SILENCE_MS
+    assert list_states() == ["silent", "silent"]
+    driver.run(nodes.record_polls, [], {digest: driver.now_ms})
+    assert list_states() == ["refused", "silent"]

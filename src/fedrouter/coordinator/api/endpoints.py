@@ -21,6 +21,7 @@ class Endpoint:
     """A body type is a message type, `bytes`, or None for no body. `description` defaults to the docstring.
 
     One that `serves_catch_up` also answers while the store may be outdated, because members return losses through it.
+    `record_refusal` receives each token that fails authentication.
     """
 
     method: str
@@ -33,6 +34,7 @@ class Endpoint:
     has_empty_reply: bool = False
     has_request_id: bool = False
     serves_catch_up: bool = False
+    record_refusal: Callable[[str], None] | None = None
 
 
 def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:

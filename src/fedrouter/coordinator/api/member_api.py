@@ -74,6 +74,7 @@ class MemberApi:
                 bytes,
                 has_empty_reply=True,
                 serves_catch_up=True,
+                record_refusal=distributor.record_refused_poll,
             ),
             Endpoint("GET", "/v1/tables/{version}", _ALL_ROLES, self.download_table, None, bytes),
             Endpoint(

@@ -68,9 +68,9 @@ async def authenticate_token(follower: StoreFollower, token: str, roles: Collect
     if digest not in snapshot.callers:
         # Another coordinator may have enrolled the token since the last read.
         snapshot = await follower.wait_for_read()
-    caller, restored_digests = snapshot.callers.get(digest), snapshot.restored_digests
+    caller = snapshot.callers.get(digest)
     # A member's token may still return from the admin's copy of the change log. An admin token cannot.
-    if restored_digests is not None and digest not in restored_digests and set(roles) != {"admin"}:
+    if snapshot.state.restore_alarm is not None and digest not in snapshot.used_digests and set(roles) != {"admin"}:
         raise RestoreDetectedError("it does not know this token")
     if caller is None or caller.has_expired(get_time_ms()):
         raise AuthenticationError("the token is unknown, revoked or expired")

@@ -27,6 +27,7 @@ class UploadCommitter:
         outcome = await asyncio.shield(future)
         if isinstance(outcome, Exception):
             raise outcome
+        self._follower.record_receipt(outcome)
         return outcome
 
     async def run(self) -> None:

@@ -79,6 +79,10 @@ class RoundTimer:
         self._opening_time = monotonic_time - age_ms / 1000
         self._was_clock_behind = self.relies_on_wall_clock = False
 
+    def limit_age(self, age_ms: float, monotonic_time: float) -> None:
+        """Lower the wall clock's estimate to the age that another machine's clock showed at `monotonic_time`."""
+        self._opening_time = max(self._opening_time, monotonic_time - age_ms / 1000)
+
     def measure_age(self, progress: RoundProgress | None, now_ms: int, monotonic_time: float) -> RoundAge | None:
         """Call this for each read of the store. Only for a round that precedes the first read does `now_ms` count."""
         previous_time, self._previous_time = self._previous_time, monotonic_time

@@ -22,7 +22,7 @@ from fedrouter.coordinator.rounds.rules import (
 from fedrouter.coordinator.store.builds import claim_build, record_build_failure, renew_build_lease
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
-from fedrouter.coordinator.store.rounds import advance_round, read_boot_id, set_round_clock
+from fedrouter.coordinator.store.rounds import advance_round, read_boot_id, read_server_round_age_ms, set_round_clock
 from fedrouter.coordinator.store.uploads import delete_expired_uploads
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.federation import get_time_ms
@@ -46,6 +46,7 @@ class RoundScheduler:
         self._worker: Process | None = None
         self._timer = RoundTimer()
         self._initial_clocks: set[RoundClock | None] = set()
+        self._has_read_server_age = False
 
     async def run(self) -> None:
         try:
@@ -85,6 +86,10 @@ class RoundScheduler:
         now = time.monotonic()
         clock = clock if clock is not None and clock.round_id == age.round_id else None
         self._initial_clocks = self._initial_clocks or {clock}
+        if self._timer.relies_on_wall_clock and not self._has_read_server_age:
+            if (age_ms := await self._follower.run_procedure(read_server_round_age_ms, age.round_id)) is not None:
+                self._timer.limit_age(age_ms, now)
+            self._has_read_server_age = True
         if not self._timer.relies_on_wall_clock:
             if clock is None:
                 clock = RoundClock(age.round_id, age.age_ms, read_boot_id(), now)

@@ -8,10 +8,10 @@ from sqlalchemy import func, insert, select
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.members import Caller, list_callers, list_used_digests, log_enrolments, set_admin_token
-from fedrouter.coordinator.store.nodes import list_nodes, read_blocks
+from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
-from fedrouter.coordinator.store.schema import federation
+from fedrouter.coordinator.store.schema import federation, nodes
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
@@ -41,7 +41,7 @@ class Snapshot:
     change_log: ChangeLog
     change_counts: dict[str, int]  # The length of each prefix of the change log, by its digest.
     blocks: dict[tuple[str, str], Blocks]
-    restored_digests: set[str] | None  # While the restore alarm is set, the digests of all valid and revoked tokens.
+    used_digests: set[str]  # The digests of all valid and revoked tokens.
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -128,6 +128,14 @@ def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None
             f"member={old_nodes[0].member_name!r}, and would refuse every later table; upgrade the nodes without a "
             "node_id in `admin node list`, or pass --ignore-old-nodes"
         )
+    if (
+        polls := list_accepted_polls(transaction, nodes.c.last_poll_ms < transaction.state.recovered_ms)
+    ) and not ignore_old_nodes:
+        raise ConflictError(
+            f"node_count={len(polls)} nodes have not reported since the recovery, such as node={polls[-1].node_name!r} "
+            f"of member={polls[-1].member_name!r}, and the store would ignore the lost changes that they may hold; "
+            "wait for them, or pass --ignore-old-nodes"
+        )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -145,9 +153,9 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
     transaction.check_signing_key()
     state = transaction.state
     if previous is not None and previous.state.member_revision == state.member_revision:
-        callers = previous.callers
+        callers, digests = previous.callers, previous.used_digests
     else:
-        callers = list_callers(transaction)
+        callers, digests = list_callers(transaction), list_used_digests(transaction)
     is_unchanged = previous is not None and previous.state.change_revision == state.change_revision
     log = previous.change_log if previous is not None and is_unchanged else read_change_log(transaction)
     # A change of a member leaves this log equal, and must not wake the polls.
@@ -159,7 +167,6 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
         blocks = previous.blocks
     else:
         blocks = read_blocks(transaction)
-    digests = None if state.restore_alarm is None else list_used_digests(transaction)
     return Snapshot(
         state, callers, get_progress(transaction), find_table_record(transaction), log, change_counts, blocks, digests
     )

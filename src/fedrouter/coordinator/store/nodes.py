@@ -1,10 +1,10 @@
 """The routing nodes that polled recently, the version that each serves, and the copies of their blocks."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import msgspec
-from sqlalchemy import delete, func, insert, select, text
+from sqlalchemy import ColumnElement, delete, func, insert, select, text
 
 from fedrouter.coordinator.store.members import list_callers
 from fedrouter.coordinator.store.schema import members, node_blocks, nodes, routing_tables
@@ -40,19 +40,45 @@ class NodePoll(NamedTuple):
 
 
 @procedure("shared")
-def record_polls(transaction: Transaction, polls: Collection[NodePoll]) -> None:
-    """`polls` has at most one entry per node."""
-    # Sorted keys make concurrent coordinators lock rows in the same order.
-    transaction.execute(_UPSERT_NODE, [poll._asdict() for poll in sorted(polls)])
+def record_polls(
+    transaction: Transaction, polls: Collection[NodePoll], refusal_times_ms: Mapping[str, int] | None = None
+) -> None:
+    """`refusal_times_ms` has the time of each revoked token's latest poll, by token digest."""
+    refused_polls = _attribute_refusals(transaction, refusal_times_ms) if refusal_times_ms else []
+    if polls_by_node := {poll[:3]: poll for poll in (*refused_polls, *polls)}:
+        # Sorted keys make concurrent coordinators lock rows in the same order.
+        transaction.execute(_UPSERT_NODE, [poll._asdict() for poll in sorted(polls_by_node.values())])
+
+
+def _attribute_refusals(transaction: Transaction, times_ms: Mapping[str, int]) -> list[NodePoll]:
+    """The body of a refused poll is not read, so it counts for each node that was among the last to use its token."""
+    polls = _select_polls(transaction, nodes.c.token_digest.in_(times_ms))
+    latest_ms = {poll.token_digest: poll.last_poll_ms for poll in polls}
+    return [
+        poll._replace(last_poll_ms=times_ms[poll.token_digest])
+        for poll in polls
+        if latest_ms[poll.token_digest] - poll.last_poll_ms <= SILENCE_MS
+    ]
+
+
+def _select_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:
+    """Return the polls in ascending time order."""
+    query = select(*(nodes.c[name] for name in NodePoll._fields)).where(*conditions)
+    return [NodePoll(*row) for row in transaction.execute(query.order_by(nodes.c.last_poll_ms))]
+
+
+def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:
+    """Return the last poll of each node that can return lost changes: it has a valid token and a node ID."""
+    callers = list_callers(transaction)
+    return [poll for poll in _select_polls(transaction, *conditions) if poll.node_id and poll.token_digest in callers]
 
 
 @procedure("read")
 def list_recent_polls(transaction: Transaction, age_ms: int) -> set[tuple[str, str, int]]:
     """Return the member name, node ID and time of each node's last poll, if it is within `age_ms` of the latest."""
     latest_ms = select(func.max(nodes.c.last_poll_ms)).correlate(None).scalar_subquery()
-    rows = transaction.execute(select(nodes).where(nodes.c.node_id != "", nodes.c.last_poll_ms >= latest_ms - age_ms))
-    callers = list_callers(transaction)
-    return {(row.member_name, row.node_id, row.last_poll_ms) for row in rows if row.token_digest in callers}
+    polls = list_accepted_polls(transaction, nodes.c.last_poll_ms >= latest_ms - age_ms)
+    return {(poll.member_name, poll.node_id, poll.last_poll_ms) for poll in polls}
 
 
 def read_blocks(transaction: Transaction) -> dict[tuple[str, str], Blocks]:
@@ -112,7 +138,7 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
                 member_name=row.member_name,
                 node_name=row.node_name,
                 table_version=row.table_version,
-                state="refused" if caller is None else _classify_node(poll_age_ms, row.table_version, latest_version),
+                state=_classify_node(poll_age_ms, caller is not None, row.table_version, latest_version),
                 table_age_seconds=None if row.published_ms is None else (now_ms - row.published_ms) / 1000,
                 poll_age_seconds=poll_age_ms / 1000,
                 firm=firms.get(row.member_name),
@@ -123,9 +149,13 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
     return sorted(records, key=lambda record: (record.member_name, record.node_name, record.node_id))
 
 
-def _classify_node(poll_age_ms: int, version: int | None, latest_version: int | None) -> NodeStatus:
+def _classify_node(
+    poll_age_ms: int, has_valid_token: bool, version: int | None, latest_version: int | None
+) -> NodeStatus:
     if poll_age_ms > SILENCE_MS:
         return "silent"
+    if not has_valid_token:
+        return "refused"
     if version != latest_version:
         return "lagging"
     return "waiting" if version is None else "current"

@@ -2,7 +2,7 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 from sqlalchemy import ColumnElement, func, select, update
@@ -17,9 +17,17 @@ from fedrouter.coordinator.store.members import (
     get_enrolled_digest,
     invalidate_callers,
 )
-from fedrouter.coordinator.store.nodes import list_nodes
+from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import changes, embedder_files, members, participants, rounds, routing_tables
+from fedrouter.coordinator.store.schema import (
+    changes,
+    embedder_files,
+    members,
+    nodes,
+    participants,
+    rounds,
+    routing_tables,
+)
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
     find_table_record,
@@ -67,6 +75,14 @@ def check_proof(store: Store, proof: Proof) -> None:
     except LostProofError:
         raise_alarm(store, proof)
         raise
+
+
+@procedure("read")
+def find_lost_receipts(transaction: Transaction, receipts: Collection[Receipt]) -> list[Receipt]:
+    columns = participants.c.round_id, participants.c.firm_id, participants.c.upload_digest
+    query = select(*columns).where(participants.c.round_id.in_({receipt.round_id for receipt in receipts}))
+    stored = set(map(tuple, transaction.execute(query)))
+    return [receipt for receipt in receipts if (receipt.round_id, receipt.firm_id, receipt.upload_digest) not in stored]
 
 
 def check_stored_digest(transaction: Transaction, proof: Proof, stored_digest: str | None) -> None:
@@ -286,14 +302,13 @@ def _list_adopted(transaction: Transaction) -> tuple[str, ...]:
 
 
 def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
-    records, uptime_seconds = (
-        list_nodes(transaction, Request()),
-        (transaction.now_ms - transaction.state.started_ms) / 1000,
-    )
+    records = list_nodes(transaction, Request())
+    polls = list_accepted_polls(transaction, nodes.c.last_poll_ms >= transaction.state.started_ms)
+    reported_nodes = {poll[:3] for poll in polls}
     names = [
         f"{node.member_name}/{node.node_name}"
         for node in records
-        if node.poll_age_seconds > uptime_seconds or not node.node_id
+        if (node.member_name, node.node_name, node.node_id) not in reported_nodes
     ]
     lines = [
         "Enrolments, new tokens and weights return only from the admin command's copy of the change log. If another "

@@ -118,7 +118,25 @@ def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     columns = ["round_id", "firm_id", "registered_weight", "credited_weight"]
     transaction.execute(insert(participants).from_select(columns, firms))
     set_round_clock(transaction, RoundClock(round_id, 0, read_boot_id(), time.monotonic()))
+    if (server_time_ms := _read_server_time_ms(transaction)) is not None:
+        transaction.update_state(round_opening=(round_id, server_time_ms))
     return get_round(transaction, RoundSelector(round_id))
+
+
+def _read_server_time_ms(transaction: Transaction) -> int | None:
+    """Return None on SQLite, which has only the coordinator's clock."""
+    if transaction.connection.dialect.name != "postgresql":
+        return None
+    return int(1000 * transaction.execute(select(func.extract("epoch", func.clock_timestamp()))).scalar_one())
+
+
+@procedure("read")
+def read_server_round_age_ms(transaction: Transaction, round_id: int) -> int | None:
+    """Return the age of `round_id` on the PostgreSQL server's clock, or None if that is unknown or negative."""
+    opening, time_ms = transaction.state.round_opening, _read_server_time_ms(transaction)
+    if opening is None or time_ms is None or opening[0] != round_id or time_ms < opening[1]:
+        return None
+    return time_ms - opening[1]
 
 
 @functools.cache

@@ -51,6 +51,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     started_ms: int = 0  # The latest start of a coordinator, which no restore of the store can follow unnoticed.
     recovered_ms: int = 0
     round_clock: RoundClock | None = None  # None asks a coordinator that knows the open round's age to record it.
+    round_opening: tuple[int, int] | None = None  # A round ID, and its opening in ms on the PostgreSQL server's clock.
     key_chain: bytes = b""  # Of the latest key that has signed a table or a change.
     # Of the earliest key whose signature proves a loss; None stands for `key_chain`. It lags behind `key_chain` on a
     # store that was restored to a time before a rotation, until a copy of the change log returns that rotation.
