@@ -17,4 +17,6 @@
 
 **Enrolled again.** An independent tester (a model) suspected, and a test confirmed, that enrolling the firm again lifted the republish check, which looked only at firms whose state was `removed`. A second removal moved the barred range too. The check now reads every removal from the change log, through the firm's former tokens.
 
+**After a restore.** An independent tester (a model) republished a barred table after a restore had lost the removal and the next round. The check looked for a later table among the rounds, and a table that a node returns has none. Such a table now counts too. The store cannot tell whether it was built before the removal, so it is barred as well. `test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns` shows it.
+
 **Tests.** Those on removed firms in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.

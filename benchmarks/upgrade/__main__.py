@@ -1,7 +1,8 @@
 """Upgrades a federation one process at a time, during open rounds and under traffic from both releases' clients.
 
-Two firms and one node stay on the previous release through a price change, a retirement and a refused key rotation.
-Every receipt, decision and feedback is checked. The previous release is a checkout in which `make install` has run.
+Two firms and one node stay on the previous release through a price change, a retirement and a key rotation, which
+must be refused if that release is 0.2. Every receipt, decision and feedback is checked.
+The previous release is a checkout in which `make install` has run.
 """
 
 import argparse
@@ -68,6 +69,19 @@ def try_key_rotation(federation):
         return None
 
 
+def check_mixed_key_rotation(federation):
+    """Members of release 0.2 cannot verify a successor key. Later ones must follow it."""
+    program = "import importlib.metadata; print(importlib.metadata.version('fedrouter'))"
+    release = subprocess.check_output([federation.previous_python, "-P", "-c", program], text=True).strip()
+    version = try_key_rotation(federation)
+    assert (version is None) == release.startswith("0.2."), (
+        f"the rotation gave version={version} beside release={release}"
+    )
+    if version is not None:
+        federation.wait_for_version(version)
+        federation.wait_for_version(federation.run_round())
+
+
 def find_violations(federation, records, blocked_model, retired_model, retirement_version):
     rows = read_records(federation.directory, "router-*/feedback/*.jsonl")
     grades = {row["query_id"]: (row["quality"], row["cost"]) for row in rows}
@@ -102,7 +116,7 @@ def run_upgrade(federation, order):
         retirement_version = federation.run_admin(f"model retire {retired_model}")["table_version"]
         federation.wait_for_version(retirement_version)
         federation.wait_for_version(federation.run_round())
-        assert not try_key_rotation(federation), "the key was rotated although router-2 cannot verify its successor"
+        check_mixed_key_rotation(federation)
         for name in ("router-2", *FIRMS[2:]):
             federation.upgrade_member(name)
         federation.wait_for_version(federation.run_round())

@@ -16,6 +16,7 @@ TEXT_FAULTS = ["coordinator:rotate_key", "coordinator:old_disk_with_nodes"]
     [
         pytest.param(["--seed", "1", "--faults", "15"], id="sqlite"),
         pytest.param(["--seed", "1", "--text", "--only", *TEXT_FAULTS], id="text"),
+        pytest.param(["--seed", "2", "--faults", "6", "--short-rounds"], id="short_rounds"),
         pytest.param(
             ["--seed", "1", "--replicated", "--only", *STORE_FAULTS], id="replicated", marks=pytest.mark.replicated
         ),

@@ -9,12 +9,13 @@ from pathlib import Path
 import pytest
 from sqlalchemy import delete, update
 
+from fedrouter import Router
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
 from fedrouter.coordinator.rounds.rules import RoundClock
 from fedrouter.coordinator.settings import initialize_coordinator, open_store
 from fedrouter.coordinator.store.rounds import open_round, set_round_clock
-from fedrouter.coordinator.store.schema import participants, upload_contents
+from fedrouter.coordinator.store.schema import participants, rounds, routing_tables, upload_contents
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, NewRound, SettingsChange
@@ -80,7 +81,8 @@ def test_changes_survive_a_restore_of_the_store(federation, tmp_path, holder):
     assert "model large retired: true" in recovery["adopted"]
     assert any("router-0/router-0" in line for line in recovery["unverified"]) == (holder == "operator")
     assert recovery["table_version"] > lost_version
-    assert {firm.name: firm.state for firm in admin.list_firms()} == {"firm-0": "revoked", "firm-2": "active"}
+    expected_states = {"firm-0": "revoked", "firm-2": "active"} | ({"later": "revoked"} if holder == "operator" else {})
+    assert {firm.name: firm.state for firm in admin.list_firms()} == expected_states
     assert admin.get_status().min_cell_size == 6
     for credentials in (leaked, removed):
         with CoordinatorConnection(credentials) as connection, pytest.raises(AuthenticationError):
@@ -289,3 +291,23 @@ def test_coordinator_raises_the_alarm_when_its_running_store_loses_an_acknowledg
         assert admin.recover().refused_round_id == round_id
         assert coordinator.run_round(firms.values()).upload_count == 3
         assert admin.get_status().restore_alarm is None
+
+
+@pytest.mark.replicated
+def test_coordinator_that_ran_through_a_restore_takes_the_lost_table_from_a_late_node(postgres_directory, tmp_path):
+    @procedure("exclusive")
+    def roll_back_round(transaction, round_id):
+        for table in (routing_tables, upload_contents, participants, rounds):
+            transaction.execute(delete(table).filter_by(round_id=round_id))
+
+    with run_coordinator(postgres_directory) as coordinator:
+        admin, firm = coordinator.admin, coordinator.admin.add_firm("x", 100)
+        _, lost = (coordinator.run_round([firm]) for _ in range(2))
+        with Router(firm, tmp_path / "node"):
+            wait_until(lambda: [node.table_version for node in admin.list_nodes()] == [lost.table_version])
+        with closing(open_store(postgres_directory)) as store:
+            store.run(roll_back_round, lost.round_id)
+        wait_until(lambda: admin.get_status().restore_alarm)
+        admin.recover()
+        with Router(firm, tmp_path / "node"):
+            wait_until(lambda: lost.table_version in [record.version for record in admin.list_tables()], 20)

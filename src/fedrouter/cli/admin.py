@@ -37,7 +37,9 @@ def _print_status(report: FederationReport, as_json: bool) -> None:
         "models": admin_models.describe_models(report.models),
         "embedder": report.embedder and report.embedder.model,
     }
-    print_result(report, as_json, format_reply(msgspec.structs.asdict(report) | short_fields))
+    fields = msgspec.structs.asdict(report) | short_fields
+    del fields["key_chain"]
+    print_result(report, as_json, format_reply(fields))
 
 
 @app.command("status")

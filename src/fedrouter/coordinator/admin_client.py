@@ -109,6 +109,11 @@ class AdminClient:
         self._upload_embedder(request.embedder)
         return self.call(api.CHANGE_EMBEDDER, request)
 
+    def update_key_chain(self) -> None:
+        """Make `create_credentials` name the current signing key, although the admin credential predates a rotation."""
+        if (key_chain := self.get_status().key_chain).startswith(self.credentials.key_chain):
+            self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
+
     def create_credentials(self, role: MemberRole, name: str) -> Credentials:
         """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""
         return msgspec.structs.replace(self.credentials, role=role, name=name, token=generate_token())
@@ -122,6 +127,7 @@ class AdminClient:
         return self.call(api.ADD_MEMBERS, api.NewMembers(members))
 
     def add_firms(self, sample_weights: Mapping[str, int]) -> dict[str, Credentials]:
+        self.update_key_chain()
         credentials = {name: self.create_credentials("firm", name) for name in sample_weights}
         self.enrol_members({credentials[name]: int(weight) for name, weight in sample_weights.items()})
         return credentials
@@ -130,6 +136,7 @@ class AdminClient:
         return self.add_firms({name: sample_weight})[name]
 
     def add_node(self, name: str, firm: str | None = None) -> Credentials:
+        self.update_key_chain()
         credentials = self.create_credentials("node", name)
         self.enrol_members({credentials: None}, firm)
         return credentials

@@ -7,8 +7,8 @@ a proof that it does not know.
 import os
 import shutil
 import tempfile
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -53,6 +53,8 @@ def back_up_coordinator(directory: Path, output_directory: Path) -> CopyReport:
     load_settings(directory)  # Names a missing directory before it is locked.
     # A concurrent rotation would pair the earlier key or admin token with the later store.
     with lock_directory(directory):
+        with closing(open_store(directory)) as store:
+            retry_while_unavailable(partial(store.run, _check_backup_key))
         return _copy_coordinator(directory, output_directory, None)
 
 
@@ -138,12 +140,27 @@ def _insert_rows(transaction: Transaction, table: Table, rows: Rows) -> None:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def _read_catalog(transaction: Transaction) -> _Catalog:
+    with _open_source(transaction):
+        return _select_catalog(transaction)
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _check_backup_key(transaction: Transaction) -> None:
+    with _open_source(transaction):
+        if transaction.is_key_superseded:
+            raise ConflictError(
+                "the signing key was rotated, so a backup with this directory's key could not be served; copy the new "
+                "signing.key here first"
+            )
+
+
+@contextmanager
+def _open_source(transaction: Transaction) -> Iterator[None]:
     """Any migration is rolled back, so the release that wrote the source can still open it."""
     with transaction.connection.begin_nested() as savepoint:
         open_federation(transaction)
-        catalog = _select_catalog(transaction)
+        yield
         savepoint.rollback()
-    return catalog
 
 
 def _select_catalog(transaction: Transaction) -> _Catalog:

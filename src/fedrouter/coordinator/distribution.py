@@ -201,7 +201,7 @@ class TableDistributor:
         return {} if blocks == node.blocks else blocks
 
     async def _needs_table(self, snapshot: Snapshot, proof: TableProof, is_available: bool) -> bool:
-        key = proof, is_available, snapshot.state.restore_alarm
+        key = proof, is_available, snapshot.state.restore_alarm, snapshot.state.recovered_identifier
         try:
             await self._checked_proofs.get_result(key, partial(self._check_table_proof, proof, is_available))
         except _TableMissingError:

@@ -66,6 +66,12 @@ def _lock_output(paths: Iterable[Path]) -> Iterator[None]:
         yield
 
 
+def _save_credentials(files: Mapping[Path, Credentials]) -> None:
+    # The file system commits concurrent fsyncs together.
+    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+        list(executor.map(Credentials.save, files.values(), files))
+
+
 def _has_content(path: Path) -> bool:
     return path.exists() and path.stat().st_size > 0
 
@@ -77,7 +83,7 @@ def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str,
     The files are written first: the coordinator keeps only digests, so a token that was enrolled but not saved
     would be lost. An existing file of the same member is reused, and no other file is overwritten.
     """
-    issued = []
+    issued: dict[Path, Credentials] = {}
     new_files: dict[Path, Credentials] = {}
     for name, path in paths.items():
         if _has_content(path):
@@ -87,14 +93,20 @@ def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str,
                 raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
         else:
             credentials = new_files[path] = client.create_credentials(role, name)
-        issued.append(credentials)
+        issued[path] = credentials
     if len({str(path).casefold() for path in paths.values()}) < len(paths):
         raise InvalidInputError("two names differ only in letter case, so their credential files could collide")
-    # The file system commits concurrent fsyncs together.
-    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
-        list(executor.map(Credentials.save, new_files.values(), new_files))
+    _save_credentials(new_files)
     try:
-        yield issued
+        client.update_key_chain()
+        key_chain = client.credentials.key_chain
+        updated_files = {
+            path: msgspec.structs.replace(entry, key_chain=key_chain)
+            for path, entry in issued.items()
+            if key_chain != entry.key_chain and key_chain.startswith(entry.key_chain)
+        }
+        _save_credentials(updated_files)
+        yield list((issued | updated_files).values())
     except RetryLaterError as error:
         raise RetryLaterError(f"{error}; repeat the command with the same output to finish", error.code) from error
     except FedRouterError:

@@ -29,6 +29,7 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_
 from fedrouter.formats.files import (
     PathLike,
     create_private_directory,
+    inherit_owner,
     lock_directory,
     sync_directory,
     write_file_atomically,
@@ -127,6 +128,7 @@ def prepare_directory(directory: PathLike, settings: Settings) -> Path:
         raise ConflictError(f"directory={path} already holds a coordinator")
     if settings.database_url is None:
         (path / STORE_FILE_NAME).touch(mode=0o600)
+        inherit_owner(path / STORE_FILE_NAME)
     return path
 
 

@@ -300,6 +300,7 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     rubric: str = DEFAULT_RUBRIC
     embedder: EmbedderSpec | None = None
     key_rotation_count: int = 0
+    key_chain: bytes = b""
     is_upgrade_pending: bool = False
 
 

@@ -156,6 +156,15 @@ def test_token_replacement_can_be_repeated_only_until_it_is_confirmed(run_admin,
     assert [path.name for path in (tmp_path / "keys").iterdir()] == ["new.json"]
 
 
+def test_credentials_name_the_current_key_although_the_admin_credential_predates_it(run_admin, coordinator, tmp_path):
+    run_command("coordinator", "rotate-key", "--directory", coordinator.directory)
+    expected = load_credentials(coordinator.credentials_path).key_chain
+    coordinator.admin.credentials.save(coordinator.credentials_path)
+    for command in ("add", "replace-token"):
+        run_admin(f"node {command} edge --output {tmp_path / command}")
+        assert load_credentials(tmp_path / command).key_chain == expected != b""
+
+
 def test_change_before_recover_builds_on_the_lost_changes(run_admin, coordinator, tmp_path):
     run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
     run_admin("model set-price a --factor 2 --since 2020-01-01")

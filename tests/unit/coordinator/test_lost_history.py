@@ -1,6 +1,7 @@
 """A restored store takes back what it lost, in whichever order the copies and the operator's changes arrive."""
 
 import itertools
+import os
 import shutil
 
 import msgspec
@@ -364,3 +365,62 @@ def test_lost_removal_spares_a_node_that_had_moved_and_takes_one_added_since(dri
     for holder in ("node", "admin"):
         return_copy(driver, restored, holder)
     assert read_snapshot(restored).callers == read_snapshot(driver).callers
+
+
+def test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns(driver, restore_store):
+    barred_version = driver.list_tables()[0].version
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    version = driver.publish_round(seed=1).version
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    restored.run(recover_store, api.Request())
+    with pytest.raises(ConflictError, match="removed firm='y'"):
+        restored.run(tables.republish_table, api.TableSelector(barred_version))
+
+
+def test_backup_refuses_a_directory_with_a_superseded_key(driver, tmp_path):
+    old_key = driver.store.private_key
+    rotate_key(driver)
+    (driver.directory / "signing.key").write_text(old_key)
+    with pytest.raises(ConflictError, match="copy the new signing"):
+        back_up_coordinator(driver.directory, tmp_path / "backup")
+    assert not (tmp_path / "backup").exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create files for another user")
+def test_store_that_root_restores_into_a_services_directory_belongs_to_the_service(driver, tmp_path):
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    (directory := tmp_path / "service").mkdir(mode=0o700)
+    os.chown(directory, 65534, 65534)
+    restore_coordinator(tmp_path / "backup", directory)
+    assert {path.stat().st_uid for path in directory.iterdir()} == {65534}
+
+
+@pytest.mark.parametrize("holders", [("node", "admin"), ("admin", "node")])
+def test_enrolments_and_weights_of_revoked_firms_return(driver, restore_store, holders):
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    restored = restore_store()
+    return_copy(driver, restored, "admin")
+    driver.add_firms(z=100, departed=100)
+    for entry in (api.NewMember("firm", "y", NEW_DIGEST, 77), api.NewMember("node", "edge", THIRD_DIGEST, firm="z")):
+        driver.run(members.add_members, api.NewMembers((entry,)))
+    driver.run(members.set_weight, api.WeightChange("x", 5))
+    for name in ("x", "y", "z"):
+        driver.run(members.revoke_member, api.MemberName("firm", name))
+    driver.run(members.remove_member, api.MemberName("firm", "departed"))
+    for holder in holders:
+        return_copy(driver, restored, holder)
+    assert list_firms(restored) == {"x": ("revoked", 5), "y": ("revoked", 77), "z": ("revoked", 100)}
+    assert read_snapshot(restored).callers == read_snapshot(driver).callers
+    restored.run(members.remove_member, api.MemberName("firm", "z"))
+    assert THIRD_DIGEST not in read_snapshot(restored).callers
+
+
+def test_lost_tokens_do_not_undo_a_removal_on_the_restored_store(driver, restore_store):
+    restored = restore_store()
+    restored.run(members.remove_member, api.MemberName("firm", "y"))
+    for digest in (NEW_DIGEST, THIRD_DIGEST):
+        driver.run(members.replace_token, api.NewToken("firm", "y", digest))
+        return_copy(driver, restored, "admin")
+        assert "y" not in list_firms(restored)

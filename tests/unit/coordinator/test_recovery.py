@@ -167,7 +167,7 @@ def test_admin_copy_returns_enrolments_tokens_and_weights(driver, open_driver, t
     restored.run(adopt_changes, driver.run(read_admin_change_log).changes)
     assert restored.run(federation.read_snapshot, None).callers == driver.run(federation.read_snapshot, None).callers
     weights = {firm.name: firm.sample_weight for firm in restored.run(members.list_firms, api.Request())}
-    assert weights == {"new": 300, "rejoined": 500, "x": 200, "y": 100}
+    assert weights == {"new": 300, "rejoined": 500, "revoked": 400, "x": 200, "y": 100}
 
 
 def test_lost_enrolment_undoes_no_later_revocation(driver, open_driver, tmp_path):

@@ -229,29 +229,54 @@ def adopt_enrolment(transaction: Transaction, history: Sequence[Change], lost_ch
     """Repeat a lost enrolment, new token or weight. `history` has all changes of one member, in ascending order.
 
     The member gets the latest of its tokens that is not revoked, because a change that was made on the restored store
-    may name a token that a lost change had replaced. A node of a removed firm stays out.
+    may name a token that a lost change had replaced. Without one, it is revoked or removed. A node of a removed firm
+    stays out.
     """
-    entries: list[NewMember] = []
+    entries: dict[int, NewMember] = {}
+    digests: list[str] = []
     for change in history:
-        entry = msgspec.json.decode(change.value, type=NewMember | None)
-        entries = [] if entry is None else [*entries, entry]
-    former = select(former_tokens).where(former_tokens.c.token_digest.in_({entry.token_digest for entry in entries}))
-    holders = {row.token_digest: row.name for row in transaction.execute(former)}
-    digests = [entry.token_digest for entry in entries if entry.token_digest not in holders]
-    if not digests:
+        if (entry := msgspec.json.decode(change.value, type=NewMember | None)) is not None:
+            entries[change.version] = entry
+        digests = [] if entry is None else [*digests, entry.token_digest]
+    if not entries:
         return
-    entry = entries[-1]
+    all_digests = {entry.token_digest for entry in entries.values()}
+    former = select(former_tokens).where(former_tokens.c.token_digest.in_(all_digests))
+    holders = {row.token_digest: row.name for row in transaction.execute(former)}
+    entry = entries[max(entries)]
     if transaction.execute(select(members).filter_by(role="firm", name=entry.firm, state="removed")).first():
         return
-    weight = entry.sample_weight or 0
-    values = {"state": "active", "token_digest": digests[-1], "sample_weight": weight, "firm": entry.firm}
-    if not transaction.execute(update(members).where(match_member(entry.role, entry.name)).values(values)).rowcount:
-        row = _create_row(entry.role, entry.name, digests[-1], weight)
-        transaction.execute(insert(members), row | {"firm": entry.firm, "is_ledger_restored": True})
+    is_member, weight = match_member(entry.role, entry.name), entry.sample_weight or 0
+    stored = transaction.execute(select(members).where(is_member)).first()
+    if digests := [digest for digest in digests if digest not in holders]:
+        state, digest = "active", digests[-1]
+    elif stored is not None and stored.state == "active":
+        return
+    else:
+        # A removal on the restored store names only the tokens that it knew.
+        is_removed = _has_removal(transaction, entry.token_digest, 0) or (
+            stored is not None and _has_removal(transaction, stored.token_digest, max(entries))
+        )
+        state, digest = "removed" if is_removed else "revoked", entry.token_digest
+    values = {"state": state, "token_digest": digest, "sample_weight": weight, "firm": entry.firm}
+    if stored is None:
+        row = _create_row(entry.role, entry.name, digest, weight)
+        transaction.execute(insert(members), row | values | {"is_ledger_restored": True})
+    elif (stored.state, state) != ("removed", "removed"):
+        transaction.execute(update(members).where(is_member).values(values))
     # A later change on this store may have been meant to end the grace period of a token that it did not know.
     if history[-1] in lost_changes:
         for digest in (digest for digest, name in holders.items() if name is None):
             _store_revocation(transaction, digest, entry.role, entry.name, _read_expiry(transaction, digest))
+
+
+def _has_removal(transaction: Transaction, digest: str, min_version: int) -> bool:
+    query = (
+        select(change_rows.c.value).filter_by(key=TOKEN_KEY_PREFIX + digest).where(change_rows.c.version >= min_version)
+    )
+    return any(
+        msgspec.json.decode(value, type=_Revocation).is_removed for value in transaction.execute(query).scalars()
+    )
 
 
 def adopt_revocation(transaction: Transaction, change: Change) -> None:

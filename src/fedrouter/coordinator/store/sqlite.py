@@ -15,6 +15,7 @@ from sqlalchemy.exc import DatabaseError, IntegrityError, ProgrammingError
 
 from fedrouter.coordinator.store.database import LockMode, StoreUnavailableError
 from fedrouter.coordinator.store.schema import upload_contents
+from fedrouter.formats.files import inherit_owner
 
 BUSY_TIMEOUT_SECONDS = 3.0
 CHECKPOINT_TIMEOUT_SECONDS = 0.05
@@ -105,6 +106,7 @@ class SqliteDatabase:
         Up to SQLite 3.51.2, a checkpoint concurrent with another process's commit can lose that commit.
         """
         with open(self._lock_path, "ab") as lock_file:
+            inherit_owner(self._lock_path)
             while True:
                 with suppress(BlockingIOError):
                     fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -255,7 +255,9 @@ def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
     row = find_round(transaction, source.round_id)
     built_version = (row and row.table_version) or source.round_id
-    latest_built_version = transaction.execute(select(func.max(rounds.c.table_version))).scalar() or 0
+    # The round of an adopted table may be lost.
+    is_built = routing_tables.c.cause.in_(["round", "adopted"])
+    latest_built_version = transaction.execute(select(func.max(routing_tables.c.version)).where(is_built)).scalar() or 0
     has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
     uploaders = set(transaction.execute(select(participants.c.firm_id).where(has_uploaded).distinct()).scalars())
     if names := uploaders & list_removed_firms(transaction, built_version, latest_built_version):

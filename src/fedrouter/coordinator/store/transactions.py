@@ -53,8 +53,12 @@ class Transaction:
             state = encode_json(msgspec.json.decode(full_state) | msgspec.json.decode(state))
         return msgspec.json.decode(state, type=FederationState)
 
+    @property
+    def is_key_superseded(self) -> bool:
+        return not get_key_chain(self.private_key).startswith(self.state.key_chain)
+
     def check_signing_key(self) -> None:
-        if not get_key_chain(self.private_key).startswith(self.state.key_chain):
+        if self.is_key_superseded:
             raise StoreUnavailableError("the signing key was rotated; copy the new signing.key to this coordinator")
 
     def update_state(self, requested: RequestedKeys | None = None, /, **fields: Any) -> None:

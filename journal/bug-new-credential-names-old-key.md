@@ -1,0 +1,13 @@
+# A credential issued after a rotation accepted the old key
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** `admin.json` was on the operator's machine during `rotate-key`, or came from an earlier backup. A node with a credential issued afterwards, on an empty disk, served a table that the superseded key had signed.
+
+**Cause.** A new credential copied the key chain of the admin's file, which the rotation updates only in the coordinator's directory.
+
+**Fix.** The status reports the key chain, and the admin command writes it into each credential before it enrols that, also into a file that it reuses. It takes only a chain that extends its own.
+
+**Cost.** One more request. Coordinators of release 0.3.1 report no chain.
+
+**Test.** `test_credentials_name_the_current_key_although_the_admin_credential_predates_it` in `tests/unit/coordinator/test_admin_commands.py`.
