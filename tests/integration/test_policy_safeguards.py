@@ -123,6 +123,14 @@ def test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one(f
     assert federation.node.route(CENTERS[0]).is_unfamiliar == is_erased
 
 
+def test_node_quotes_the_full_price_although_every_source_pays_half(federation):
+    logs = [create_log(firm, range(4)) for firm in range(FIRM_COUNT)]
+    logs[:2] = [log.replace_columns(cost=log.cost * np.where(log.model == "large", 1, 0.5)) for log in logs[:2]]
+    logs[2:] = [log[log.model != "medium"] for log in logs[2:]]
+    federation.run_round(logs)
+    assert federation.node.route(CENTERS[2], allowed_models=["medium"]).expected_cost == pytest.approx(0.002, rel=0.04)
+
+
 @pytest.mark.parametrize("federation", [16], indirect=True)
 def test_node_quotes_the_full_price_although_ten_of_twelve_sources_pay_half(federation):
     logs = [create_log(firm, range(4)) for firm in range(16)]

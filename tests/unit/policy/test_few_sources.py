@@ -256,15 +256,32 @@ def test_one_of_three_firms_that_logs_another_unit_is_flagged_and_sets_no_price(
     assert list(flags) == ["firm-02"]
 
 
-@pytest.mark.parametrize(
-    "payer_count", [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no upload shows the full price"))]
-)
+@pytest.mark.parametrize("payer_count", [2, 0])
 def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(cooperative, payer_count):
     """Firms 0 to 9 pay half for `cheap` and `middle`. Of the other 20 firms, `payer_count` have tried `middle`."""
     summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
     summaries[:10] = [replace(summary, cost_sums=summary.cost_sums * [0.5, 0.5, 1]) for summary in summaries[:10]]
     table, _ = build_with_flags(summaries)
     assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+
+
+@pytest.mark.parametrize(
+    ("cost_factor", "payer_count", "models"),
+    [
+        (0.5, 0, LISTED_MODELS),
+        (1, 0, LISTED_MODELS),
+        (1, 1, MODELS),
+        pytest.param(
+            1, 0, MODELS, marks=pytest.mark.xfail(strict=True, reason="the uploads equal those of a discount")
+        ),
+    ],
+)
+def test_discount_on_another_model_counts_only_where_it_applies(cooperative, cost_factor, payer_count, models):
+    summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
+    summaries[:10] = [replace(entry, cost_sums=entry.cost_sums * [0.5, cost_factor, 1]) for entry in summaries[:10]]
+    table, _ = build_with_flags(summaries, models)
+    assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
+    assert table.data.header.provisional_models == (("middle",) if cost_factor < 1 else ())
 
 
 def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():
@@ -311,6 +328,18 @@ def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstand
     summaries = create_pool_summaries(4, 2, quality_shift=0.22)
     estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
     assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.22, abs=0.05)
+
+
+def test_two_of_five_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model():
+    summaries = create_pool_summaries(5, 3, firm_count=40, quality_shift=0.22)
+    estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
+    assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.22, abs=0.05)
+
+
+def test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_suit_it():
+    summaries = create_pool_summaries(2, 2, firm_count=100, quality_shift=-0.33, cost_factor=0.06)
+    table, _ = build_with_flags(summaries, POOL)
+    assert "model-5" not in [table.route_without_embedding(weight).model for weight in np.geomspace(3, 1000, 20)]
 
 
 def test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_excluded():

@@ -122,7 +122,9 @@ def _fit_table(
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
     screening = fit_regressions(quality, cost, input_costs.list_prices, executor)
-    arrays, is_provisional = assemble_arrays(evidence.centroids, regions, input_costs, (quality, cost), executor)
+    arrays, is_provisional = assemble_arrays(
+        evidence.centroids, regions, input_costs, (quality, cost), screening, executor
+    )
     if previous and has_absent_firms and not succession.is_sequential:
         arrays = carry_over_regions(
             arrays,

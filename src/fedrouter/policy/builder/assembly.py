@@ -14,7 +14,7 @@ from fedrouter.policy.builder.model.regression import QualityRegression, Regress
 from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
 from fedrouter.policy.builder.model.smoothing import Smoother
 from fedrouter.policy.builder.regions import Metric, Regions
-from fedrouter.policy.builder.screening import SUSPECT_COUNT
+from fedrouter.policy.builder.screening import SUSPECT_COUNT, Screening, estimate_common_discounts
 from fedrouter.policy.builder.screening.prices import InputCosts, complete_costs
 from fedrouter.policy.table.reference import invert_quality_link
 
@@ -45,6 +45,7 @@ def assemble_arrays(
     regions: Regions,
     input_costs: InputCosts,
     regressions: tuple[QualityRegression, Regression],
+    screening: Screening,
     executor: Executor,
 ) -> Assembly:
     (quality, cost), design = regressions, regressions[0].design
@@ -55,7 +56,8 @@ def assemble_arrays(
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = tree_averages
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
-    costs, is_price_missing = complete_costs(fitted_costs, design, input_costs.list_prices)
+    discounts = estimate_common_discounts(screening, cost.sources)
+    costs, is_price_missing = complete_costs(fitted_costs, design, input_costs.list_prices, discounts)
     grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     mean_costs = weights @ (costs + np.outer(input_costs.typical_tokens, input_costs.token_costs))
     smoother = Smoother(centroids, regions, weights, quality)

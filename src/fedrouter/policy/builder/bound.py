@@ -126,6 +126,8 @@ def compute_bounds(
     is_extrapolated = ~is_tried & (weights @ is_tried < _MIN_TRIED_SHARE)
     is_extrapolated |= compute_evidence_strengths(design.sample_counts[-1], design.firm_counts[-1]) < threshold
     bounds[is_extrapolated], lower[is_extrapolated], upper[is_extrapolated] = 0, 0, 1
+    # The suspects can state a false price together with a quality that is plausible for it.
+    bounds[:, (design.firm_counts[-1] <= SUSPECT_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
     is_limited = weights @ source_margins > _MIN_REPORTED_MARGIN
     return Bounds(qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited)
 

@@ -16,6 +16,8 @@ MIN_SCREENED_FIRM_COUNT = 3
 MAX_FIRM_COST_RATIO = 10.0
 # Below this factor, a firm may as well have a discount on each of its models.
 MIN_FIRM_COST_RATIO = 0.25
+# Above this factor, a firm is not suspected of such a discount.
+_MIN_FULL_PAYER_COST_RATIO = 0.75
 _MAX_INVERTED_SLOPE = -0.3
 _MIN_STANDARD_SCORE = 4.0
 # In the pooled means, a firm's cells in one region and model count as at most this many samples.
@@ -23,6 +25,8 @@ _MAX_SAMPLE_COUNT = 100
 _PRIOR_SAMPLE_COUNT = 20
 # A source contradicts a level from this distance on: standard errors, plus a constant.
 _STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 3.5, 0.1
+# From this share of that distance on, a source counts among those that oppose the suspects.
+_MIN_OPPOSED_DISTANCE = 0.5
 _MAX_NEAR_DEVIATION = 0.5
 # This many firms may upload anything about a model. So may this share of its sources, if that is more.
 SUSPECT_COUNT, _MAX_LOW_SHARE = 2, 0.1
@@ -162,10 +166,24 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
         near_deviations = distances[distances < _MAX_NEAR_DEVIATION]
         variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
         savings = SourceMeans(firms - sources.means, sources.precisions / (1 + sources.precisions * variance))
-        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES, weights)
+        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES, weights, allows_discounts=True)
         prices, has_discount = -levels, errors > 0
         weights[has_discount.sum(axis=1, keepdims=True) > has_discount] = _DISCOUNTED_FIRM_WEIGHT
     return firms, -errors
+
+
+def estimate_common_discounts(screening: Screening, sources: SourceMeans) -> Floats:
+    """Return the log ratio [M] of the discount that most sources of a model have on another model, or 0.
+
+    It is also 0 if one source is known to pay in full: it has no discount, not even where other firms have one.
+    """
+    discounts, is_source = np.maximum(-screening.source_cost_errors, 0), sources.precisions > 0
+    is_full_payer = ~discounts.any(axis=1) & is_source[:, discounts.any(axis=0)].any(axis=1)
+    is_full_payer &= screening.firm_cost_errors[:, 0] > np.log(_MIN_FULL_PAYER_COST_RATIO)
+    # If the sources disagree on a price, screening has already chosen the full one.
+    has_full_price = is_source[is_full_payer].any(axis=0) | discounts.any(axis=0)
+    values = np.ma.masked_array(discounts.max(axis=1, keepdims=True) * is_source, ~is_source | has_full_price)
+    return compute_medians(values)
 
 
 def _estimate_unit_errors(log_costs: np.ma.MaskedArray) -> Floats:
@@ -182,13 +200,13 @@ def _estimate_unit_errors(log_costs: np.ma.MaskedArray) -> Floats:
 
 def _find_errors(
     sources: SourceMeans, was_excluded: NDArray[np.bool_], priors: list[LevelPrior], unit_losses: tuple[float, float],
-    weights: Floats | float = 1.0,
+    weights: Floats | float = 1.0, *, allows_discounts: bool = False,
 ) -> tuple[Floats, Floats]:  # fmt: skip
     """Return each model's most plausible level [M], and by how much a source contradicts it [firm_count, M], or 0.
 
     Higher means favor the model. Any number of sources may be too high, because discounts and a biased choice of
     queries affect many firms alike. Only a few may be too low. `weights` [firm_count, M] scale the losses of the
-    sources that are too high.
+    sources that are too high. Unless `allows_discounts`, the suspects alone cannot lower the level of more sources.
     """
     counts, factors = sources.count_sources(), np.where(was_excluded, _HYSTERESIS, 1)
     tolerances = factors * (_MIN_TOLERANCE + _STANDARD_ERROR_COUNT / np.sqrt(sources.precisions + 1e-30))
@@ -199,6 +217,9 @@ def _find_errors(
     squares = factors * np.where(distances > 0, weights, 1) * distances**2
     losses = source_loss * squares.sum(axis=1) + low_loss * np.minimum(distances.min(axis=1), 0) ** 2
     losses[(distances == -1).sum(axis=1) > np.maximum(SUSPECT_COUNT, _MAX_LOW_SHARE * counts)] = np.inf
+    if not allows_discounts:
+        high_counts = (distances > _MIN_OPPOSED_DISTANCE).sum(axis=1)
+        losses[(high_counts > SUSPECT_COUNT) & (counts - high_counts <= SUSPECT_COUNT)] = np.inf
     for offsets, variances in priors:
         losses += _PRIOR_FREEDOM / 2 * np.log1p((candidates - offsets) ** 2 / (variances * _PRIOR_FREEDOM))
     levels = np.take_along_axis(candidates, losses.argmin(axis=0)[None], axis=0)[0]

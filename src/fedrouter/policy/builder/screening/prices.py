@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import ModelChange
-from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
 from fedrouter.policy.derivation import was_free
@@ -21,6 +21,8 @@ _FIRMS_PER_SUSPECT = 30
 _MAX_UNDERPAID_SHARE = 0.2
 # Below this share of what its list price implies, a model's cost is taken for a discount that all its sources have.
 _MIN_LIST_PRICE_SHARE = 0.25
+# A smaller factor between a cost and the full price is no discount.
+_MIN_DISCOUNT_FACTOR = 1.1
 # Detected changes are a price cut if they multiply a model's cost by less than this.
 _MAX_CUT_FACTOR = 0.8
 
@@ -107,19 +109,26 @@ def compute_list_prices(pool: Sequence[ModelSpec], token_costs: Floats) -> Float
     return np.asarray(np.nan_to_num(3 * prices[:, 0] * (token_costs == 0) + prices[:, 1], nan=-1))
 
 
-def complete_costs(costs: Floats, design: Design, list_prices: Floats) -> tuple[Floats, NDArray[np.bool_]]:
+def complete_costs(
+    costs: Floats, design: Design, list_prices: Floats, discounts: Floats
+) -> tuple[Floats, NDArray[np.bool_]]:
     """Return the fitted `costs` [K, M] with a price for every model, and the models [M] whose price was replaced.
 
     Nothing, or far less than the list price, is a model's price only if at least half of all firms report it.
     Otherwise the model costs what its list price implies, or as much as the most expensive model.
+    On the same condition, the log `discounts` [M] of a model's sources are undone, up to what its list price implies.
     """
     is_reference = (list_prices > 0) & costs.any(axis=0)
     expected_costs = costs.max(axis=1, keepdims=True) * (list_prices != 0)
-    is_replaced = ~costs.any(axis=0)
+    is_replaced, factors = ~costs.any(axis=0), np.exp(np.minimum(discounts, -np.log(_MIN_LIST_PRICE_SHARE)))
     if is_reference.any():
         implied_costs = np.median(costs[:, is_reference] / list_prices[is_reference], axis=1)[:, None] * list_prices
         expected_costs = np.where(list_prices > 0, implied_costs, expected_costs)
         is_replaced |= costs.sum(axis=0) < _MIN_LIST_PRICE_SHARE * implied_costs.sum(axis=0)
+        max_factors = implied_costs.sum(axis=0) / np.maximum(costs.sum(axis=0), MIN_COST)
+        factors = np.where(list_prices < 0, factors, np.minimum(factors, max_factors))
+    expected_costs = np.where(is_replaced, expected_costs, costs * factors)
+    is_replaced |= factors > _MIN_DISCOUNT_FACTOR
     is_replaced &= expected_costs.any(axis=0) & (2 * design.firm_counts[-1] < design.firm_count)
     return np.where(is_replaced, expected_costs, costs), is_replaced
 
