@@ -115,3 +115,15 @@ def test_firm_that_is_revoked_after_its_absence_leaves_the_carried_regions(feder
     for _ in range(2):
         federation.run_round(logs)
         assert list_known_topics(federation) == [6]
+
+
+@pytest.mark.parametrize("is_erased", [False, True], ids=["rotation", "erasure"])
+def test_erasure_of_a_client_that_states_nothing_is_inferred(federation, logs, monkeypatch, is_erased):
+    monkeypatch.setattr("fedrouter.client.uploader.describe_withdrawals", lambda *arguments: None)
+    logs[0] = logs[0][logs[0].client != "client-0"]
+    if is_erased:
+        erase_rows(federation, "--client", "client-0")
+    assert federation.upload_logs(logs[:1]).state == "refused"
+    federation.run_round([None, *logs[1:3]])
+    federation.run_round(logs[:3])
+    assert list_known_topics(federation) == ([6] if is_erased else [0, 6])
