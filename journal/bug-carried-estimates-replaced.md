@@ -42,6 +42,22 @@ For the last three rows, a copy of `benchmarks/year/loop.py` dropped the summary
 | `worse`, a fifth absent | 33.90 to 31.49 | 26.29 to 26.75 | 27.95 to 29.56 |
 | `good-model`, a fifth absent | 28.24 to 25.79 | 28.66 to 28.39 | 24.50 to 25.97 |
 
-With absences the mean falls by 1%, but seed 313 rises by 6% to 7%; the cause of that was not examined. No round had a false
+With absences the mean falls by 1%, but seed 313 rises by 6% to 7%. No round had a false
 report. `benchmarks.policy.run --sizes 100-firms --seeds 301 --families default --experiments dropout,discounts,bad-firms`
 printed the same figures before and after.
+
+## Seed 313
+
+We later compared ways to treat the absent fifth in the `unchanged` runs, with release 0.3.1.
+
+| Treatment | Seed 311 | Seed 312 | Seed 313 |
+|---|---|---|---|
+| Nobody is absent | 20.90 | 19.56 | 19.76 |
+| Regions are carried | 23.14 | 23.41 | 23.50 |
+| Nothing is carried | 23.19 | 23.85 | 22.45 |
+| The absent firms' last uploads are used again, which a round may not do | 21.52 | 20.39 | 22.01 |
+
+Absence in every round thus costs 11% to 20% while logs grow by a tenth per round: a carried region learns nothing, and a new one lacks a fifth of the firms. Seed 313
+is the only one of seven in which carrying lost; on seeds 1 to 4 it gave 23.1 against 24.5. On those four, carrying only regions that had lost a quarter of their samples
+gave 23.6, and averaging the two tables' scores gave 22.6, with two seeds slightly worse. We kept the rule. With unchanged logs, the absent firms' regret in seed 313 rises
+by at most 0.1% among 100 firms, and by at most 2.1% among 36 (`benchmarks.policy.run --experiments dropout`).

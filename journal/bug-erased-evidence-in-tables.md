@@ -26,6 +26,15 @@ after each erasure would end the protection of absent firms, because among 400 f
 - In a sequential region that other queries still support, erased scores stay in the estimate and fade. A Kalman update cannot give back one firm's part. The only
   other estimate is a new fit to routed rows alone, whose regret was 2.4 to 3.4 times as high ([expiring logs](expiring-logs.md)).
 
+**Attempt.** We replaced each sequential region that held an erased centroid with the new fit's. One random firm of 24 erased from 10 centroids in each round, which
+replaced about 8 of 106 regions (`benchmarks.year --size tiny --seeds 311 312 313 --rounds 14 --events expiry --expired-rounds 0`). The mean regret of rounds 7 to 14 rose
+from 18.5, 15.1 and 15.1 to 22.6, 19.3 and 23.5, for all firms, and 400 firms erase more often. The scores also stayed in the slopes that regions share and in the
+cooperative-wide estimate. We did not keep it.
+
+**Why only discarding removes them.** Let a region's mean be 0.5 from two firms with equal counts, whose sums have expired. In one history they scored 0.3 and 0.7, and in
+another 0.7 and 0.3. After the first firm's erasure, the coordinator has the same table and the same uploads in both, and needs 0.7 in one and 0.3 in the other. Either
+firm could tell them apart only by sending a sum that it has withdrawn. So the estimate must stay or go whole, and `firm remove` does the latter.
+
 **Cost.** A build with absent firms, or a sequential one, reads the previous round's uploads too, 32 at a time. After `reset-ledger`, a firm's regions are not carried.
 With logs of 2 rounds and `--expired-rounds 0` (seed 1, 60 firms, no blend), the mean regret of rounds 6 to 10 went from 14.0 to 14.1 thousandths in `default`, and
 from 22.3 to 23.4 in `rare-topics`. Tables of rounds without an erasure are otherwise unchanged.

@@ -12,7 +12,7 @@
 
 **Fix.** The client states what it has withdrawn: for each upload that a table can still carry, the indices of that upload's centroids which had a sum that is now
 erased or excluded. It derives the statement from the ledger in every run, so a failed upload loses nothing. The coordinator looks up those centroids, and all
-centroids of a revoked firm, in the uploads and tables of the last 3 published rounds. If such an upload is deleted, it carries no region that is old enough to hold it.
+centroids of a revoked firm, in the uploads and tables of the last 3 published rounds. For an absent firm, it also reads the statement that went to a refused round. If an earlier upload is deleted, it carries no region that is old enough to hold it.
 
 The statement is in the safetensors metadata, which earlier coordinators ignore, so it needs no negotiation, and the receipt's digest covers it.
 

@@ -22,3 +22,6 @@ before, the cost stayed at 0.87 of the truth. The step needs 5 firms that have t
 
 **Tests.** In `tests/unit/policy/test_learning.py`: `test_sequential_table_follows_a_cost_rise_that_is_too_small_for_a_report`,
 `test_sequential_table_follows_a_cost_rise_of_15_percent` and `test_sequential_table_follows_a_small_cost_change_once_beside_lasting_discounts`.
+
+With the step for small changes, the mean regret of `benchmarks.year --size tiny --seeds 314 315 316 --rounds 12 --events expiry --expired-rounds 0`
+went from 20.46, 21.33 and 17.11 to 20.46, 21.39 and 17.11.

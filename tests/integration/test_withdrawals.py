@@ -23,6 +23,8 @@ def logs(federation):
     """Firm 0 shares topic 0 with the last three firms, which alone have topic 6. All take part in a first round."""
     federation.credentials |= federation.admin.add_firms({f"firm-{firm}": 100 for firm in range(3, 6)})
     logs = [create_log(firm, range(firm in (1, 2), 7 if firm >= 3 else 6)) for firm in range(6)]
+    # Its rows of topic 0 are the oldest, so dropping them is a rotation.
+    logs[0] = logs[0][logs[0].client == "client-0"] + logs[0][logs[0].client != "client-0"]
     federation.run_round(logs)
     return logs
 
@@ -127,3 +129,10 @@ def test_erasure_of_a_client_that_states_nothing_is_inferred(federation, logs, m
     federation.run_round([None, *logs[1:3]])
     federation.run_round(logs[:3])
     assert list_known_topics(federation) == ([6] if is_erased else [0, 6])
+
+
+def test_erasure_in_an_upload_to_a_refused_round_holds_while_its_firm_is_absent(federation, logs):
+    erase_rows(federation, "--client", "client-0")
+    assert federation.upload_logs(logs[:1]).state == "refused"
+    federation.run_round([None, *logs[1:3]])
+    assert list_known_topics(federation) == [6]

@@ -119,7 +119,13 @@ def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[s
 
 def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[Summary]) -> Iterator[SummaryPair]:
     """Yield a pair for each earlier upload of which the firm may have withdrawn a part."""
-    current = dict.fromkeys(build_input.revoked_firm_ids) | {entry.firm_id: entry for entry in summaries}
+    summaries = summaries + [
+        summary
+        for round_id, absent_ids in build_input.unused_uploads.items()
+        for _, summary in _read_retained_summaries(store, round_id, absent_ids)
+        if summary and summary.withdrawals and summary.embedding_space == summaries[0].embedding_space
+    ]
+    current = {entry.firm_id: entry for entry in summaries} | dict.fromkeys(build_input.revoked_firm_ids)
     withdrawals = {entry.firm_id: entry.withdrawals for entry in summaries}
     # A client up to release 0.3.1 states no withdrawals. They are inferred from its latest upload, if that is retained.
     legacy_ids = {firm_id for firm_id, entry in withdrawals.items() if entry is None}

@@ -46,6 +46,8 @@ class BuildInput:
     has_absent_firms: bool
     # The rounds whose uploads the build can carry over from `previous`, latest first.
     earlier_rounds: list[EarlierRound]
+    # Round ID -> the absent firms that uploaded to it after the round of `previous`, as to a refused round.
+    unused_uploads: dict[int, list[str]]
     # They are no longer active, and have no upload in this round.
     revoked_firm_ids: set[str]
 
@@ -97,8 +99,20 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         removal_round_id=transaction.state.removal_round_id,
         has_absent_firms=any(entry.upload_digest is None for entry in entries),
         earlier_rounds=[_describe_earlier_round(transaction, row, round_id) for row in rows],
+        unused_uploads=_list_later_uploads(transaction, previous.round_id, uploader_ids) if previous else {},
         revoked_firm_ids=set(transaction.execute(inactive_firms).scalars()) - uploader_ids,
     )
+
+
+def _list_later_uploads(transaction: Transaction, round_id: int, omitted_ids: set[str]) -> dict[int, list[str]]:
+    """Return the firms outside `omitted_ids` whose latest upload is after `round_id`, by that upload's round."""
+    columns, firm_ids = participants.c, dict[int, list[str]]()
+    query = select(columns.firm_id, func.max(columns.round_id)).group_by(columns.firm_id)
+    query = query.where(columns.round_id > round_id, columns.upload_digest.is_not(None))
+    for firm_id, later_round_id in transaction.execute(query):
+        if firm_id not in omitted_ids:
+            firm_ids.setdefault(later_round_id, []).append(firm_id)
+    return firm_ids
 
 
 def _describe_earlier_round(transaction: Transaction, row: RoundRow, round_id: int) -> EarlierRound:
