@@ -6,15 +6,18 @@
 
 **Cause.** The hash of an erased text is a part of its cache key, which covers the name of the space. The reader computed it for the current space only.
 
-**Fix.** The list of cache directories also records each space, and a text is compared in all of them. A hash without the space was rejected: an erasure has only the
-cache's keys and no text, so it cannot compute one. The list lives outside the ledger, so it also outlasts a reset. If the list is missing or has version 1, the spaces
+**Fix.** A list in the state directory records each space, and a text is compared in all of them. A hash without the space was rejected: an erasure has only the
+cache's keys and no text, so it cannot compute one. The list lives outside the ledger, so it also outlasts a reset. If the list is missing, the spaces
 are read once from the ledger and the stored uploads, which repairs a state directory that has already changed its space.
 
 That covers no static embedder, which has no cache, so an erasure under one stores only signatures of vectors. Another tester (a model) showed that calibration then sent 30 of 30 erased texts after a change.
 The ledger now keeps the embedder of each earlier space. Before a text goes to a hosted embedder or to calibration, each earlier embedder with an erased query embeds it locally, and its signature is compared.
 A text hash for every query in the ledger was rejected, because it helps no row that is already deleted.
 
-**Cost.** The list has format version 2. After an erasure and a change, each text is hashed once per space, and each new text is embedded once per earlier embedder.
+A tester (a model) found two regressions in the first version. It kept the spaces in a version 2 of the list of cache directories, so a mere preview stopped a running client of 0.3.1. And it omitted every text within 8 bits,
+which dropped a fifth of other clients' rows from a shared template, uncounted. A labeled row now needs an equal signature, an unlabeled one the ledger's own 6 bits, and the report counts them.
+
+**Cost.** One more file. After an erasure and a change, each text is hashed once per space, and each new text is embedded once per earlier embedder.
 
 **Tests.** `test_erased_text_is_not_sent_to_a_later_hosted_embedder` in `tests/integration/test_embedder_change.py`, the two `test_text_erased_under_*` in `tests/unit/logs/test_withheld_text.py`, and
 `test_unlabeled_copy_of_an_erased_query_is_not_sent` in `tests/integration/gateway/test_calibration.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only uploads, previews and checks compared the ledger with the coordinator's record.
 
-**Fix.** The three commands do so whenever they contact the coordinator with a firm's credentials and have a state directory.
+**Fix.** The three commands do so whenever they have a firm's credentials and a state directory. The first version skipped the check with `--table`, as another tester (a model) showed.
 
-**Cost.** A firm that has uploaded must name its real state directory. With `--table`, no coordinator is asked, and nothing can show that the directory is old.
+**Cost.** A firm that has uploaded must name its real state directory. With `--table` and no credentials or no reachable coordinator, the directory is taken as it is.
 
 **Test.** `test_lost_ledger_is_refused_until_a_reset_that_each_erasure_then_reports` in `tests/integration/test_ledger_reset.py`.

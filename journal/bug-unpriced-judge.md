@@ -6,8 +6,10 @@
 
 **Cause.** An answer without prices costs its `expected_cost`, but no table predicts a judge's call, so that was 0.
 
-**Fix.** Under a budget, a judge without prices is not called, and the log names the settings. The check runs for each call, since a model's prices leave with it when the operator retires it.
+**Fix.** Under a budget, a judge without prices is not called again after a reply without `usage.cost`, and the log names the settings. The check runs for each call, since a model's prices leave with it when the operator retires it.
 
-**Cost.** A judge whose provider states `usage.cost` needs prices too, because that shows only after the call. Without a budget, such calls still count as estimates of $0 if the provider states no cost.
+The first version required prices before any call. A tester (a model) showed that this ended all grading with a provider that states each cost.
+
+**Cost.** After each start of a worker, the calls until its first reply go unpriced. Without a budget, such calls still count as estimates of $0 if the provider states no cost.
 
 **Test.** `test_judge_makes_no_call_that_the_budget_cannot_cover[unpriced]` in `tests/integration/gateway/test_judge.py`.

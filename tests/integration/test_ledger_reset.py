@@ -10,6 +10,7 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import run_cluster, run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
 from tests.support.logs import create_frame, create_text_frame, serve_embeddings, write_config
@@ -85,7 +86,11 @@ def test_lost_ledger_is_refused_until_a_reset_that_each_erasure_then_reports(fir
     firm.run_round()
     shutil.rmtree(firm.directory / "state")
     (config := firm.directory / "gateway.toml").write_text('[upstreams.small]\nbase_url = "http://models.invalid"')
+    with CoordinatorConnection(load_credentials(firm.directory / "firm.json")) as connection:
+        reply = connection.send_request("GET", f"/v1/tables/{firm.admin.get_status().latest_table.version}")
+    (table_path := firm.directory / "shared.table").write_bytes(reply.content)
     for command in (
+        ["evaluate", "--table", table_path],
         ["blend", "--output", firm.directory / "firm.blend"],
         ["evaluate"],
         ["calibrate", "--dry-run", "--max-spend=1", "--config", config, "--data-directory", firm.directory / "data"],

@@ -4,7 +4,7 @@ Libraries are imported inside each command, so that the other client commands st
 """
 
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -238,13 +238,18 @@ def split_names(names: str | None) -> list[str] | None:
 def _load_table(table_path: Path | None, credentials_path: Path | None, state_directory: Path | None) -> TableData:
     """Read or download a table. With credentials, its signature is verified."""
     credentials = load_credentials(credentials_path) if credentials_path else None
+    if state_directory and credentials and credentials.role == "firm":
+        # A table file also works without a coordinator.
+        with (
+            suppress(RetryLaterError) if table_path else nullcontext(),
+            CoordinatorConnection(credentials, _RETRY_SECONDS) as connection,
+        ):
+            check_state_directory(connection, state_directory)
     if table_path:
         return decode_table(table_path.read_bytes(), credentials.public_key if credentials else None)[0]
     if credentials is None:
         raise typer.BadParameter("give --credentials or --table")
     with CoordinatorConnection(credentials, _RETRY_SECONDS) as connection:
-        if state_directory and credentials.role == "firm":
-            check_state_directory(connection, state_directory)
         version = connection.fetch_json("GET", "/v1/federation", FederationStatus).table_version
         if version is None:
             raise RetryLaterError("the federation has not published a table yet", "no_table")

@@ -1,7 +1,6 @@
 """Prometheus metrics of one coordinator process. No label names a firm or a node."""
 
 from collections.abc import Iterator
-from contextlib import suppress
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
@@ -123,6 +122,8 @@ class CoordinatorMetrics:
         now_ms = self._follower.store.clock()
         if abs(now_ms - self._read_time_ms) >= MIN_READ_INTERVAL_MS:
             self._read_time_ms = now_ms
-            with suppress(FedRouterError):
+            try:
                 self._federation_metrics = await self._follower.run_procedure(_read_federation_metrics)
+            except FedRouterError:  # The alerts take the minimum or maximum over coordinators, stale values included.
+                self._federation_metrics = []
         return generate_latest(self)

@@ -26,6 +26,7 @@ import msgspec
 from fedrouter.errors import FedRouterError, InvalidInputError, NotFoundError, RetryLaterError, create_remote_error
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.files import lock_directory
 from fedrouter.formats.messages import HEARTBEAT_SECONDS, ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
@@ -330,8 +331,13 @@ class CoordinatorConnection:
     def update_change_file(self, path: Path, retry_seconds: float = 0) -> None:
         """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""
         old_log = load_change_log(path)
-        if (log := self.exchange_changes(old_log, retry_seconds)) != old_log:
-            log.save(path)
+        while (log := self.exchange_changes(old_log, retry_seconds)) != old_log:
+            with lock_directory(path.parent):
+                if (stored_log := load_change_log(path)) == old_log:
+                    log.save(path)
+                    return
+            # Another process has saved its reply meanwhile, which may be the later one.
+            old_log = stored_log
 
     def close(self) -> None:
         """Close the sockets once no request uses them.

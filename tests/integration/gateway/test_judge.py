@@ -132,12 +132,16 @@ def test_judge_fetches_the_rubric_with_a_replaced_token(services, upstream, tmp_
 
 
 @pytest.mark.parametrize(
-    ("budget", "judge_prices", "expected_outcome"),
-    [(0.005, {"input_price": 1, "output_price": 1}, "skipped"), (100, {}, "failed")],
-    ids=["just-spent", "unpriced"],
+    ("budget", "judge_prices", "usage", "expected_counts"),
+    [
+        (0.005, {"input_price": 1, "output_price": 1}, {}, {"graded": 0, "skipped": 1, "failed": 0}),
+        (100, {}, {}, {"graded": 1, "skipped": 0, "failed": 2}),
+        (100, {}, {"cost": 0.1}, {"graded": 3, "skipped": 0, "failed": 0}),
+    ],
+    ids=["just-spent", "unpriced", "stated-cost"],
 )
 def test_judge_makes_no_call_that_the_budget_cannot_cover(
-    services, upstream, tmp_path, budget, judge_prices, expected_outcome
+    services, upstream, tmp_path, budget, judge_prices, usage, expected_counts
 ):
     upstreams = {name: {"base_url": upstream.url, "input_price": 0, "output_price": 5000} for name in services.models}
     config = {
@@ -146,10 +150,15 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
         "upstreams": upstreams | {"judge": {"base_url": upstream.url, **judge_prices}},
         "judge": {"model": "judge", "sample_rate": 1, "has_exclusions": False},
     }
-    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    reply = json.loads(encode_reply('{"score": 0.75}'))
+    upstream.handlers["judge"] = reply_with_events(json.dumps(reply | {"usage": reply["usage"] | usage}).encode())
     with run_gateway(tmp_path, services.federation, format_toml(config)) as gateway:
-        create_completion(gateway)
-        outcomes = wait_until(
-            lambda: [name for name in ("graded", "skipped", "failed") if count_outcomes(gateway, name)]
-        )
-    assert outcomes == [expected_outcome] and "judge" not in upstream.requested_models
+
+        def get_counts():
+            return {name: count_outcomes(gateway, name) for name in expected_counts}
+
+        for index in range(sum(expected_counts.values())):
+            create_completion(gateway)
+            wait_until(lambda index=index: sum(get_counts().values()) > index)
+        assert get_counts() == expected_counts
+    assert upstream.requested_models.count("judge") == expected_counts["graded"]

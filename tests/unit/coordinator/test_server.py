@@ -23,7 +23,7 @@ from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_
 from fedrouter.coordinator.store.members import list_firms
 from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import RECOVER, RETIRE_MODEL, Request
-from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
@@ -141,6 +141,43 @@ def test_workers_share_a_port_and_label_their_metrics(tmp_path):
 
         for index in range(2):
             wait_until(functools.partial(has_metric, f'store_up{{worker="{index}"}} 1'))
+
+
+def test_coordinator_without_its_store_serves_no_federation_metrics(tmp_path):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+
+        def has_firm_count():
+            return "fedrouter_coordinator_firms " in coordinator.http.get("/metrics").raise_for_status().text
+
+        assert has_firm_count()
+        # Another coordinator's directory on the same store.
+        shutil.copytree(tmp_path / "coordinator", tmp_path / "other", ignore=shutil.ignore_patterns("*.sqlite*"))
+        path = tmp_path / "coordinator" / "store.sqlite"
+        (tmp_path / "other" / path.name).symlink_to(path)
+        run_command("coordinator", "rotate-key", "--directory", tmp_path / "other")
+        wait_until(lambda: not has_firm_count(), timeout_seconds=30)
+        (tmp_path / "other/signing.key").replace(tmp_path / "coordinator/signing.key")
+        wait_until(has_firm_count)
+
+
+def test_delayed_exchange_does_not_replace_a_newer_copy_of_the_change_log(tmp_path):
+    with (
+        run_coordinator(tmp_path / "coordinator") as coordinator,
+        CoordinatorConnection(coordinator.admin.credentials) as delayed,
+        CoordinatorConnection(coordinator.admin.credentials) as other,
+    ):
+        path, exchange_changes = tmp_path / "changes.json", delayed.exchange_changes
+
+        def exchange_before_another_command(*arguments):
+            log, delayed.exchange_changes = exchange_changes(*arguments), exchange_changes
+            coordinator.admin.add_firm("second", 100)
+            other.update_change_file(path)
+            return log
+
+        coordinator.admin.add_firm("first", 100)
+        delayed.exchange_changes = exchange_before_another_command
+        delayed.update_change_file(path)
+        assert load_change_log(path) == other.exchange_changes(ChangeLog())
 
 
 def test_header_timeout_covers_the_tls_handshake(tmp_path):

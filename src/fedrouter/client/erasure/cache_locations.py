@@ -3,7 +3,7 @@
 import contextlib
 import pwd
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -17,29 +17,38 @@ _FILE_NAME = "cache-directories.json"
 
 class _CacheLocations(msgspec.Struct):
     directories: list[str] = []
-    space_names: list[str] = []
-    format_version: Literal[1, 2] = 1
+    format_version: Literal[1] = 1
 
 
-def record_cache_directory(state_directory: Path, cache_directory: Path | None, space_name: str) -> list[str]:
-    """Record `cache_directory` and this user's default, which commands without a state directory use.
+class _EmbeddingSpaces(msgspec.Struct):
+    names: list[str] = []
+    format_version: Literal[1] = 1
 
-    Return `space_name` and the names of all earlier spaces. The hash of an erased text covers one of them.
-    """
+
+_FileT = TypeVar("_FileT", _CacheLocations, _EmbeddingSpaces)
+
+
+def record_embedding_space(state_directory: Path, space_name: str) -> list[str]:
+    """Return `space_name` and the names of all earlier spaces. The hash of an erased text covers one of them."""
+    path, store = create_private_directory(state_directory) / "embedding-spaces.json", LedgerStore(state_directory)
+    known_names = _read_file(path, _EmbeddingSpaces).names
+    # Releases up to 0.3.1 did not write the file.
+    spaces = () if known_names else (store.recover_header().embedding_space, *store.list_uploaded_spaces())
+    names = sorted({*known_names, *(space.name for space in spaces if space), space_name})
+    if names != known_names:
+        template = store.ledger_path if store.ledger_path.exists() else None
+        write_file_atomically(path, msgspec.json.encode(_EmbeddingSpaces(names)), template=template)
+    return names
+
+
+def record_cache_directory(state_directory: Path, cache_directory: Path | None) -> None:
+    """Record `cache_directory` and this user's default, which commands without a state directory use."""
     path = create_private_directory(state_directory) / _FILE_NAME
-    known = _read_locations(path)
+    known_names = _read_names(path)
     names = {str(directory.resolve()) for directory in (cache_directory, get_default_cache_directory()) if directory}
-    space_names = known.space_names or _list_released_spaces(LedgerStore(state_directory))
-    locations = _CacheLocations(sorted({*known.directories, *names}), sorted({*space_names, space_name}), 2)
-    if locations != known:
-        write_file_atomically(path, msgspec.json.encode(locations), template=path if path.exists() else None)
-    return locations.space_names
-
-
-def _list_released_spaces(store: LedgerStore) -> list[str]:
-    """Return the spaces of the ledger and of the readable uploads, for a list that is missing or of version 1."""
-    spaces = store.recover_header().embedding_space, *store.list_uploaded_spaces()
-    return [space.name for space in spaces if space]
+    if not names <= known_names:
+        content = msgspec.json.encode(_CacheLocations(sorted(known_names | names)))
+        write_file_atomically(path, content, template=path if path.exists() else None)
 
 
 def list_cache_directories(state_directory: Path) -> set[Path]:
@@ -47,15 +56,19 @@ def list_cache_directories(state_directory: Path) -> set[Path]:
     directories = {
         state_directory,
         get_default_cache_directory(),
-        *map(Path, _read_locations(state_directory / _FILE_NAME).directories),
+        *map(Path, _read_names(state_directory / _FILE_NAME)),
     }
     with contextlib.suppress(KeyError):  # A container's user may have no account.
         directories.add(Path(pwd.getpwuid(state_directory.stat().st_uid).pw_dir, ".cache", "fedrouter"))
     return directories
 
 
-def _read_locations(path: Path) -> _CacheLocations:
+def _read_names(path: Path) -> set[str]:
+    return set(_read_file(path, _CacheLocations).directories)
+
+
+def _read_file(path: Path, file_type: type[_FileT]) -> _FileT:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=_CacheLocations) if path.exists() else _CacheLocations()
+        return msgspec.json.decode(path.read_bytes(), type=file_type) if path.exists() else file_type()
     except msgspec.DecodeError as error:
         raise LedgerError(f"{path} is damaged: {error}; delete it, and the next upload writes it again") from error

@@ -37,19 +37,19 @@ class ErasedQueries:
         origin, signatures = self._spaces.pop(indices[-1]) if indices else empty_space
         self._spaces.append((origin, np.concatenate([signatures, compute_signatures(embeddings, origin)])))
 
-    def match_embeddings(self, embeddings: NDArray[np.float32]) -> NDArray[np.bool_]:
+    def match_embeddings(self, embeddings: NDArray[np.float32], max_distance: int = _MAX_DISTANCE) -> NDArray[np.bool_]:
         """Return whether each row is an erased query. A zero vector is none."""
         is_match, rows = np.zeros(len(embeddings), np.bool_), np.flatnonzero(embeddings.any(axis=1))
         for origin, signatures in self._spaces:
             if len(rows) and len(origin) == embeddings.shape[1]:
-                is_match[rows] |= _find_matches(signatures, compute_signatures(embeddings[rows], origin))
+                is_match[rows] |= _find_matches(signatures, compute_signatures(embeddings[rows], origin), max_distance)
         return is_match
 
 
 @njit(cache=True, nogil=True)
-def _find_matches(known: Array, signatures: Array) -> Array:
+def _find_matches(known: Array, signatures: Array, max_distance: int) -> Array:
     is_match = np.zeros(len(signatures), np.bool_)
     for row in range(len(signatures)):
         for query in range(len(known)):
-            is_match[row] |= compute_distance(known, query, signatures, row) <= _MAX_DISTANCE
+            is_match[row] |= compute_distance(known, query, signatures, row) <= max_distance
     return is_match

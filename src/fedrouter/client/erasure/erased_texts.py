@@ -20,8 +20,9 @@ class EarlierErasedTexts:
             [load_embedder(spec, fetch_file=fetch_file) for spec in specs.values()],
         )
 
-    def select_erased_texts(self, texts: Sequence[str]) -> set[str]:
+    def select_erased_texts(self, texts: Sequence[str], max_distance: int) -> set[str]:
         erased_texts: set[str] = set()
         for embedder in self._embedders if texts else ():
-            erased_texts.update(itertools.compress(texts, self._queries.match_embeddings(embedder.embed_texts(texts))))
+            is_match = self._queries.match_embeddings(embedder.embed_texts(texts), max_distance)
+            erased_texts.update(itertools.compress(texts, is_match))
         return erased_texts

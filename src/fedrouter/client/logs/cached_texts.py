@@ -7,6 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.logs.labels import join_labels
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.embedders import Embedder
@@ -50,19 +52,25 @@ class CachedTexts:
     def get_erased_texts(self) -> frozenset[str]:
         return frozenset(self._erased_texts)
 
-    def embed_rows(self, batch: ConvertedBatch, earlier_texts: EarlierErasedTexts | None) -> None:
-        """Fill in the embeddings of `batch.texts`. An erased row stays usable only if its vector is cached."""
+    def embed_rows(self, batch: ConvertedBatch, earlier_texts: EarlierErasedTexts | None) -> list[int]:
+        """Fill in the embeddings of `batch.texts`. Omit and return the erased rows whose vectors are not cached."""
         self.find_erased_texts([batch])
         texts, identifiers = batch.texts, batch.list_identifiers()
         with EmbeddingCache(self._embedder, self._directory) as cache:
             if earlier_texts:
                 new_texts = [text for text in set(texts.values()) - self._erased_texts if not cache.has_text(text)]
-                self._erased_texts |= earlier_texts.select_erased_texts(new_texts)
+                labeled_rows = set(join_labels(batch.labels.values()).rows.tolist())
+                unlabeled_texts = {text for row, text in texts.items() if row not in labeled_rows}
+                similar_texts = earlier_texts.select_erased_texts(new_texts, MAX_DUPLICATE_DISTANCE)
+                # Another client's or matter's text can be the same template with other words.
+                equal_texts = earlier_texts.select_erased_texts(list(similar_texts), 0)
+                self._erased_texts |= equal_texts | (similar_texts & unlabeled_texts)
             rows = [row for row, text in texts.items() if text in self._erased_texts and not cache.has_text(text)]
             batch.omit_rows(rows, Problem.ERASED)
             pairs = zip(identifiers.rows.tolist(), identifiers.hashes.tolist(), strict=True)
             cache.record_identifiers((value, texts[row]) for row, value in pairs if row in texts)
             batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))
+        return rows
 
     def look_up_texts(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return the vectors of those `texts` that are in the cache."""

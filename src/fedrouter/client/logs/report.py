@@ -149,10 +149,13 @@ class LogReport:
     def add_rows(self, path: Path, row_numbers: NDArray[np.int64], problems: NDArray[np.uint8]) -> None:
         self.row_count += len(row_numbers)
         for problem in map(Problem, np.unique(problems[problems != Problem.NONE]).tolist()):
-            summary = self.problems.setdefault(
-                problem, ProblemSummary(problem.name.lower(), problem >= Problem.MALFORMED_ROW, DESCRIPTIONS[problem])
-            )
-            summary.add_rows(path, row_numbers[problems == problem])
+            self.add_problem(problem, path, row_numbers[problems == problem])
+
+    def add_problem(self, problem: Problem, path: Path, row_numbers: NDArray[np.int64]) -> None:
+        summary = self.problems.setdefault(
+            problem, ProblemSummary(problem.name.lower(), problem >= Problem.MALFORMED_ROW, DESCRIPTIONS[problem])
+        )
+        summary.add_rows(path, row_numbers)
 
     def list_model_names(self, outcome: int) -> dict[str, int]:
         """Return the row counts of the printable logged names that resolved to `outcome`."""

@@ -16,7 +16,7 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedrouter.client.erasure.cache_locations import record_cache_directory
+from fedrouter.client.erasure.cache_locations import record_cache_directory, record_embedding_space
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.ledger.store import LedgerStore
@@ -117,12 +117,16 @@ class FileLog:
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:
-        return self._create_cached_texts(self.embedder) if self.embedder and not self.embedder.is_inline else None
+        if not self.embedder or self.embedder.is_inline:
+            return None
+        if self._cache_directory:
+            record_cache_directory(self._cache_directory, self.config.cache_directory)
+        return self._create_cached_texts(self.embedder)
 
     def _create_cached_texts(self, embedder: Embedder) -> CachedTexts:
         directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
-            space_names = record_cache_directory(self._cache_directory, directory, space_names[0])
+            space_names = record_embedding_space(self._cache_directory, space_names[0])
         return CachedTexts(embedder, directory or self._cache_directory, self.erased_hashes, space_names)
 
     def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
@@ -337,7 +341,9 @@ class FileLog:
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
             if self.cached_texts and batch.texts:
-                self.cached_texts.embed_rows(batch, self._earlier_erased_texts)
+                omitted_rows = self.cached_texts.embed_rows(batch, self._earlier_erased_texts)
+                if omitted_rows:
+                    self.report.add_problem(Problem.ERASED, batch.segment.path, batch.row_numbers[omitted_rows])
             if self.erased_hashes and not self._accepts_any_model:
                 # Such a row is still usable only if its label is an erased one, which may be the start of another.
                 rows = np.flatnonzero((batch.row_numbers == batch.unterminated_row) & (batch.problems == Problem.NONE))

@@ -68,7 +68,7 @@ def _convert_ledger(
         raise LedgerError(
             f"the federation now uses embedding_space={space.name!r}, but {np.count_nonzero(is_unlinked)} of "
             f"{len(keys)} rows cannot be linked to the ledger's queries; keep each row's query_id, or keep the rows in "
-            "their order, or run `fedrouter client reset-ledger` to release only later rows",
+            "their order, or run `fedrouter client reset-ledger --force` to release only later rows",
             "embedding_space_changed",
         )
     withhold_queries(ledger, np.unique(queries[is_unlinked]), BarCause.RELOCATED)

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import hash_text
 from fedrouter.client.logs.config import Exclusions
@@ -185,7 +186,7 @@ class Calibration:
             ledger = self._ledger_store.load_ledger()
         erased_queries = ErasedQueries(ledger, ledger.header.list_erased_hashes())
         earlier_texts = source.load_earlier_embedders(erased_queries)
-        erased_texts = earlier_texts.select_erased_texts([query.text for query in queries])
+        erased_texts = earlier_texts.select_erased_texts([query.text for query in queries], MAX_DUPLICATE_DISTANCE)
         id_hashes = {query.query_id_hash for query in queries if query.text in erased_texts}
         queries = [query for query in queries if query.text not in erased_texts]
         for start in range(0, len(queries), _EMBEDDED_QUERY_COUNT):

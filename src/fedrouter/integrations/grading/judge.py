@@ -67,6 +67,7 @@ class Judge:
         self._erased_identifiers = ErasedIdentifiers(node_settings.data_directory)
         self._tasks: set[asyncio.Task[None]] = set()
         self._rubric, self._rubric_time = "", -math.inf
+        self._has_reply_without_cost = False
 
     def sample_exchange(self, exchange: FinishedExchange) -> None:
         """Every exploration is graded, because one without a grade teaches nothing."""
@@ -135,7 +136,7 @@ class Judge:
         prices = self._router.usage.prices.get(model) or get_prices(
             self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
         )
-        if prices is None and self._has_budget:
+        if prices is None and self._has_budget and self._has_reply_without_cost:
             raise InvalidInputError(
                 f"monthly_budget needs the judge's prices: set input_price and output_price in [upstreams.{model}]"
             )
@@ -157,6 +158,7 @@ class Judge:
             self._router.usage.end_call(estimate.decision_id, may_be_billed)
             raise
         self._router.usage.append_record(create_record(reply))
+        self._has_reply_without_cost = reply.cost is None
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
         feedback = Feedback(
