@@ -17,7 +17,7 @@
 
 **What no fix can reach.** In one history the machine has rebooted on its current disk, and its nodes are gone for good. In another it has an old disk, and the only holders of a revocation are cut off. The coordinator reads the same disk and gets the same requests in both. The first must resume without an operator, and the second must not, so every finite wait is wrong for one of them. The two histories are `test_rebooted_coordinator_resumes_without_an_operator_although_a_node_is_gone` and the strict `xfail` `test_revocation_holds_while_its_only_holder_stays_unreachable`. An unlimited wait would let any one of 400 firms stop all rounds after each reboot, by switching a node off. Waiting for a majority of the nodes does not help if the only holder is in the minority, and acknowledging a revocation only once a majority holds it would make revocations fail during outages.
 
-The same holds for versions. If every copy of the latest version is lost and the clock is behind it too, the process sees exactly what it would if that version had never been published, and must issue a number.
+The same holds for versions. If every copy of the latest version is lost and the clock is behind it too, the process sees exactly what it would if that version had never been published, and must issue a number. Likewise, a node whose block was lost with its only copy sees what it would without a block, and one on a snapshot of both its directories sees an ordinary restart, after which it must serve. `tests/faults/test_restores.py` has a strict `xfail` for each of the three.
 
 **Review.** A second tester (a model) showed that on PostgreSQL the copy can be outdated, because other coordinators make changes while this one is down. Every start on PostgreSQL now waits. On SQLite the first fix also required the floor, which is absent until the next table, so each restart after one reboot waited again. `tests/unit/coordinator/test_catch_up.py` covers both.
 

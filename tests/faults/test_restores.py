@@ -10,6 +10,7 @@ import pytest
 from sqlalchemy import delete, update
 
 from fedrouter import Router
+from fedrouter.cluster.ports import is_port_listening
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
 from fedrouter.coordinator.rounds.rules import RoundClock
@@ -168,6 +169,66 @@ def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
     reboot_coordinator_on_old_disk(federation)
     with pytest.raises((AuthenticationError, RetryLaterError)):
         download_table(leaked, version, retry_seconds=120)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the body of an unknown token's poll is not read")
+def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(create_cluster, tmp_path):
+    federation = Federation(create_cluster(router_count=0, dimension=DIMENSION))
+    version, leaked = federation.publish_round(), federation.firms[0]
+    federation.control.copy_disk("coordinator-0")
+    with Router(federation.admin.add_node("later"), tmp_path / "node"):
+        federation.admin.revoke_member(leaked.name)
+        wait_until((tmp_path / "node" / "changes.json").exists)
+        reboot_coordinator_on_old_disk(federation)
+        with pytest.raises(AuthenticationError):
+            download_table(leaked, version, retry_seconds=60)
+
+
+_LAST_COPY_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process can reach a later copy")
+
+
+@_LAST_COPY_MARK
+def test_block_from_an_outage_survives_a_reboot_on_an_old_disk(federation, tmp_path):
+    control = federation.control
+    control.kill("coordinator-0")
+    control.copy_disk("router-0")
+    run_command("router", "block", "large", "--data-directory", control.get_info("router-0").data_directory)
+    stop_node_and_restore_its_disk(federation, tmp_path)
+    for name in ("coordinator-0", "router-0"):
+        control.start(name)
+    assert federation.route_query().model != "large"
+
+
+@_LAST_COPY_MARK
+def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(federation, tmp_path):
+    control = federation.control
+    control.kill("router-0")
+    control.copy_disk("router-0")
+    shutil.copytree(tmp_path / "floors", tmp_path / "snapshot")
+    control.start("router-0")
+    lost_version = federation.wait_until_served(federation.admin.retire_model("large").table_version)
+    control.kill("coordinator-0", "router-0")
+    control.restore_disk("router-0")
+    # Overwriting keeps the inodes, as a snapshot of the file system does.
+    shutil.copytree(tmp_path / "snapshot", tmp_path / "floors", dirs_exist_ok=True)
+    control.start("router-0")
+    wait_until(lambda: is_port_listening(control.get_info("router-0").ports[0]))
+    assert not poll_until(lambda: 0 < federation.get_served_version() < lost_version, 60)
+
+
+@_LAST_COPY_MARK
+def test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind(request, tmp_path, monkeypatch):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = request.getfixturevalue("federation")
+    for name in ("coordinator-0", "router-0"):
+        federation.control.copy_disk(name)
+    with step_clocks(["coordinator-0"], 86400):
+        lost_version = federation.wait_until_served(federation.admin.retire_model("large").table_version)
+    stop_node_and_restore_its_disk(federation, tmp_path)
+    reboot_coordinator_on_old_disk(federation)
+    federation.control.start("router-0")
+    assert wait_until(federation.get_served_version) >= lost_version
 
 
 @pytest.mark.parametrize("command", ["round open", "round close", "table republish {version}"])

@@ -50,6 +50,20 @@ def find_patroni(store, index):
     return [process for process in find_supervisors(store, index) if "patroni" in process.cmdline()]
 
 
+def resume_from_snapshot(store, primary, monitor, snapshot_path):
+    data_path = store.get_data_path(f"postgres-{primary}") / "pgdata"
+    with store.pause_processes(find_patroni(store, primary)):
+        postmaster, *children = find_server_processes(data_path)
+        with store.pause_processes([postmaster]):
+            send_signal(children, signal.SIGKILL)
+            wait_until(lambda: not any(map(is_alive, children)))
+            shutil.rmtree(data_path / "pg_wal")
+            shutil.copytree(snapshot_path, data_path, dirs_exist_ok=True)
+            with contextlib.suppress(PermissionError):
+                create_unprivileged_command(data_path)
+        wait_until(monitor.fetch_state, 60, interval_seconds=0.2)
+
+
 def find_backend(store, index, backend_type):
     [(pid,)] = store.execute_statement(index, f"SELECT pid FROM pg_stat_activity WHERE backend_type = '{backend_type}'")
     return [psutil.Process(pid)]
@@ -217,21 +231,32 @@ def test_primary_that_resumes_from_a_memory_snapshot_loses_no_commit(store, tmp_
         if needs_election:
             store.kill_processes(f"postgres-{standbys[0]}")
         store.write_records(20)
-        with store.pause_processes(patroni_processes):
-            postmaster, *children = find_server_processes(data_path)
-            with store.pause_processes([postmaster]):
-                send_signal(children, signal.SIGKILL)
-                wait_until(lambda: not any(map(is_alive, children)))
-                shutil.rmtree(data_path / "pg_wal")
-                shutil.copytree(tmp_path / "snapshot", data_path, dirs_exist_ok=True)
-                with contextlib.suppress(PermissionError):
-                    create_unprivileged_command(data_path)
-            wait_until(monitor.fetch_state, 60, interval_seconds=0.2)
+        resume_from_snapshot(store, primary, monitor, tmp_path / "snapshot")
         # Takes the resumed primary's position past that of the standbys.
         store.try_write(1_000_000)
     wait_until(lambda: "postgres_stopping" in store.read_log(f"postgres-{primary}"), 60, interval_seconds=0.2)
     store.start_processes(*ALL_NAMES)
     store.write_records(20)
+    assert store.find_lost_ids() == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only holder of the commit restarts without a vote")
+def test_primary_that_resumes_from_a_memory_snapshot_while_a_standby_restarts_loses_no_commit(store, tmp_path):
+    primary, holder, lagging = store.wait_until_healthy()
+    data_path = store.get_data_path(f"postgres-{primary}") / "pgdata"
+    monitor = ServerMonitor(store.configuration, store.configuration.nodes[primary])
+    supervisor_processes = list(set(find_supervisors(store, primary)).difference(find_patroni(store, primary)))
+    store.execute_statement(primary, "CHECKPOINT")
+    with store.pause_processes(find_server_processes(data_path)):
+        shutil.copytree(data_path, tmp_path / "snapshot")
+    send_signal(store.find_wal_sender(primary, lagging), signal.SIGSTOP)
+    store.write_records(20)
+    store.kill_processes(f"postgres-{holder}")
+    with store.pause_processes(supervisor_processes), contextlib.closing(monitor):
+        resume_from_snapshot(store, primary, monitor, tmp_path / "snapshot")
+    if not poll_until(lambda: store.try_write(1_000_000), 30):
+        pytest.skip("the steps took so long that the primary lost its lease, or the lagging standby caught up")
+    store.start_processes(f"postgres-{holder}")
     assert store.find_lost_ids() == set()
 
 

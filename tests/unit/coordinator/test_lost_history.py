@@ -17,7 +17,9 @@ from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.table import TableData
 from tests.support.coordinator import get_caller
+from tests.support.samples import create_table_data
 
 NEW_DIGEST, THIRD_DIGEST = "1" * 64, "2" * 64
 
@@ -92,7 +94,7 @@ def test_table_from_before_a_lost_key_rotation_returns(driver, restore_store):
     restored = restore_store()
     copy_key(driver, restored)
     restored.run(recover_store, api.Request())
-    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    return_table(driver, restored, version)
     assert version in [record.version for record in restored.list_tables()]
 
 
@@ -179,7 +181,7 @@ def test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over(driver, res
     driver.run(members.remove_member, api.MemberName("firm", "z"))
     restored = restore_store()
     return_copy(driver, restored, "node")
-    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    return_table(driver, restored, version)
     restored.run(recover_store, api.Request())
     assert restored.run(builds.read_build_input, restored.seal_full_round()).previous is None
 
@@ -346,7 +348,7 @@ def test_removal_after_the_recovery_ends_the_carry_over_of_lost_uploads(driver, 
     version = driver.publish_round(seed=1).version
     restored = restore_store()
     return_copy(driver, restored, "admin")
-    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    return_table(driver, restored, version)
     restored.run(recover_store, api.Request())
     restored.run(members.remove_member, api.MemberName("firm", "z"))
     assert restored.run(builds.read_build_input, restored.seal_full_round()).previous is None
@@ -373,7 +375,7 @@ def test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns(
     version = driver.publish_round(seed=1).version
     restored = restore_store()
     return_copy(driver, restored, "node")
-    restored.run(adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    return_table(driver, restored, version)
     restored.run(recover_store, api.Request())
     with pytest.raises(ConflictError, match="removed firm='y'"):
         restored.run(tables.republish_table, api.TableSelector(barred_version))
@@ -424,3 +426,40 @@ def test_lost_tokens_do_not_undo_a_removal_on_the_restored_store(driver, restore
         driver.run(members.replace_token, api.NewToken("firm", "y", digest))
         return_copy(driver, restored, "admin")
         assert "y" not in list_firms(restored)
+
+
+def return_table(source, restored, version):
+    restored.run(adopt_table, *source.read_table(version), source.run(tables.read_table_content, version))
+
+
+@pytest.mark.parametrize("evidence", ["change", "table"])
+def test_rotation_that_returns_after_the_recovery_raises_the_alarm_again(driver, restore_store, evidence):
+    version = rotate_key(driver)
+    restored = restore_store()
+    restored.run(recover_store, api.Request())
+    if evidence == "change":
+        return_copy(driver, restored, "node")
+    else:
+        return_table(driver, restored, version)
+    assert restored.run(tables.retire_model, api.ModelSelector("b")).table_version is None
+    copy_key(driver, restored)
+    header = restored.read_table(restored.run(recover_store, api.Request()).table_version)[0].header
+    assert header.key_chain == driver.read_table(version)[0].header.key_chain
+    assert [model.name for model in header.models] == ["a", "c"]
+
+
+@pytest.mark.parametrize(
+    "recovery_count",
+    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a republish"))],
+)
+def test_table_of_an_earlier_recovery_does_not_outrank_a_later_round(driver, restore_store, recovery_count):
+    data = create_table_data(seed=1)
+    data = TableData(msgspec.structs.replace(data.header, manifest_digest=NEW_DIGEST), data.arrays)
+    version = driver.run(builds.publish_round, driver.seal_full_round(), data, {}).version
+    first, second = restore_store(), restore_store()
+    recovery_versions = [first.run(recover_store, api.Request()).table_version for _ in range(recovery_count)]
+    return_table(first, second, recovery_versions[-1])
+    second.run(recover_store, api.Request())
+    return_table(driver, second, version)
+    header = second.read_table(second.list_tables()[0].version)[0].header
+    assert header.manifest_digest == NEW_DIGEST

@@ -3,6 +3,7 @@
 import logging
 from collections import defaultdict
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 
 import msgspec
 from sqlalchemy import ColumnElement, func, select, update
@@ -45,7 +46,7 @@ from fedrouter.coordinator.store.transactions import (
     encode_json,
     procedure,
 )
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, InvalidTableError, SignatureError
 from fedrouter.formats.admin_messages import Recovery, Request
 from fedrouter.formats.changes import Change, ChangeLog
 from fedrouter.formats.embedder import EmbedderSpec
@@ -55,6 +56,7 @@ from fedrouter.formats.table import TableData
 
 Proof = Receipt | TableProof
 _MAX_LISTED_NODE_COUNT = 20
+_LOST_ROTATION_MESSAGE = "the signing key was rotated after the restored copy; put the later signing.key in place"
 
 logger = logging.getLogger(__name__)
 
@@ -178,6 +180,7 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
     for key in sorted(member_keys):
         adopt_enrolment(transaction, histories[key], lost)
     invalidate_callers(transaction)
+    _check_lost_rotation(transaction, transaction.state.get_trusted_key_chain())
     if transaction.state.restore_alarm is None and transaction.state.models != old_models:
         republish_latest_table(transaction, "recover")
     return len(lost)
@@ -203,6 +206,7 @@ def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, co
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
         earlier_round_id = select(func.max(rounds.c.round_id)).where(rounds.c.round_id < proof.version)
         insert_table(transaction, data, content, transaction.execute(earlier_round_id).scalar() or 0, "adopted")
+        _check_lost_rotation(transaction, data.header.key_chain)
         if _find_latest_estimates(transaction) == proof.version:
             _adopt_unlogged_pool(transaction, data)
             if transaction.state.restore_alarm is None:
@@ -238,11 +242,11 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
         _list_unverified(transaction),
     )
     latest_round, latest_table = find_round(transaction), find_table_record(transaction)
-    own_chain, chains = get_key_chain(transaction.private_key), [transaction.state.get_trusted_key_chain()]
+    chains = [transaction.state.get_trusted_key_chain()]
     if latest_table is not None:
         chains.append(read_table_data(transaction, latest_table.version).header.key_chain)
-    if any(chain != own_chain and chain.startswith(own_chain) for chain in chains):
-        raise ConflictError("the signing key was rotated after the restored copy; put the later signing.key in place")
+    if any(_is_successor(transaction, chain) for chain in chains):
+        raise ConflictError(_LOST_ROTATION_MESSAGE)
     identifier = transaction.allocate_identifier(
         max(0 if latest_round is None else latest_round.round_id, 0 if latest_table is None else latest_table.version)
     )
@@ -271,6 +275,17 @@ def _record_loss(transaction: Transaction, identifier: int, evidence: str) -> No
         transaction.update_state(identifier_floor=identifier, identifier_floor_ms=transaction.now_ms)
 
 
+def _is_successor(transaction: Transaction, key_chain: bytes) -> bool:
+    own_chain = get_key_chain(transaction.private_key)
+    return key_chain != own_chain and key_chain.startswith(own_chain)
+
+
+def _check_lost_rotation(transaction: Transaction, key_chain: bytes) -> None:
+    """Raise the alarm, even after a recovery, if members follow a later key and so refuse this coordinator's tables."""
+    if _is_successor(transaction, key_chain):
+        transaction.update_state(restore_alarm=transaction.state.restore_alarm or _LOST_ROTATION_MESSAGE)
+
+
 def _has_trusted_signer(transaction: Transaction, statement: Proof | Change) -> bool:
     """A superseded key may have leaked, so what it signed proves no loss."""
     return get_signer_chain(statement.signature).startswith(transaction.state.get_trusted_key_chain())
@@ -280,7 +295,29 @@ def _find_latest_estimates(transaction: Transaction) -> int | None:
     """Return the latest version that is not derived from its parent, which may have been out of date."""
     cause, version = routing_tables.c.cause, routing_tables.c.version
     query = select(version).where(cause.in_(["round", "adopted"]) | cause.startswith("republish "))
-    return transaction.execute(query.order_by(version.desc()).limit(1)).scalar()
+    latest_version, latest_origin = None, -1
+    for candidate in transaction.execute(query.order_by(version.desc())).scalars().all():
+        if candidate > latest_origin and (origin := _find_origin_version(transaction, candidate)) > latest_origin:
+            latest_version, latest_origin = candidate, origin
+    return latest_version
+
+
+def _find_origin_version(transaction: Transaction, version: int) -> int:
+    """Return the earliest stored ancestor with the estimates of `version`, whose cause an adoption may have lost."""
+    with suppress(InvalidTableError, SignatureError):  # A damaged ancestor must not prevent a recovery.
+        while (record := find_table_record(transaction, version)) and not record.cause.startswith(
+            ("round", "republish ")
+        ):
+            header = read_table_data(transaction, version).header
+            query = select(routing_tables.c.version).filter_by(digest=header.parent_digest)
+            parent_version = transaction.execute(query).scalar()
+            if (
+                parent_version is None
+                or read_table_data(transaction, parent_version).header.manifest_digest != header.manifest_digest
+            ):
+                break
+            version = parent_version
+    return version
 
 
 def _republish_latest_estimates(transaction: Transaction) -> int | None:
