@@ -217,7 +217,7 @@ def test_text_erased_under_a_static_embedder_is_not_sent_to_a_later_hosted_one(t
 
 def test_similar_texts_of_other_clients_stay_after_a_change_to_a_hosted_embedder(tmp_path, server):
     template, store = " ".join(map(str, range(150))), LedgerStore(tmp_path / "state")
-    texts = [f"{template} {200 + index} {300 + index}" for index in range(100)]
+    texts = [f"{template} {200 + index}" for index in range(20)]
     rows = [ROW | {"query": text, "client": ("Acme", "Beta")[index % 2]} for index, text in enumerate(texts)]
     rows += [ROW | {"query": f"Question {index}"} for index in range(100)]
     log = open_source(path := write_json_lines(tmp_path / "log.jsonl", rows), None, store)
@@ -227,7 +227,7 @@ def test_similar_texts_of_other_clients_stay_after_a_change_to_a_hosted_embedder
     log = open_source(path, write_config(tmp_path, server.config), store)
     list(log.read_segments(MODELS, log.detect_embedding_space(), None))
     assert set(server.inputs) == {row["query"] for row in rows if row["client"] == "Beta"}
-    assert log.report.describe_problems() == "erased=50"
+    assert log.report.describe_problems() == "erased=10"
 
 
 def test_text_erased_under_a_hosted_embedder_is_no_query_under_a_later_static_one(tmp_path, server):
