@@ -171,7 +171,7 @@ class DecisionEngine:
 
         Yield None after each step, and finally the result and the parts of its `decision_ids` as JSON. Nothing is
         recorded if one row is invalid, which fails the batch, or if `get_table` returns another table meanwhile, which
-        ends the steps without a result.
+        ends the steps without a result. Call `flush_batch` before replying.
         """
         (content, context), row_count = self.pack_options(table, options), len(embeddings)
         parameters = np.frombuffer(bytearray(content) * row_count, PARAMETER_DTYPE)
@@ -191,7 +191,6 @@ class DecisionEngine:
             yield batch, [b"[]"]
             return
         rows, id_parts = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
-        self.flush_records(rows.first_sequence, row_count)
         for part in self.token_encoder.encode_ids(rows):
             id_parts.append(part)
             yield None
@@ -206,6 +205,10 @@ class DecisionEngine:
     def flush_decision(self, decision: Decision) -> Decision:
         self.flush_records(parse_decision_id(str(decision.decision_id))[1], 1)
         return decision
+
+    def flush_batch(self, batch: BatchDecision) -> None:
+        if batch.first_decision_id:
+            self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
 
     def _report_audit_failure(self, row_count: int) -> None:
         self._counters[AUDIT_FAILURE_COUNT] += row_count

@@ -321,6 +321,7 @@ def _route_rows(
     *_, result = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT)
     assert result is not None  # The mutex keeps the table from changing.
     batch, id_parts = result
+    engine.flush_batch(batch)
     return msgspec.structs.replace(batch, decision_ids=msgspec.json.decode(b"".join(id_parts)) or ())
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Generator
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -39,7 +40,7 @@ _MAX_PIPELINED_WAITING_SIZE = 2 << 20
 _MAX_BURST_SIZE = 32 << 20
 
 # Yields between steps. A yielded awaitable must be complete before the next step.
-Steps = Generator[Awaitable[None] | None, None, bytes]
+Steps = Generator[Awaitable[None] | None, None, tuple[BatchDecision, list[bytes | memoryview]]]
 
 
 class BatchRouter:
@@ -49,6 +50,7 @@ class BatchRouter:
         self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
         self._burst_size = 0
         self._credit_seconds = 0.0
+        self._flush_executor = ThreadPoolExecutor(1, "fedrouter-batch-flush")
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         sizes = self._sizes_by_task.values()
@@ -79,8 +81,11 @@ class BatchRouter:
                 if awaitable is not None:
                     await awaitable
         except StopIteration as stop:
-            self._counters.count_duration(time.perf_counter() - start_time, 1)
-            return bytes(stop.value)
+            batch, id_parts = stop.value
+        # Other batches are decided meanwhile, and share the next flush.
+        await asyncio.get_running_loop().run_in_executor(self._flush_executor, self._engine.flush_batch, batch)
+        self._counters.count_duration(time.perf_counter() - start_time, 1)
+        return _encode_batch_reply(batch, id_parts)
 
     async def _wait_for_slice(self) -> float:
         """Return the duration of the slice that may start now."""
@@ -129,9 +134,9 @@ class BatchRouter:
                 engine.check_vector_options(options)
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
             for result in engine.route_batch(table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT):
-                yield None
                 if result is not None:
-                    return _encode_batch_reply(*result)
+                    return result
+                yield None
 
 
 def _encode_batch_reply(batch: BatchDecision, id_parts: list[bytes | memoryview]) -> bytes:
