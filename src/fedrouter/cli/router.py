@@ -19,7 +19,7 @@ from fedrouter.router.settings import (
     NodeSettings,
     get_default_name,
 )
-from fedrouter.router.state.block_list import change_blocked_models
+from fedrouter.router.state.block_list import change_blocked_models, get_judge_model_path
 
 app = typer.Typer(no_args_is_help=True)
 
@@ -106,7 +106,9 @@ def block_models(models: ModelsArgument, data_directory: DataDirectoryOption, as
     from fedrouter.router.state.table_store import read_model_pool
 
     pool = read_model_pool(data_directory)
-    if unknown_models := sorted(set(models) - set(pool)):
+    judge_path = get_judge_model_path(data_directory)
+    judge_models = {judge_path.read_text("utf-8", errors="replace")} if judge_path.exists() else set()
+    if unknown_models := sorted(set(models) - set(pool) - judge_models):
         raise InvalidInputError(f"models={unknown_models} are not in the node's pool, expected some of {pool}")
     print_result({"blocked_models": change_blocked_models(data_directory, added_models=models)}, as_json)
 

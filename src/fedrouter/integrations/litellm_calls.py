@@ -23,6 +23,9 @@ from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, has_options, read_options
 
+# LiteLLM keeps its own data, the plug-ins' signals included, in the first of these fields that a call has.
+METADATA_FIELDS = ("litellm_metadata", "metadata")
+SIGNALS_KEY = "routing_plugin_signals"
 _APIS_BY_METHOD = {
     "acompletion": CHAT_API,
     "atext_completion": COMPLETIONS_API,
@@ -68,6 +71,7 @@ class RouterCall(msgspec.Struct):
 current_call: ContextVar[RouterCall | None] = ContextVar("fedrouter_call", default=None)
 # True inside `Router.select`, whose caller contacts the deployment without any hook, as the proxy's token counts do.
 is_selecting: ContextVar[bool] = ContextVar("fedrouter_is_selecting", default=False)
+_active_metadata_ids: set[int] = set()
 
 
 @functools.cache
@@ -81,7 +85,7 @@ def wrap_routers(plugin_type: type) -> None:
             _refuse_default_options(router.settings())
             router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():
-                setattr(router, name, _wrap_method(router, getattr(router, name), api))
+                setattr(router, name, _isolate_metadata(_wrap_method(router, getattr(router, name), api)))
         return router
 
     @functools.wraps(initialize_router)
@@ -117,6 +121,24 @@ def _wrap_select(select: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitab
             is_selecting.reset(token)
 
     return select_deployment
+
+
+def _isolate_metadata(method: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
+    """Copy a dictionary that another call is using, as in LiteLLM's batches. It can hold only one decision."""
+
+    @functools.wraps(method)
+    async def call_method(*arguments: Any, **keywords: Any) -> Any:
+        names = [name for name in METADATA_FIELDS if isinstance(keywords.get(name), dict)]
+        for name in names:
+            if id(keywords[name]) in _active_metadata_ids:
+                keywords[name] = {key: value for key, value in keywords[name].items() if key != SIGNALS_KEY}
+        _active_metadata_ids.update(metadata_ids := [id(keywords[name]) for name in names])
+        try:
+            return await method(*arguments, **keywords)
+        finally:
+            _active_metadata_ids.difference_update(metadata_ids)
+
+    return call_method
 
 
 def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -> Callable[..., Awaitable[Any]]:

@@ -24,7 +24,14 @@ from litellm.types.router import RoutingContext
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.integrations.litellm_attempt import PendingAttempt, read_response
-from fedrouter.integrations.litellm_calls import current_call, is_selecting, schedule_call, wrap_routers
+from fedrouter.integrations.litellm_calls import (
+    METADATA_FIELDS,
+    SIGNALS_KEY,
+    current_call,
+    is_selecting,
+    schedule_call,
+    wrap_routers,
+)
 from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
@@ -44,9 +51,6 @@ from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import FeedbackReceipt
 
-# LiteLLM keeps its own data, the plug-ins' signals included, in the first of these fields that a call has.
-_METADATA_FIELDS = ("litellm_metadata", "metadata")
-_SIGNALS_KEY = "routing_plugin_signals"
 _CALL_KEY = "fedrouter_call"
 # With this, the proxy has LiteLLM drop the usage of a text completion stream before the plug-in can read it.
 _STRIP_USAGE_FIELD = "_litellm_strip_stream_usage"
@@ -125,7 +129,7 @@ class RoutingPlugin(CustomLogger):
             litellm.logging_callback_manager.add_litellm_callback(self)
         metadata = context.metadata
         is_retry = bool(metadata.get("request_retry_count"))
-        if is_retry and isinstance(signals := metadata.get(_SIGNALS_KEY), dict):
+        if is_retry and isinstance(signals := metadata.get(SIGNALS_KEY), dict):
             # A fallback runs on a copy of the metadata, so only this dictionary reaches the caller's.
             signals.update(context.signals)
             context.signals = signals
@@ -267,6 +271,8 @@ class RoutingPlugin(CustomLogger):
         api = CHAT_API if "messages" in fields else RESPONSES_API
         if router_call is not None:
             api, previous = router_call.api, router_call.attempts[-1] if router_call.attempts else None
+        elif api.messages_field not in fields:
+            raise InvalidInputError('the call has neither "messages" nor "input", so the table cannot route it')
         _refuse_head_parameters(fields)
         if has_restriction(options := read_options(fields)):
             refuse_upstream_fallbacks({"models": fields.get("models"), **(fields.get("extra_body") or {})})
@@ -339,7 +345,7 @@ class RoutingPlugin(CustomLogger):
 def get_decision(metadata: Mapping[str, Any]) -> DecisionReport | None:
     """Return the decision of a request's last attempt, or None if the plug-in did not route it."""
     try:
-        return msgspec.convert(metadata[_SIGNALS_KEY][FIELD_NAME], DecisionReport)
+        return msgspec.convert(metadata[SIGNALS_KEY][FIELD_NAME], DecisionReport)
     except (KeyError, TypeError, msgspec.ValidationError):
         return None
 
@@ -358,12 +364,12 @@ def _refuse_head_parameters(fields: Mapping[str, Any]) -> None:
 
 
 def _get_metadata_field(fields: Mapping[str, Any]) -> str:
-    return next((name for name in _METADATA_FIELDS if fields.get(name)), _METADATA_FIELDS[-1])
+    return next((name for name in METADATA_FIELDS if fields.get(name)), METADATA_FIELDS[-1])
 
 
 def _get_signals(fields: Mapping[str, Any]) -> dict[str, Any]:
     metadata = fields.get(_get_metadata_field(fields))
-    signals = metadata.get(_SIGNALS_KEY) if isinstance(metadata, Mapping) else None
+    signals = metadata.get(SIGNALS_KEY) if isinstance(metadata, Mapping) else None
     return signals if isinstance(signals, dict) else {}
 
 

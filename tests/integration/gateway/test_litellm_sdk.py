@@ -675,3 +675,20 @@ def test_configured_cooldown_gives_a_restricted_request_a_retryable_error(create
     for error_type in (litellm.RateLimitError, litellm.ServiceUnavailableError):
         with pytest.raises(error_type):
             call_router(allowed_models=services.models[:1])
+
+
+def test_batch_with_one_metadata_dictionary_records_every_answer(create_router, runner, upstream, services, node):
+    router, _ = create_router(model_settings={services.models[0]: PRICES})
+    costs = [read_spend(node.data_directory, time.time()).recorded_cost]
+    for models in (["auto"], ["auto", "auto", "backup", "auto"]):
+        replies = runner.run(router.abatch_completion(models, MESSAGES, metadata={"fedrouter": {"client": "Acme"}}))
+        assert not any(isinstance(reply, Exception) for reply in replies)
+        costs.append(read_spend(node.data_directory, time.time()).recorded_cost)
+    assert costs[1] > costs[0] and costs[2] - costs[1] == pytest.approx(3 * (costs[1] - costs[0]))
+
+
+def test_call_in_an_unknown_api_is_refused(create_router, runner, upstream):
+    contents = [{"role": "user", "parts": [{"text": "Draft a lease"}]}]
+    with pytest.raises(litellm.BadRequestError, match="cannot route"):
+        runner.run(create_router()[0].agenerate_content(model="auto", contents=contents))
+    assert upstream.requests == []

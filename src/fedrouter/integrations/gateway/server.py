@@ -33,8 +33,10 @@ from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.serving.warm_up import warm_up_kernels
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.block_list import get_judge_model_path
 from fedrouter.router.state.shared_state import SharedState
 from fedrouter.router.state.table_loader import TableLoader
+from fedrouter.router.state.table_store import save_changed_file
 
 # After SIGTERM, answers in progress have this long to finish.
 STOP_TIMEOUT_SECONDS = 60.0
@@ -69,6 +71,8 @@ class GatewayServer:
         TableLoader(self._settings)
         if config.judge is not None:
             load_exclusions(config.judge)
+            with contextlib.suppress(OSError):
+                save_changed_file(get_judge_model_path(self._data_directory), config.judge.model.encode())
         # This keeps the active version while no worker lives, so that a replacement serves at once.
         self._state = SharedState(self._settings)
         get_circuit_memory(self._data_directory)

@@ -100,6 +100,11 @@ class BlockList:
 
 
 @convert_os_errors()
+def get_judge_model_path(data_directory: Path) -> Path:
+    """A gateway keeps its judge's name there, so that a judge outside the pool can be blocked."""
+    return data_directory / "judge-model.1"
+
+
 def change_blocked_models(
     data_directory: Path, added_models: Collection[str] = (), removed_models: Collection[str] = ()
 ) -> list[str]:
