@@ -25,3 +25,20 @@ loss during a stall takes the records since its start. With `block`, a flush of 
 **Test.** `test_stalled_disk_with_drop_serves_counts_and_records_later`, `test_stalled_disk_with_block_refuses_until_it_recovers`,
 `test_backlog_of_a_stalled_disk_is_bounded`, `test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure` and
 `test_stalled_flush_blocks_no_answer_and_loses_no_usage`.
+
+## A disk that blocks writes
+
+With its file system frozen for 15 s, a routing node then answered all 123 queries, and its log had no gap afterwards. A gateway answered none.
+It writes spool entries and the IDs of conversations in its event loop. Its follower also stores into a mapped file, and a blocked page
+fault keeps the interpreter lock.
+
+Those writes now go through a thread with the same timeout, and a timeout is treated like a full disk: entries go to `/dev/shm`, and IDs
+are written later. The follower first rewrites the word with `pwrite`, which waits without the lock. The gateway then answered all 96
+requests. Always spooling to `/dev/shm` would need no thread, but a container's restart would then lose the estimates of open calls.
+
+**Cost.** Two thread switches for each spool entry and each ID, so at least four per request.
+
+**Limits.** A disk that also blocks reads, or that holds the process's standard error, still stops it. So does a stall that begins between the
+follower's `pwrite` and its store.
+
+**Test.** `test_stalled_write_blocks_no_answer_and_loses_no_usage`.

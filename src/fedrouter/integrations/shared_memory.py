@@ -15,6 +15,7 @@ import numpy as np
 
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
+from fedrouter.integrations.disk_timeout import write_with_timeout
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_SIZE, SharedMap, merge_entries
 from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.locks import get_file_signature, open_private_file, try_lock_file
@@ -127,7 +128,7 @@ class FileBuffer:
     def __init__(self, data_directory: Path, name: str) -> None:
         self._path, self._size = data_directory / f"{name}.v{_FORMAT_VERSION}", _BUCKET_COUNTS[name] * BUCKET_SIZE
         self._is_dirty = self._is_linked = False
-        self._unwritten_entries: dict[int, bytes] = {}  # By offset. A full disk has refused them.
+        self._unwritten_entries: dict[int, bytes] = {}  # By offset. A full or stalled disk has refused them.
 
     def __len__(self) -> int:
         return self._size
@@ -144,10 +145,14 @@ class FileBuffer:
 
     def __setitem__(self, indices: slice, content: bytes) -> None:
         self._unwritten_entries[indices.start] = content
-        with contextlib.suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
-            if os.pwrite(file.fileno(), content, indices.start) == len(content):
+        with contextlib.suppress(OSError):
+            if write_with_timeout(functools.partial(self._write_entry, indices.start, content)) == len(content):
                 self._unwritten_entries.pop(indices.start, None)
             self._is_dirty = True
+
+    def _write_entry(self, offset: int, content: bytes) -> int:
+        with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+            return os.pwrite(file.fileno(), content, offset)
 
     def retry_writes(self) -> None:
         """Write and flush the entries that a full disk has refused, as far as it has space now."""

@@ -9,7 +9,7 @@ import pytest
 
 from fedrouter.formats.federation import DEFAULT_RUBRIC
 from fedrouter.integrations.usage.report import create_report
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_gateway
 from tests.support.mock_upstream import create_chat_answer, reply_with_answer, reply_with_events
 
@@ -162,3 +162,9 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
             wait_until(lambda index=index: sum(get_counts().values()) > index)
         assert get_counts() == expected_counts
     assert upstream.requested_models.count("judge") == expected_counts["graded"]
+
+
+def test_judge_outside_the_pool_can_be_blocked(judged_gateway):
+    option = f"--data-directory={judged_gateway.data_directory}"
+    assert "judge" in run_command("router", "block", "judge", option).stdout
+    assert "judge" not in run_command("router", "unblock", "judge", option).stdout

@@ -19,6 +19,7 @@ from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
+from fedrouter.integrations.usage.spool import SpoolFile
 from fedrouter.integrations.usage.store import read_spend
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
@@ -131,6 +132,32 @@ def test_stalled_flush_blocks_no_answer_and_loses_no_usage(tmp_path):
                 asyncio.run(answer_requests())
             text_router.usage.close()
     assert read_spend(tmp_path / "data", time.time()).recorded_cost == pytest.approx(sum(costs))
+
+
+def test_stalled_write_blocks_no_answer_and_loses_no_usage(tmp_path, monkeypatch):
+    async def answer_requests():
+        for index in range(20):
+            routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
+            routing.record_turn(attempt := await routing.start_attempt(MESSAGES), [f"call_{index:010}"])
+            costs.append(routing.record_usage(attempt, Answer(CHAT_API)).cost)
+            await text_router.flush_records()
+
+    def append_after_disk(file, entry, append_entry=SpoolFile.append_entry):
+        if file.directory.is_relative_to(tmp_path / "data"):
+            disk.wait_for_write()
+        return append_entry(file, entry)
+
+    costs, disk = [], SimpleNamespace(wait_for_write=lambda: None)
+    monkeypatch.setattr(SpoolFile, "append_entry", append_after_disk)
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(1, models=["a"], embedder=get_test_spec())
+        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
+            text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            with stall_function(disk, "wait_for_write"):
+                asyncio.run(answer_requests())
+                assert read_spend(tmp_path / "data", time.time()) == (pytest.approx(sum(costs)), 0)
+            text_router.usage.close()
+    assert read_spend(tmp_path / "data", time.time()) == (pytest.approx(sum(costs)), 0)
 
 
 def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(tmp_path):

@@ -1,15 +1,18 @@
+import asyncio
 import contextlib
 import dataclasses
 import os
 import shutil
 import stat
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.http.server.messages import RequestHead
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.blend import Blend, apply_blend
@@ -22,7 +25,9 @@ from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
-from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, create_counters
+from fedrouter.router.serving.batches import BatchRouter
+from fedrouter.router.serving.query_queue import QueryQueue
+from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, RequestCounters, create_counters
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
@@ -441,3 +446,25 @@ def test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure(open_router, repl
         ErasedIdentifiers(directory).add_hashes([hash_identifier("client", "Acme")])
     router.close()
     assert (replay().replayed_count, get_gaps(replay())) == (1, [(1, 9, "dropped")])
+
+
+def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(open_router, replay, monkeypatch):
+    def flush_after_all_decisions(descriptor):
+        wait_until(lambda: engine.audit_writer.next_sequence == 81, timeout_seconds=10)
+        flushed_sizes.append(os.fstat(descriptor).st_size)
+
+    async def route_batches():
+        counters, tasks = RequestCounters(create_counters(1)[0]), []
+        batches = BatchRouter(engine, QueryQueue(engine, counters), counters)
+        body, headers = create_embeddings(4).tobytes(), {b"content-type": b"application/octet-stream"}
+        head = RequestHead(b"POST", b"/v1/route/batch", b"dimension=256", headers, len(body), True, False)
+        for _ in range(20):
+            batches.add_request(SimpleNamespace(reply_from_future=tasks.append), head, body)
+        return await asyncio.gather(*tasks)
+
+    (router := open_router()).route(create_embeddings(1)[0])
+    engine, flushed_sizes = router._get_engine(), []
+    monkeypatch.setattr(writer, "FLUSH_TIMEOUT_SECONDS", 20)
+    monkeypatch.setattr(os, "fsync", flush_after_all_decisions)
+    assert all(reply.startswith(b"HTTP/1.1 200") for reply in asyncio.run(route_batches()))
+    assert HEADER_SIZE + 81 * RECORD_SIZE in flushed_sizes and replay().replayed_count == 81

@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import contextlib
+import functools
 import logging
 import os
 import threading
@@ -10,11 +11,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.files import create_private_directory
+from fedrouter.integrations.disk_timeout import write_with_timeout
 from fedrouter.integrations.shared_call import SharedCall
 from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
 from fedrouter.integrations.usage.store import (
@@ -30,6 +33,8 @@ from fedrouter.integrations.usage.store import (
 )
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+
+_Result = TypeVar("_Result")
 
 SYNC_INTERVAL_SECONDS = 1.0
 # A longer wait for the database's lock would delay a worker's start and the weight of a spent budget.
@@ -165,16 +170,26 @@ class UsageRecorder:
         self._write_entry(CallStart(estimate))
 
     def _write_entry(self, entry: SpoolEntry) -> None:
-        if self._spools and self._spools[-1].append_entry(entry):
+        if self._spools and self._append_entry(entry):
             return
         for directory in list_spool_directories(self._data_directory):
             if all(spool.directory != directory for spool in self._spools):
                 with contextlib.suppress(OSError):
-                    self._spools.append(SpoolFile(directory))
-                    if self._spools[-1].append_entry(entry):
+                    self._spools.append(self._run_write(directory, functools.partial(SpoolFile, directory)))
+                    if self._append_entry(entry):
                         return
         if isinstance(entry, UsageRecord):
             self._unwritten_records.append(entry)
+
+    def _append_entry(self, entry: SpoolEntry) -> bool:
+        spool = self._spools[-1]
+        with contextlib.suppress(TimeoutError):
+            return self._run_write(spool.directory, functools.partial(spool.append_entry, entry))
+        return False
+
+    def _run_write(self, directory: Path, write: Callable[[], _Result]) -> _Result:
+        """Memory-backed storage cannot stall, and takes the entries while the disk does."""
+        return write_with_timeout(write) if directory.name == DIRECTORY_NAME else write()
 
     def _sync_periodically(self) -> None:
         is_stopped = False

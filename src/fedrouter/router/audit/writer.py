@@ -32,7 +32,7 @@ _MAX_SEGMENT_SIZE = 256 << 20
 _RETRY_SECONDS = 0.25
 # A disk that takes longer for a flush counts as stalled.
 FLUSH_TIMEOUT_SECONDS = 2.0
-_TIMEOUT_TICK_COUNT = 20
+TIMEOUT_TICK_COUNT = 20
 _CLOSE_TIMEOUT_SECONDS = 30.0
 # While the disk is stalled, this many bytes of records wait in memory.
 _MAX_BACKLOG_SIZE = 32 << 20
@@ -114,9 +114,9 @@ class AuditWriter:
 
         with self._flush_condition:
             # Counting ticks, not reading a clock, keeps a pause of this process from passing for a stalled disk.
-            for _ in range(_TIMEOUT_TICK_COUNT):
+            for _ in range(TIMEOUT_TICK_COUNT):
                 if self._flush_condition.wait_for(
-                    lambda: is_finished() or self._is_stalled, FLUSH_TIMEOUT_SECONDS / _TIMEOUT_TICK_COUNT
+                    lambda: is_finished() or self._is_stalled, FLUSH_TIMEOUT_SECONDS / TIMEOUT_TICK_COUNT
                 ):
                     return is_finished() and first_sequence >= self._failed_sequence
             self._is_stalled = True

@@ -9,6 +9,7 @@ import fcntl
 import mmap
 import os
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
@@ -48,6 +49,11 @@ class _WordFile:
         self._mapping = mmap.mmap(self._file.fileno(), _SIZE)
         self.words = memoryview(self._mapping).cast("Q")
 
+    def wait_for_disk(self, index: int) -> None:
+        """Rewrite a word unchanged. On a stalled disk, a store to the mapping would block with the interpreter lock."""
+        with suppress(OSError):
+            os.pwrite(self._file.fileno(), self.words[index : index + 1].tobytes(), 8 * index)
+
     def is_replaced(self) -> bool:
         try:
             return not os.path.samestat(self.status, self.path.stat())
@@ -81,7 +87,9 @@ class SharedState:
         return first if first > second else second
 
     def set_word(self, index: int, value: int) -> None:
-        self._second_words[index] = self._first_words[index] = value
+        self._second_words[index] = value
+        self._files[0].wait_for_disk(index)
+        self._first_words[index] = value
 
     def repair_words(self) -> None:
         """Keep the version visible to processes that start after both files were replaced or overwritten."""
