@@ -35,14 +35,18 @@ value in the other column, or a second such matter beside the original. A row wi
 
 | Rows wrongly withheld in checklists that nobody edited | 0.3.1 | Now |
 |---|---|---|
-| The log grows | 74,112 | 12,868 |
+| The log grows | 74,112 | 12,928 |
 | It slides | 25,991 | 8,840 |
 | It holds one matter at a time | 28,020 | 22,687 |
 
 **Cost.** A copy with three differences is released twice, for example one that is redacted, regraded and given new IDs beside its original.
 Matters that were lost before can now be released twice if they are later redacted and also regraded or shuffled. In the histories that
-regrade or reprice a redacted log, rows released twice rose from 27,050 to 36,708. Over all histories, with the
-[histogram rule](bug-reordered-rows-released-twice.md), they fell from 101,091 to 83,516.
+regrade or reprice a redacted log, rows released twice rose from 27,050 to 35,508. Over all histories, with the
+[histogram rule](bug-reordered-rows-released-twice.md), they fell from 101,091 to 82,276.
+
+**Faults of the first version.** An independent tester (a model) found two before the release. Shifted row numbers linked redacted rows to unrelated
+ones, because a flat cost for each model seemed to agree above chance; the agreement must now be significant. And two turns of one conversation
+passed for two copies; copies are now counted for each original.
 
 **What remains.** With fewer differences, a matter is byte for byte a copy that was redacted and edited in one step, so it is withheld and counted as
 `relocated`. That affects the second matter of a log without timestamps, labels or own IDs, and logs that drop their earlier matters. Rows that

@@ -21,6 +21,17 @@ gave at most 1.12, and repeating all old sums gave 0.5 to 1.09. Both keep delete
 The rest is no noise. We replaced a third of every log in each round, without any event, in six more worlds (`default` and `rare-topics`, seeds 311 to 313). In rounds 3 to 6 the ratio
 was 1.07 on average, from 0.97 to 1.22, and above 1 in 23 of 24 rounds. The uploads held 89% to 99% of a new ledger's rows. It stays open.
 
+**Later attempts.** Most missing rows are in cells whose cluster has lost its centroid: 2,630 of 36,000, against 883 in cells that lost most of their rows.
+
+| Attempt | Share of a new ledger's rows (`default`, `rare-topics`) | Why it was not kept |
+|---|---|---|
+| None | 90%, 86% | |
+| Cut no cell across the boundary of a batch | 90%, 86% | More rows wait instead |
+| Keep a group while any member is present | 96%, 92% | Deleted rows stay in the centroids |
+| Send a cell without a centroid as pooled, under the nearest one | 96%, 89% | Regret did not fall |
+
+The last attempt ran with 30 firms in four worlds. Its regret in rounds 3 to 6 was 1.04, 1.01, 0.99 and 1.00 times that without it. So the number of rows alone does not explain the gap.
+
 **Cost.** More cells of such a firm are pooled.
 
 **Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%. Expected to fail:

@@ -22,7 +22,7 @@ embedding can test the centroid for it, without any table. Only noise in every s
 **Backdated prices show the times of a cell's rows.** A change dated before all rows must rescale the cell, and one dated after them must
 not. So some date between its first and last row changes the answer, and bisection finds it. Withholding the cell is an answer too.
 Never rescaling leaves costs wrong by the whole factor, and withholding every cell at any backdating erases the model's evidence. Rounding
-times to days would blur the answer, but misprice the rows of that day; it was not built.
+times to days would still show that row's day, and misprice the rows of that day.
 
 **With outputs of one length, two models' cost sums give one prompt's length.** Costs cannot be omitted like token sums, so a later
 model's cells would have to hold exactly the queries of the first model's. We counted what two such rules keep, in a ledger with 3,000

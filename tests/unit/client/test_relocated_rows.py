@@ -403,3 +403,30 @@ def test_rotation_to_a_larger_log_with_more_distinct_values_withholds_no_row():
     summarize_rows(rows[:120], ledger := Ledger())
     summarize_rows(rows[120:] + OTHER_ROWS.replace_columns(model="small"), ledger)
     assert count_released_queries(ledger, 0) == 600
+
+
+@pytest.mark.parametrize("time_shift_ms", [0, 1000])
+def test_redacted_rows_with_shifted_row_numbers_and_a_flat_cost_for_each_model_are_withheld(time_shift_ms):
+    rows, numbers = create_rows(300, dimension=64), np.arange(300)
+    columns = {"timestamp": 1 + numbers // 15, "query_id": numbers.astype(str), "client": numbers.astype(str)}
+    rows = rows.replace_columns(**columns, quality=rows.quality.round(1), cost=np.where(rows.model == "small", 1, 4))
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    rows = redact_rows(rows[50:])
+    rows = rows.replace_columns(query_id=numbers[:250].astype(str), timestamp=rows.timestamp + time_shift_ms)
+    summarize_rows(OTHER_ROWS + rows, ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 600)) == (850, 0)
+
+
+def test_anonymized_copy_of_conversations_beside_its_original_is_withheld():
+    embeddings = np.random.default_rng(0).normal(size=(2, 300, 64))
+    rows = ROWS.replace_columns(embedding=embeddings[0], query_id=(np.arange(300) // 2).astype(str))
+    summarize_rows(rows, ledger := Ledger())
+    summarize_rows(rows + rows.replace_columns(embedding=embeddings[1], client="pseudonym"), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 300)) == (600, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
+def test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released():
+    summarize_rows(rows := create_fixed_matter(0), ledger := Ledger())
+    summarize_rows(rows + create_fixed_matter(1), ledger)
+    assert count_released_queries(ledger, 200) == 200
