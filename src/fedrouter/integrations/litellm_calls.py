@@ -26,6 +26,8 @@ from fedrouter.integrations.rules.restrictions import FIELD_NAME, has_options, r
 # LiteLLM keeps its own data, the plug-ins' signals included, in the first of these fields that a call has.
 METADATA_FIELDS = ("litellm_metadata", "metadata")
 SIGNALS_KEY = "routing_plugin_signals"
+# Closing a silent Messages stream sometimes hangs in LiteLLM, which continues it in the background.
+_CLOSE_TIMEOUT_SECONDS = 5.0
 _APIS_BY_METHOD = {
     "acompletion": CHAT_API,
     "atext_completion": COMPLETIONS_API,
@@ -227,7 +229,9 @@ class _StreamReader:
         self._chunks.clear()
         try:
             if hasattr(self._stream, "aclose"):
-                await self._stream.aclose()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
+                        await self._stream.aclose()
         finally:
             self.end_attempt()
 

@@ -692,3 +692,18 @@ def test_call_in_an_unknown_api_is_refused(create_router, runner, upstream):
     with pytest.raises(litellm.BadRequestError, match="cannot route"):
         runner.run(create_router()[0].agenerate_content(model="auto", contents=contents))
     assert upstream.requests == []
+
+
+def test_stream_is_recorded_if_litellm_never_finishes_closing_it(
+    create_router, runner, node, upstream, services, monkeypatch
+):
+    async def close_stream():
+        stream = await create_router()[0].acompletion("auto", MESSAGES, stream=True, metadata=metadata)
+        stream.aclose = asyncio.Event().wait  # This replaces the method of LiteLLM's stream.
+        await asyncio.wait_for(stream.aclose(), 30)
+
+    metadata = {}
+    monkeypatch.setattr("fedrouter.integrations.litellm_calls._CLOSE_TIMEOUT_SECONDS", 0.1)
+    upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start("acompletion"), threading.Event())
+    runner.run(close_stream())
+    assert find_usage_record(node.data_directory, get_short_decision_id(get_decision(metadata).decision_id)).is_estimate
