@@ -3,11 +3,13 @@
 import itertools
 import os
 import shutil
+from dataclasses import replace
 
 import msgspec
 import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
+from fedrouter.coordinator.rounds import build_worker
 from fedrouter.coordinator.settings import rotate_signing_key
 from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log, recover_store
@@ -17,9 +19,11 @@ from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.formats.table import TableData
+from fedrouter.policy.builder.succession.withdrawals import find_erased_regions
 from tests.support.coordinator import get_caller
-from tests.support.samples import create_table_data
+from tests.support.samples import change_table, create_summary, create_table_data
 
 NEW_DIGEST, THIRD_DIGEST = "1" * 64, "2" * 64
 
@@ -463,3 +467,17 @@ def test_table_of_an_earlier_recovery_does_not_outrank_a_later_round(driver, res
     return_table(driver, second, version)
     header = second.read_table(second.list_tables()[0].version)[0].header
     assert header.manifest_digest == NEW_DIGEST
+
+
+@pytest.mark.parametrize("is_table_returned", [False, True])
+def test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table(driver, restore_store, is_table_returned):
+    round_id = driver.seal_full_round()
+    record = driver.run(builds.publish_round, round_id, change_table(create_table_data(), manifest_digest="lost"), {})
+    restored = restore_store()
+    if is_table_returned:
+        return_table(driver, restored, record.version)
+    restored.run(recover_store, api.Request())
+    build_input = restored.run(builds.read_build_input, restored.seal_full_round())
+    summary = replace(create_summary("x"), withdrawals=Withdrawals((WithdrawnCentroids(round_id, 2, (0,)),)))
+    pairs = build_worker._read_summary_pairs(restored.store, build_input, [summary])
+    assert set(find_erased_regions(build_input.previous, pairs)) == {is_table_returned}

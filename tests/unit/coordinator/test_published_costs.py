@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.store import builds, recovery, rounds, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
@@ -372,3 +373,27 @@ def test_free_period_that_release_0_3_0_did_not_record_does_not_pass_for_a_disco
     assert arrays.input_token_costs[0] == pytest.approx(3e-6, rel=1e-3)
     if is_client_upgraded:
         assert arrays.compute_typical_costs()[-1, 0] == pytest.approx(0.004, rel=1e-3)
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+@pytest.mark.parametrize(("names", "factor", "learned_factor"), [("a", 0.25, 0.25), ("abc", 1.05, 3)])
+def test_backdated_price_applies_once_to_the_table_of_a_lost_round(
+    driver, open_driver, tmp_path, names, factor, learned_factor
+):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    if names == "abc":
+        publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    factors = np.array([learned_factor if name in names else 1 for name in "abc"])
+    costs = factors * [0.005, 0.003, 0.003] - [0, 0.001, 0.001]
+    changes = tuple(create_cost_change(name, learned_factor - 1) for name in names)
+    publish_costs(driver, 0.01 * learned_factor, costs=costs, model_changes=changes, manifest_digest="lost")
+    restore_coordinator(tmp_path / "backup", tmp_path / "restored", None)
+    restored, version = open_driver(tmp_path / "restored", driver.now_ms), driver.list_tables()[0].version
+    restored.run(recovery.adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    restored.run(recovery.recover_store, api.Request())
+    for name in names:
+        restored.run(tables.set_price, api.NewPrice(name, factor, since_ms))
+    assert read_cost(restored) == pytest.approx(0.01 * learned_factor, rel=1e-3)

@@ -127,6 +127,13 @@ def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[S
     ]
     current = {entry.firm_id: entry for entry in summaries} | dict.fromkeys(build_input.revoked_firm_ids)
     withdrawals = {entry.firm_id: entry.withdrawals for entry in summaries}
+    if build_input.previous and build_input.min_lost_round_id:
+        lost_ids = range(build_input.min_lost_round_id, build_input.previous.header.version)
+        for firm_id, entry in withdrawals.items():
+            if entry and (
+                entry.reset_round_id > lost_ids.start or any(upload.round_id in lost_ids for upload in entry.uploads)
+            ):
+                yield SummaryPair(None, current[firm_id])
     # A client up to release 0.3.1 states no withdrawals. They are inferred from its latest upload, if that is retained.
     legacy_ids = {firm_id for firm_id, entry in withdrawals.items() if entry is None}
     for age, earlier_round in enumerate(build_input.earlier_rounds):

@@ -20,7 +20,7 @@ from fedrouter.coordinator.store.rounds import (
     require_round,
 )
 from fedrouter.coordinator.store.schema import members, participants, rounds
-from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
+from fedrouter.coordinator.store.tables import find_lost_round_table, find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.coordinator.store.uploads import get_round_models
 from fedrouter.errors import ConflictError
@@ -48,6 +48,8 @@ class BuildInput:
     earlier_rounds: list[EarlierRound]
     # Round ID -> the absent firms that uploaded to it after the round of `previous`, as to a refused round.
     unused_uploads: dict[int, list[str]]
+    # If a restore has lost the round of `previous`, the lowest ID that a lost round can have.
+    min_lost_round_id: int | None
     # They are no longer active, and have no upload in this round.
     revoked_firm_ids: set[str]
 
@@ -92,6 +94,7 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
     rows = list_carried_rounds(transaction, previous.round_id) if previous else []
     inactive_firms = select(members.c.name).where(members.c.role == "firm", members.c.state != "active")
     uploader_ids = {entry.firm_id for entry in entries if entry.upload_digest}
+    is_round_lost = previous and data and find_lost_round_table(transaction, data, previous.round_id)
     return BuildInput(
         manifest=get_manifest(transaction, RoundSelector(round_id)),
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
@@ -100,6 +103,7 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         has_absent_firms=any(entry.upload_digest is None for entry in entries),
         earlier_rounds=[_describe_earlier_round(transaction, row, round_id) for row in rows],
         unused_uploads=_list_later_uploads(transaction, previous.round_id, uploader_ids) if previous else {},
+        min_lost_round_id=(rows[0].round_id if rows else 0) + 1 if is_round_lost else None,
         revoked_firm_ids=set(transaction.execute(inactive_firms).scalars()) - uploader_ids,
     )
 

@@ -15,7 +15,7 @@ from fedrouter.coordinator.prices import (
 )
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.members import list_removed_firms
-from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names, refuse_unfinished_round
+from fedrouter.coordinator.store.rounds import find_round, get_model_names, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, RequestedKeys, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
@@ -112,14 +112,19 @@ def _restate_backdated_costs(
     If no table shows a model's cost before such a change, an operator's command is refused. A publication that cannot
     be refused drops the model's evidence. `cache` holds the earlier rounds' restated tables, by round ID.
     """
-    if (row := find_round(transaction, round_id)) is None:
+    row = find_round(transaction, round_id)
+    if cause != "round" and (adopted := find_lost_round_table(transaction, source, round_id)):
+        built_version, sealed_ms = adopted.version, min(adopted.version, adopted.published_ms)
+    elif row is not None:
+        built_version, sealed_ms = row.table_version, row.sealed_ms or row.opened_ms
+    else:
         return source
-    if cause == "round":
+    if row and cause == "round":
         known_prices = _read_replaced_prices(transaction, round_id, row.opened_ms)
         source = raise_free_costs(source, [model for model, _ in known_prices])
     else:
         known_prices = [(model, transaction.now_ms) for model in source.header.models]
-    corrections = _list_corrections(transaction, known_prices, row)
+    corrections = _list_corrections(transaction, known_prices, sealed_ms)
     for name, (time_ms, factors) in corrections.items():
         restated = restate_costs(source, name, factors, _read_table_before(transaction, time_ms, cache), corrections)
         if restated is None and cause.startswith("set-price "):
@@ -131,17 +136,32 @@ def _restate_backdated_costs(
         if restated is None and cause.startswith("republish "):
             raise _create_ambiguity_error(name, "this table", "republish a later table, or run another round")
         source = restated or _drop_evidence(source, name)
-    if corrections and cause.startswith("set-price ") and row.table_version not in (None, source.header.version):
-        return _restate_common_change(transaction, source, row, cache)
+    if corrections and cause.startswith("set-price ") and built_version not in (None, source.header.version):
+        return _restate_common_change(transaction, source, built_version, sealed_ms, cache)
     return source
 
 
+def find_lost_round_table(transaction: Transaction, source: TableData, round_id: int) -> TableRecord | None:
+    """Return the first adopted table of the round that built `source`, if a restore has lost that round.
+
+    An adopted table and its descendants have the `round_id` of the last known round before it.
+    """
+    query = _SELECT_RECORDS.filter_by(round_id=round_id).where(routing_tables.c.cause.in_(["round", "adopted"]))
+    records = transaction.execute(query.order_by(routing_tables.c.version)).all()
+    for record in records if any(record.cause == "adopted" for record in records) else ():
+        with suppress(InvalidTableError, SignatureError):
+            if read_table_data(transaction, record.version).header.manifest_digest == source.header.manifest_digest:
+                return TableRecord(*record) if record.cause == "adopted" else None
+    return None
+
+
 def _restate_common_change(
-    transaction: Transaction, source: TableData, row: RoundRow, cache: dict[int, TableData]
+    transaction: Transaction, source: TableData, built_version: int, sealed_ms: int, cache: dict[int, TableData]
 ) -> TableData:
     """Once every model has a backdated price, restate all anew: the first entries took it for longer requests."""
-    built, levels = read_table_data(transaction, row.table_version), get_cost_levels(source)
-    corrections = _list_corrections(transaction, [(model, transaction.now_ms) for model in built.header.models], row)
+    built, levels = read_table_data(transaction, built_version), get_cost_levels(source)
+    known_prices = [(model, transaction.now_ms) for model in built.header.models]
+    corrections = _list_corrections(transaction, known_prices, sealed_ms)
     if not levels.keys() <= corrections.keys() & get_cost_levels(built).keys():
         return source
     for name, level in levels.items():
@@ -153,7 +173,7 @@ def _restate_common_change(
 
 
 def _list_corrections(
-    transaction: Transaction, known_prices: list[tuple[ModelSpec, int]], row: RoundRow
+    transaction: Transaction, known_prices: list[tuple[ModelSpec, int]], sealed_ms: int
 ) -> dict[str, tuple[int, list[float]]]:
     """Return, by model, the first time and the ratios at which its price differs from those that the round knew."""
     corrections = {}
@@ -162,7 +182,7 @@ def _list_corrections(
             entry
             for old_model, replaced_ms in known_prices
             if old_model.name == model.name
-            for entry in list_price_corrections(old_model, model, min(replaced_ms, row.sealed_ms or row.opened_ms))
+            for entry in list_price_corrections(old_model, model, min(replaced_ms, sealed_ms))
         ]
         if entries:
             corrections[model.name] = min(entries)[0], [ratio for _, ratio in entries]
