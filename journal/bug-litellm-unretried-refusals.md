@@ -6,7 +6,8 @@
 
 **Cause.** The plug-in asks for a retry by changing the exception's status, but LiteLLM retried neither of these two.
 
-**Fix.** If a call fails and its group was not asked again after such a refusal, the wrapper repeats the call. The new decision omits the models
-that have refused. A configured fallback to another group still comes first.
+**Fix.** Until the call ends, the exception also gets the type `BadRequestError`. A first fix repeated the whole call from the wrapper. A second
+tester showed that this came too late: a fallback group answered first, and LiteLLM's `order` hid the other models
+(`test_next_best_model_precedes_a_fallback_group`).
 
 **Test.** `test_refusal_that_litellm_never_retries_leads_to_another_model` and `test_unretried_refusal_of_every_model_keeps_its_status`.

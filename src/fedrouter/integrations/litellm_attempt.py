@@ -9,6 +9,8 @@ from typing import Any
 
 import httpx
 import litellm
+from litellm.constants import DEFAULT_COOLDOWN_TIME_SECONDS
+from litellm.exceptions import BadRequestError, ContextWindowExceededError, NotFoundError
 from litellm.litellm_core_utils.core_helpers import UPSTREAM_USAGE_COST
 from litellm.router_api import mark_advisor_orchestration_failure
 
@@ -28,14 +30,11 @@ _MAX_CAUSE_COUNT = 16
 class PendingAttempt:
     """`answer` holds what the caller has been sent of a stream."""
 
-    # The exception, and its real status.
-    retried_refusal: tuple[Any, int] | None = None
+    # The exception, and its real status and type.
+    retried_refusal: tuple[Any, int, type] | None = None
     is_sent = has_content = has_ended = has_failed = is_cached = hides_usage = False
     may_refuse_stream_options = omits_stream_options = False
-    # `is_retried` means that `model_group` was asked again after this attempt.
-    model_group, is_retried = "", False
-    # A cooldown of a model's only deployment would override the circuits, and move its tool exchanges.
-    prevents_cooldown = False
+    litellm_router: Any = None
     # That of the innermost call, if LiteLLM translates the request.
     call_type: object = None
     # What the success hook got for a stream whose reader has not seen the end.
@@ -97,7 +96,7 @@ class PendingAttempt:
             self.record_cancellation()
             return
         self.has_failed, status = True, getattr(error, "status_code", None)
-        if self.prevents_cooldown and error is not None:
+        if error is not None and self._should_skip_cooldown():
             mark_advisor_orchestration_failure(error)  # LiteLLM's only public way to skip a cooldown.
         status = status if isinstance(status, int) else 502
         body = " ".join(f"{cause} {getattr(cause, 'body', '')}" for cause in _iterate_causes(error)).encode(
@@ -114,7 +113,9 @@ class PendingAttempt:
         self._end_call(error is None or partial_usage is not None or _may_be_billed(error))
         can_retry = self.routing.has_untried_model() and self.routing.count_attempts() < DEFAULT_MAX_ATTEMPTS
         if is_refusal(status) and can_retry and not self.has_content:
-            self.retried_refusal = error, status
+            self.retried_refusal = error, status, type(error)
+            if isinstance(error, ContextWindowExceededError | NotFoundError):  # LiteLLM never retries these types.
+                error.__class__ = BadRequestError  # type: ignore[assignment]
             error.status_code, error.num_retries = _RETRIED_STATUS, self.routing.get_capable_count() + 1
 
     def record_cancellation(self) -> None:
@@ -129,9 +130,19 @@ class PendingAttempt:
         """Return the refusal that was marked for a retry, with its real status, or None."""
         if self.retried_refusal is None:
             return None
-        error, status = self.retried_refusal
-        error.status_code = status
+        error, status, error_type = self.retried_refusal
+        error.status_code, error.__class__ = status, error_type
         return error
+
+    def _should_skip_cooldown(self) -> bool:
+        """The default cooldown of a model's only deployment would override the circuits, and move tool exchanges."""
+        if (router := self.litellm_router) is None or router.explicit_allowed_fails is not None:
+            return False
+        settings = router.settings()
+        deployments = router.registry().deployments() or ()  # An alias lists a deployment again.
+        models = list({entry["model_info"]["id"]: entry["litellm_params"]["model"] for entry in deployments}.values())
+        is_default = not settings.allowed_fails_policy and settings.cooldown_time == DEFAULT_COOLDOWN_TIME_SECONDS
+        return is_default and models.count(self.litellm_model) == 1
 
     def _end_call(self, may_be_billed: bool) -> None:
         self.has_ended = True

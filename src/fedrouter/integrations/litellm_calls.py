@@ -38,22 +38,15 @@ _APIS_BY_METHOD = {
 
 
 class RouterCall(msgspec.Struct):
-    """The plug-in's hooks append to `attempts`. `has_cooldown_policy` means that the firm has configured one."""
+    """The plug-in's hooks append to `attempts`."""
 
     api: Api
-    has_cooldown_policy: bool
+    router: Any
     attempts: list[PendingAttempt] = []
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
         return self.attempts[-1] if self.attempts and not self.attempts[-1].has_failed else None
-
-    def take_unretried_refusal(self) -> bool:
-        """Return True once if the last attempt has a refusal of a type that LiteLLM never retries, such as a 404."""
-        if not self.attempts or (attempt := self.attempts[-1]).retried_refusal is None or attempt.is_retried:
-            return False
-        attempt.is_retried = True
-        return True
 
     @contextlib.contextmanager
     def enter_context(self) -> Iterator[None]:
@@ -149,19 +142,13 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         # LiteLLM's plug-in pipeline refuses the objects of its own replies, which a tool loop appends.
         arguments = tuple(map(_convert_messages, arguments))
         keywords |= {name: _convert_messages(keywords[name]) for name in keywords.keys() & {api.messages_field}}
-        _refuse_default_options(settings := router.settings())
-        has_cooldown_policy = settings.allowed_fails != litellm.allowed_fails or bool(settings.allowed_fails_policy)
-        call, retry_count = RouterCall(api, has_cooldown_policy), keywords.get("num_retries")
+        _refuse_default_options(router.settings())
+        call, retry_count = RouterCall(api, router), keywords.get("num_retries")
         retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:
             while True:
-                try:
-                    with call.enter_context():
-                        reply = await method(*arguments, **keywords)
-                except Exception:
-                    if call.take_unretried_refusal():
-                        continue
-                    raise
+                with call.enter_context():
+                    reply = await method(*arguments, **keywords)
                 if (attempt := call.get_attempt()) is None:
                     return reply
                 if not hasattr(reply, "__aiter__"):

@@ -141,6 +141,7 @@ class RoutedRequest:
             owner.usage.end_call(estimate.decision_id, may_be_billed=False)
             raise
         call = owner.stalls.start_call(model, "stream" in self.profile.features, time.monotonic())
+        call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
         return Attempt(report, call, probed_scopes, estimate)
 
     def end_attempt(self, attempt: Attempt, may_be_billed: bool) -> None:

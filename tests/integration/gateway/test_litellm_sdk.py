@@ -669,8 +669,9 @@ def test_one_rate_limit_starts_no_cooldown_of_a_models_only_deployment(create_ca
     assert call_router(allowed_models=services.models[:1])[1].model == services.models[0]
 
 
-def test_configured_cooldown_gives_a_restricted_request_a_retryable_error(create_caller, upstream, services):
-    call_router = create_caller(allowed_fails=0, cooldown_time=600, num_retries=0)
+@pytest.mark.parametrize("settings", [{}, {"allowed_fails": 0}])
+def test_configured_cooldown_gives_a_restricted_request_a_retryable_error(create_caller, upstream, services, settings):
+    call_router = create_caller(cooldown_time=600, num_retries=0, **settings)
     upstream.handlers[services.models[0]] = reply_with_error(429)
     for error_type in (litellm.RateLimitError, litellm.ServiceUnavailableError):
         with pytest.raises(error_type):
@@ -707,3 +708,27 @@ def test_stream_is_recorded_if_litellm_never_finishes_closing_it(
     upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start("acompletion"), threading.Event())
     runner.run(close_stream())
     assert find_usage_record(node.data_directory, get_short_decision_id(get_decision(metadata).decision_id)).is_estimate
+
+
+@pytest.mark.parametrize(("status", "message"), UNRETRIED_REFUSALS)
+def test_next_best_model_precedes_a_fallback_group(create_caller, upstream, services, status, message):
+    upstream.handlers[services.models[0]] = reply_with_json({"error": {"message": message}}, status)
+    create_caller(fallbacks=[{"auto": ["backup"]}])()
+    assert upstream.requested_models == list(services.models[:2])
+
+
+def test_context_error_of_every_model_uses_the_context_window_fallback(create_caller, upstream, services):
+    status, message = UNRETRIED_REFUSALS[1]
+    upstream.handlers = dict.fromkeys(services.models, reply_with_json({"error": {"message": message}}, status))
+    create_caller(context_window_fallbacks=[{"auto": ["backup"]}])()
+    assert upstream.requested_models == [*services.models, "backup"]
+
+
+def test_cooldown_applies_if_another_group_has_the_same_model(create_router, runner, upstream, services):
+    model_list = create_model_list(services.models, upstream.url)
+    model_list[-1]["litellm_params"] = dict(model_list[0]["litellm_params"])
+    router = litellm.Router(model_list=model_list, plugins=[create_router()[1]], num_retries=0)
+    upstream.handlers[services.models[0]] = reply_with_error(429, headers={"retry-after": "60"})
+    for error_type in (litellm.RateLimitError, litellm.ServiceUnavailableError):
+        with pytest.raises(error_type):
+            runner.run(router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models[:1]}))

@@ -126,11 +126,11 @@ def test_many_unanswered_calls_stall_sooner(call_count, expected_count):
     assert len(detector.take_stalled_calls(1.5)) == expected_count
 
 
-@pytest.mark.parametrize(("is_stream", "expected_seconds"), [(False, 300), (True, 120)])
-def test_lone_stalled_call_is_hedged_without_an_open_circuit(is_stream, expected_seconds):
-    call = (detector := StallDetector()).start_call("a", is_stream, 0)
-    assert detector.take_stalled_calls(31) == [call] and call.needs_hedge({"a"}, 31)
-    assert [call.needs_hedge((), now) for now in (expected_seconds - 1, expected_seconds)] == [False, True]
+@pytest.mark.parametrize(("timeout_seconds", "expected_seconds"), [(400, 300), (600, 300), (3600, 1800)])
+def test_lone_stalled_call_is_hedged_without_an_open_circuit(timeout_seconds, expected_seconds):
+    call = (detector := StallDetector()).start_call("a", True, 0)
+    assert detector.take_stalled_calls(31) == [call] and call.needs_hedge({"a"}, timeout_seconds, 31)
+    assert [call.needs_hedge((), timeout_seconds, expected_seconds + offset) for offset in (-1, 0)] == [False, True]
 
 
 def test_arguments_of_a_tool_call_are_no_attachment():

@@ -90,8 +90,10 @@ def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, mod
             for name in "ab":
                 text_router.circuits.record_failure(PROVIDER_SCOPE, name, time.monotonic(), 600)
             call = {"role": "assistant", "tool_calls": [{"id": "call-1"}]}
-            decision = start_attempt([*MESSAGES, call, {"role": "tool", "tool_call_id": "call-1"}]).decision
-    assert (decision.model, decision.reasons) == (model, ("held_for_tool_exchange",))
+            attempt = start_attempt([*MESSAGES, call, {"role": "tool", "tool_call_id": "call-1"}])
+    assert (attempt.decision.model, attempt.decision.reasons) == (model, ("held_for_tool_exchange",))
+    assert attempt.call in text_router.stalls.take_stalled_calls(now := time.monotonic() + 599)
+    assert not attempt.call.needs_hedge((), 600, now)
 
 
 def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):

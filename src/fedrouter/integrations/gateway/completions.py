@@ -133,7 +133,8 @@ class CompletionService:
                 # A call that its hedge has closed fails as interrupted.
                 self._end_call(call, Outcome.FAILURE, error.may_be_billed)
                 _log_failure("upstream failed", attempt.decision, str(error))
-                exchange.routing.record_failure(attempt, error.status, error.retry_after_seconds, error.body)
+                if _get_hedge_answer(call) is None:  # Otherwise its stall has already counted.
+                    exchange.routing.record_failure(attempt, error.status, error.retry_after_seconds, error.body)
                 exchange.failures.append((error.with_traceback(None), attempt.decision))
             except BaseException:
                 self._end_call(call, Outcome.CANCELLED)
@@ -174,7 +175,8 @@ class CompletionService:
         failing_models, stalled_calls = self._router.get_failing_models(), []
         for call in self._calls:
             call.upstream.enforce_deadline(now)
-            if call.is_waiting and call.attempt.call.needs_hedge(failing_models, now):
+            timeout_seconds = self._upstreams[call.attempt.decision.model].settings.timeout_seconds
+            if call.is_waiting and call.attempt.call.needs_hedge(failing_models, timeout_seconds, now):
                 stalled_calls.append(call)
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))

@@ -12,8 +12,8 @@ _BUSY_CALL_COUNT = 200
 _MIN_BUSY_STALL_SECONDS = 0.25
 # This applies until a model has answered.
 INITIAL_STALL_SECONDS = 30.0
-# A stalled call waits this long for others to open its circuit. An earlier hedge would bill long answers twice.
-MAX_STREAM_STALL_SECONDS, MAX_REPLY_STALL_SECONDS = 120.0, 300.0
+# A call is hedged without an open circuit only after this time. Sooner, long answers would be billed twice.
+_MIN_LONE_HEDGE_SECONDS = 300.0
 # A slower answer raises the latency at once, and a faster one lowers it by this share of the difference.
 _LATENCY_DECAY = 0.05
 
@@ -30,11 +30,13 @@ class PendingCall(msgspec.Struct, eq=False):
     latency: _Latency
     # The limit at the start. A later increase does not apply, or each stalled call would prolong the others.
     max_silence_seconds: float
-    hedge_time: float
     has_stalled: bool = False
+    is_held: bool = False  # It continues a tool exchange, which only a failure may move to another model.
 
-    def needs_hedge(self, failing_models: Container[str], now: float) -> bool:
-        return self.has_stalled and (self.model in failing_models or now >= self.hedge_time)
+    def needs_hedge(self, failing_models: Container[str], timeout_seconds: float, now: float) -> bool:
+        """One call cannot open a circuit, so it is also hedged once half of `timeout_seconds` has passed."""
+        hedge_time = self.start_time + max(timeout_seconds / 2, _MIN_LONE_HEDGE_SECONDS)
+        return self.has_stalled and (self.model in failing_models or (now >= hedge_time and not self.is_held))
 
     def is_overdue(self, now: float) -> bool:
         return _get_silence(self, now) > min(self.max_silence_seconds, _get_limit(self.latency))
@@ -51,8 +53,7 @@ class StallDetector:
         if (latency := self._latencies.get((model, is_stream))) is None:
             latency = self._latencies[model, is_stream] = _Latency()
         latency.unanswered_count += 1
-        hedge_time = now + (MAX_STREAM_STALL_SECONDS if is_stream else MAX_REPLY_STALL_SECONDS)
-        self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency), hedge_time))
+        self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency)))
         return call
 
     def record_answer(self, call: PendingCall, now: float) -> None:
