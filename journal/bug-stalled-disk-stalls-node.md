@@ -36,7 +36,18 @@ Those writes now go through a thread with the same timeout, and a timeout is tre
 are written later. The follower first rewrites the word with `pwrite`, which waits without the lock. The gateway then answered all 96
 requests. Always spooling to `/dev/shm` would need no thread, but a container's restart would then lose the estimates of open calls.
 
-**Cost.** Two thread switches for each spool entry and each ID, so at least four per request.
+**Cost.** Two thread switches for each spool entry and each ID, so at least four per request. An independent tester (a model)
+measured this on a heavily loaded virtual machine with an AMD EPYC. The gateway's row is the median and range of seven alternating runs, and
+the others are the range of two.
+
+| Per second | Release 0.3.1 | With the audit thread | With both fixes |
+|---|---|---|---|
+| Requests of one gateway worker, 64 connections | 990 (803 to 1,389) | 865 (674 to 1,045) | 529 (423 to 659) |
+| `Router.route`, 8 threads | 1,860 to 2,340 | | 1,200 to 1,330 |
+| `Router.route` beside a thread that keeps the interpreter busy | 104 to 127 | | 43 |
+
+Batching the spool's writes across requests should recover much of the first row. It was not built: the budget relies on a call being in
+a spool file before the event loop admits the next.
 
 **Limits.** A disk that also blocks reads, or that holds the process's standard error, still stops it. So does a stall that begins between the
 follower's `pwrite` and its store.
