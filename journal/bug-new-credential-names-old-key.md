@@ -8,6 +8,8 @@
 
 **Fix.** The status reports the key chain, and the admin command writes it into each credential before it enrols that, also into a file that it reuses. It takes only a chain that extends its own.
 
+**Review.** A second tester (a model) showed that a restored store reported its outdated chain until `recover`. While the alarm is set, it now reports the longest that it knows (`test_restored_store_reports_the_later_key_before_the_recovery`).
+
 **Cost.** One more request. Coordinators of release 0.3.1 report no chain.
 
 **Test.** `test_credentials_name_the_current_key_although_the_admin_credential_predates_it` in `tests/unit/coordinator/test_admin_commands.py`.

@@ -17,6 +17,8 @@
 
 **Enrolled again.** An independent tester (a model) suspected, and a test confirmed, that enrolling the firm again lifted the republish check, which looked only at firms whose state was `removed`. A second removal moved the barred range too. The check now reads every removal from the change log, through the firm's former tokens.
 
-**After a restore.** An independent tester (a model) republished a barred table after a restore had lost the removal and the next round. The check looked for a later table among the rounds, and a table that a node returns has none. Such a table now counts too. The store cannot tell whether it was built before the removal, so it is barred as well. `test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns` shows it.
+**After a restore.** An independent tester (a model) republished a barred table after a restore had lost the removal and the next round. The check looked for a later table among the rounds, and a table that a node returns has none. Such a table now counts too, as `test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns` shows. A second tester (a model) found that a returned pool change then barred valid tables, so a table counts by its origin (`test_returned_pool_change_after_a_removal_bars_no_table`).
+
+**Open.** A returned table is itself barred, because it may be a lost republish of earlier estimates. No attempt to tell them apart was built. `test_returned_table_from_after_a_removal_can_be_republished` is a strict `xfail`.
 
 **Tests.** Those on removed firms in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.

@@ -6,6 +6,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import psutil
 import pytest
 from sqlalchemy import delete, update
 
@@ -304,6 +305,12 @@ def postgres_directory(tmp_path, postgres_database_url):
     return directory
 
 
+@procedure("exclusive")
+def roll_back_round(transaction, round_id):
+    for table in (routing_tables, upload_contents, participants, rounds):
+        transaction.execute(delete(table).filter_by(round_id=round_id))
+
+
 def open_round_before_a_reboot(directory, deadline_seconds):
     """Leave a stopped coordinator with an open round whose age no monotonic clock knows."""
     with run_coordinator(directory) as coordinator:
@@ -356,11 +363,6 @@ def test_coordinator_raises_the_alarm_when_its_running_store_loses_an_acknowledg
 
 @pytest.mark.replicated
 def test_coordinator_that_ran_through_a_restore_takes_the_lost_table_from_a_late_node(postgres_directory, tmp_path):
-    @procedure("exclusive")
-    def roll_back_round(transaction, round_id):
-        for table in (routing_tables, upload_contents, participants, rounds):
-            transaction.execute(delete(table).filter_by(round_id=round_id))
-
     with run_coordinator(postgres_directory) as coordinator:
         admin, firm = coordinator.admin, coordinator.admin.add_firm("x", 100)
         _, lost = (coordinator.run_round([firm]) for _ in range(2))
@@ -372,3 +374,20 @@ def test_coordinator_that_ran_through_a_restore_takes_the_lost_table_from_a_late
         admin.recover()
         with Router(firm, tmp_path / "node"):
             wait_until(lambda: lost.table_version in [record.version for record in admin.list_tables()], 20)
+
+
+@pytest.mark.replicated
+def test_coordinator_survives_a_restore_that_removes_the_round_of_its_build(postgres_directory):
+    with run_coordinator(postgres_directory) as coordinator:
+        admin, firm = coordinator.admin, coordinator.admin.add_firm("x", 100)
+        round_id = admin.open_round().round_id
+        (worker,) = wait_until(psutil.Process(coordinator.process.pid).children)
+        wait_until(lambda: "fedrouter.coordinator.rounds.build_worker" in worker.cmdline())
+        worker.suspend()
+        coordinator.upload(firm, round_id)
+        wait_until(lambda: "build_started" in coordinator.log_path.read_text())
+        with closing(open_store(postgres_directory)) as store:
+            store.run(roll_back_round, round_id)
+        wait_until(lambda: not worker.is_running())
+        admin.recover()
+        assert coordinator.run_round([firm]).state == "published"

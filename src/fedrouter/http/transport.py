@@ -26,7 +26,7 @@ import msgspec
 from fedrouter.errors import FedRouterError, InvalidInputError, NotFoundError, RetryLaterError, create_remote_error
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.files import lock_directory
+from fedrouter.formats.files import inherit_owner, lock_directory
 from fedrouter.formats.messages import HEARTBEAT_SECONDS, ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
@@ -332,7 +332,10 @@ class CoordinatorConnection:
         """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""
         old_log = load_change_log(path)
         while (log := self.exchange_changes(old_log, retry_seconds)) != old_log:
-            with lock_directory(path.parent):
+            # The caller may hold the lock of `path.parent` for its own output.
+            (lock_path := path.with_name(f".{path.name}.lock")).touch(mode=0o600)
+            inherit_owner(lock_path)
+            with lock_directory(lock_path):
                 if (stored_log := load_change_log(path)) == old_log:
                     log.save(path)
                     return

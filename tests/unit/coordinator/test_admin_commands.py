@@ -165,6 +165,13 @@ def test_credentials_name_the_current_key_although_the_admin_credential_predates
         assert load_credentials(tmp_path / command).key_chain == expected != b""
 
 
+@pytest.mark.timeout(120)
+def test_credential_can_be_written_beside_the_copy_of_the_change_log(coordinator, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    enrol_members(coordinator.admin, "firm", {"x": (tmp_path / "fedrouter" / "x.json", 100)})
+    assert [firm.name for firm in coordinator.admin.list_firms()] == ["x"]
+
+
 def test_change_before_recover_builds_on_the_lost_changes(run_admin, coordinator, tmp_path):
     run_command("coordinator", "backup", "--directory", coordinator.directory, "--output", tmp_path / "backup")
     run_admin("model set-price a --factor 2 --since 2020-01-01")

@@ -376,7 +376,7 @@ def test_lost_removal_spares_a_node_that_had_moved_and_takes_one_added_since(dri
 def test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns(driver, restore_store):
     barred_version = driver.list_tables()[0].version
     driver.run(members.remove_member, api.MemberName("firm", "y"))
-    version = driver.publish_round(seed=1).version
+    version = publish_other_manifest(driver)
     restored = restore_store()
     return_copy(driver, restored, "node")
     return_table(driver, restored, version)
@@ -432,6 +432,12 @@ def test_lost_tokens_do_not_undo_a_removal_on_the_restored_store(driver, restore
         assert "y" not in list_firms(restored)
 
 
+def publish_other_manifest(driver):
+    data = create_table_data(seed=1)
+    data = TableData(msgspec.structs.replace(data.header, manifest_digest=NEW_DIGEST), data.arrays)
+    return driver.run(builds.publish_round, driver.seal_full_round(), data, {}).version
+
+
 def return_table(source, restored, version):
     restored.run(adopt_table, *source.read_table(version), source.run(tables.read_table_content, version))
 
@@ -457,9 +463,7 @@ def test_rotation_that_returns_after_the_recovery_raises_the_alarm_again(driver,
     [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a republish"))],
 )
 def test_table_of_an_earlier_recovery_does_not_outrank_a_later_round(driver, restore_store, recovery_count):
-    data = create_table_data(seed=1)
-    data = TableData(msgspec.structs.replace(data.header, manifest_digest=NEW_DIGEST), data.arrays)
-    version = driver.run(builds.publish_round, driver.seal_full_round(), data, {}).version
+    version = publish_other_manifest(driver)
     first, second = restore_store(), restore_store()
     recovery_versions = [first.run(recover_store, api.Request()).table_version for _ in range(recovery_count)]
     return_table(first, second, recovery_versions[-1])
@@ -481,3 +485,32 @@ def test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table(driver, res
     summary = replace(create_summary("x"), withdrawals=Withdrawals((WithdrawnCentroids(round_id, 2, (0,)),)))
     pairs = build_worker._read_summary_pairs(restored.store, build_input, [summary])
     assert set(find_erased_regions(build_input.previous, pairs)) == {is_table_returned}
+
+
+def test_restored_store_reports_the_later_key_before_the_recovery(driver, restore_store):
+    rotate_key(driver)
+    restored = restore_store()
+    copy_key(driver, restored)
+    assert restored.run(federation.get_status, api.Request()).key_chain == read_snapshot(driver).state.key_chain
+
+
+def test_returned_pool_change_after_a_removal_bars_no_table(driver, restore_store):
+    old_version = driver.list_tables()[0].version
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    version = driver.run(tables.set_context_size, api.NewContextSize("a", 1000)).table_version
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    return_table(driver, restored, version)
+    restored.run(recover_store, api.Request())
+    assert restored.run(tables.republish_table, api.TableSelector(old_version)).version > version
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the store does not know when a returned table was built")
+def test_returned_table_from_after_a_removal_can_be_republished(driver, restore_store):
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    version = publish_other_manifest(driver)
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    return_table(driver, restored, version)
+    restored.run(recover_store, api.Request())
+    assert restored.run(tables.republish_table, api.TableSelector(version)).version > version

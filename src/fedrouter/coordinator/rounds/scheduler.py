@@ -24,7 +24,7 @@ from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
 from fedrouter.coordinator.store.rounds import advance_round, read_boot_id, read_server_round_age_ms, set_round_clock
 from fedrouter.coordinator.store.uploads import delete_expired_uploads
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.federation import get_time_ms
 
 LEASE_RENEWAL_SECONDS = BUILD_LEASE_MS / 3000
@@ -51,7 +51,8 @@ class RoundScheduler:
     async def run(self) -> None:
         try:
             while True:
-                with suppress(RetryLaterError):
+                # A restore of PostgreSQL can remove the round that is being built.
+                with suppress(RetryLaterError, NotFoundError):
                     await self._act(await self._follower.wait_for_read(is_urgent=False))
         finally:
             await self._stop_worker()

@@ -176,6 +176,10 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
 def get_status(transaction: Transaction, request: Request) -> FederationReport:
     """Report the settings, the restore alarm, the latest round and the latest table."""
     state = transaction.state
+    if state.restore_alarm is not None:
+        # The store may have lost a rotation.
+        chains = state.key_chain, state.get_trusted_key_chain(), get_key_chain(transaction.private_key)
+        state = msgspec.structs.replace(state, key_chain=max(chains, key=len))
     return FederationReport(
         **{name: getattr(state, name) for name in FederationReport.__struct_fields__ if hasattr(state, name)},
         firm_count=count_active_firms(transaction),

@@ -3,7 +3,6 @@
 import logging
 from collections import defaultdict
 from collections.abc import Collection, Sequence
-from contextlib import suppress
 
 import msgspec
 from sqlalchemy import ColumnElement, func, select, update
@@ -31,6 +30,7 @@ from fedrouter.coordinator.store.schema import (
 )
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
+    find_latest_origin,
     find_table_record,
     insert_table,
     publish_table,
@@ -46,7 +46,7 @@ from fedrouter.coordinator.store.transactions import (
     encode_json,
     procedure,
 )
-from fedrouter.errors import ConflictError, InvalidTableError, SignatureError
+from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import Recovery, Request
 from fedrouter.formats.changes import Change, ChangeLog
 from fedrouter.formats.embedder import EmbedderSpec
@@ -293,31 +293,8 @@ def _has_trusted_signer(transaction: Transaction, statement: Proof | Change) -> 
 
 def _find_latest_estimates(transaction: Transaction) -> int | None:
     """Return the latest version that is not derived from its parent, which may have been out of date."""
-    cause, version = routing_tables.c.cause, routing_tables.c.version
-    query = select(version).where(cause.in_(["round", "adopted"]) | cause.startswith("republish "))
-    latest_version, latest_origin = None, -1
-    for candidate in transaction.execute(query.order_by(version.desc())).scalars().all():
-        if candidate > latest_origin and (origin := _find_origin_version(transaction, candidate)) > latest_origin:
-            latest_version, latest_origin = candidate, origin
-    return latest_version
-
-
-def _find_origin_version(transaction: Transaction, version: int) -> int:
-    """Return the earliest stored ancestor with the estimates of `version`, whose cause an adoption may have lost."""
-    with suppress(InvalidTableError, SignatureError):  # A damaged ancestor must not prevent a recovery.
-        while (record := find_table_record(transaction, version)) and not record.cause.startswith(
-            ("round", "republish ")
-        ):
-            header = read_table_data(transaction, version).header
-            query = select(routing_tables.c.version).filter_by(digest=header.parent_digest)
-            parent_version = transaction.execute(query).scalar()
-            if (
-                parent_version is None
-                or read_table_data(transaction, parent_version).header.manifest_digest != header.manifest_digest
-            ):
-                break
-            version = parent_version
-    return version
+    cause = routing_tables.c.cause
+    return find_latest_origin(transaction, cause.in_(["round", "adopted"]) | cause.startswith("republish "))[0]
 
 
 def _republish_latest_estimates(transaction: Transaction) -> int | None:

@@ -4,7 +4,7 @@ import math
 from contextlib import suppress
 
 import msgspec
-from sqlalchemy import func, insert, select
+from sqlalchemy import ColumnElement, func, insert, select
 
 from fedrouter.coordinator.prices import (
     change_price,
@@ -64,6 +64,34 @@ def read_table_content(transaction: Transaction, version: int) -> bytes:
 def read_table_data(transaction: Transaction, version: int) -> TableData:
     """Verify the signature too, so that damaged content is never signed again under a new version."""
     return decode_table(read_table_content(transaction, version), derive_public_key(transaction.private_key))[0]
+
+
+def find_latest_origin(transaction: Transaction, condition: ColumnElement[bool]) -> tuple[int | None, int]:
+    """Return the version of the table that meets `condition` and has the latest origin, and that origin's version."""
+    query = select(routing_tables.c.version).where(condition).order_by(routing_tables.c.version.desc())
+    latest_version, latest_origin = None, -1
+    for candidate in transaction.execute(query).scalars().all():
+        if candidate > latest_origin and (origin := _find_origin_version(transaction, candidate)) > latest_origin:
+            latest_version, latest_origin = candidate, origin
+    return latest_version, latest_origin
+
+
+def _find_origin_version(transaction: Transaction, version: int) -> int:
+    """Return the earliest stored ancestor with the estimates of `version`, whose cause an adoption may have lost."""
+    with suppress(InvalidTableError, SignatureError):  # A damaged ancestor must not prevent a recovery.
+        while (record := find_table_record(transaction, version)) and not record.cause.startswith(
+            ("round", "republish ")
+        ):
+            header = read_table_data(transaction, version).header
+            query = select(routing_tables.c.version).filter_by(digest=header.parent_digest)
+            parent_version = transaction.execute(query).scalar()
+            if (
+                parent_version is None
+                or read_table_data(transaction, parent_version).header.manifest_digest != header.manifest_digest
+            ):
+                break
+            version = parent_version
+    return version
 
 
 def publish_table(transaction: Transaction, source: TableData, round_id: int, cause: str) -> TableRecord:
@@ -277,7 +305,7 @@ def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
     built_version = (row and row.table_version) or source.round_id
     # The round of an adopted table may be lost.
     is_built = routing_tables.c.cause.in_(["round", "adopted"])
-    latest_built_version = transaction.execute(select(func.max(routing_tables.c.version)).where(is_built)).scalar() or 0
+    _, latest_built_version = find_latest_origin(transaction, is_built)
     has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
     uploaders = set(transaction.execute(select(participants.c.firm_id).where(has_uploaded).distinct()).scalars())
     if names := uploaders & list_removed_firms(transaction, built_version, latest_built_version):
