@@ -21,6 +21,8 @@ The same holds for versions. If every copy of the latest version is lost and the
 
 **Review.** A second tester (a model) showed that on PostgreSQL the copy can be outdated, because other coordinators make changes while this one is down. Every start on PostgreSQL now waits. On SQLite the first fix also required the floor, which is absent until the next table, so each restart after one reboot waited again. `tests/unit/coordinator/test_catch_up.py` covers both.
 
+A third tester (a model) showed that a process which started a few seconds after the first did not wait. It counted the 30 s back from the latest poll, which a fast node had just renewed. The store now keeps that time for the 25 s of the wait, at the cost of one write (`test_later_process_joins_the_wait_for_a_slow_node`).
+
 **Tests.** `test_rebooted_store_waits_for_a_slow_node_that_holds_a_revocation`, `test_restarted_coordinator_returns_a_revocation_that_no_member_holds` and the two named above, in `tests/faults/test_restores.py`.
 
 **A further cost,** shown by an independent tester (a model): a sole coordinator on PostgreSQL was restarted 24 s before a deadline, while one node was down. It waited 25 s, and the round was sealed without the three firms that it had turned away. No acknowledged upload was lost. The deadline was not extended, because a restarted coordinator must seal an overdue round.

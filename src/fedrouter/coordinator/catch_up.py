@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot
-from fedrouter.coordinator.store.nodes import list_recent_polls
+from fedrouter.coordinator.store.nodes import begin_catch_up, list_recent_polls
 from fedrouter.coordinator.store.recovery import adopt_changes
 from fedrouter.coordinator.store.transactions import Store
 from fedrouter.formats.changes import ChangeLog, load_change_log
@@ -48,7 +48,8 @@ class CatchUp:
             snapshot = self._store.run(read_snapshot, snapshot)
         # Coordinators on other machines may have changed a shared store while this one was down.
         if snapshot.progress is not None and not (self._is_local and self._path.exists()):
-            self._awaited_polls = self._store.run(list_recent_polls, _RECENT_POLL_AGE_MS)
+            last_poll_ms = self._store.run(begin_catch_up, 1000 * MAX_NODE_WAIT_SECONDS)
+            self._awaited_polls = self._store.run(list_recent_polls, last_poll_ms - _RECENT_POLL_AGE_MS)
             self._min_end_time = time.monotonic() + CATCH_UP_SECONDS
             self._max_end_time = time.monotonic() + MAX_NODE_WAIT_SECONDS
             self._recovered_identifier = snapshot.state.recovered_identifier
@@ -64,8 +65,7 @@ class CatchUp:
         if time.monotonic() < self._max_end_time and snapshot.state.recovered_identifier == self._recovered_identifier:
             if time.monotonic() < self._min_end_time:
                 return snapshot
-            # No age limit, because the latest poll has moved on.
-            if self._awaited_polls & self._store.run(list_recent_polls, 2**53):
+            if self._awaited_polls & self._store.run(list_recent_polls, 0):
                 return snapshot
         snapshot = self._store.run(read_snapshot, snapshot)
         self.is_finished = True

@@ -73,11 +73,19 @@ def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[boo
     return [poll for poll in _select_polls(transaction, *conditions) if poll.node_id and poll.token_digest in callers]
 
 
+@procedure("exclusive")
+def begin_catch_up(transaction: Transaction, duration_ms: float) -> int:
+    """Return the time of the last poll before the wait for the nodes, which an earlier process may have begun."""
+    if abs(transaction.now_ms - transaction.state.catch_up_ms) > duration_ms:
+        poll_ms = transaction.execute(select(func.max(nodes.c.last_poll_ms))).scalar() or 0
+        transaction.update_state(catch_up_ms=transaction.now_ms, catch_up_poll_ms=poll_ms)
+    return transaction.state.catch_up_poll_ms
+
+
 @procedure("read")
-def list_recent_polls(transaction: Transaction, age_ms: int) -> set[tuple[str, str, int]]:
-    """Return the member name, node ID and time of each node's last poll, if it is within `age_ms` of the latest."""
-    latest_ms = select(func.max(nodes.c.last_poll_ms)).correlate(None).scalar_subquery()
-    polls = list_accepted_polls(transaction, nodes.c.last_poll_ms >= latest_ms - age_ms)
+def list_recent_polls(transaction: Transaction, min_time_ms: int) -> set[tuple[str, str, int]]:
+    """Return the member name, node ID and time of each node's last poll, if it is at or after `min_time_ms`."""
+    polls = list_accepted_polls(transaction, nodes.c.last_poll_ms >= min_time_ms)
     return {(poll.member_name, poll.node_id, poll.last_poll_ms) for poll in polls}
 
 

@@ -50,6 +50,9 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     created_ms: int = 0
     started_ms: int = 0  # The latest start of a coordinator, which no restore of the store can follow unnoticed.
     recovered_ms: int = 0
+    # When the latest wait for the nodes began, and the time of the last poll before that.
+    catch_up_ms: int = 0
+    catch_up_poll_ms: int = 0
     round_clock: RoundClock | None = None  # None asks a coordinator that knows the open round's age to record it.
     round_opening: tuple[int, int] | None = None  # A round ID, and its opening in ms on the PostgreSQL server's clock.
     key_chain: bytes = b""  # Of the latest key that has signed a table or a change.
